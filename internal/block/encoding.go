@@ -1,0 +1,95 @@
+package block
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// Encoded is the stored and transmitted form of a block: one codec byte, then the payload.
+// It is at most EncodingOverhead bytes longer than the content.
+type Encoded []byte
+
+// EncodingOverhead is the length of the codec byte.
+const EncodingOverhead = 1
+
+const (
+	codecRaw byte = 1
+	codecS2  byte = 2
+)
+
+// ErrCorrupt reports an encoding that is malformed or does not match its hash.
+var ErrCorrupt = errors.New("corrupt block")
+
+var compressionBuffers = sync.Pool{New: func() any {
+	buffer := make([]byte, s2.MaxEncodedLen(MaxPageSize))
+	return &buffer
+}}
+
+// AppendEncoded appends the encoding of content to destination. It stores the
+// content compressed only when that saves at least one eighth.
+func AppendEncoded(destination, content []byte) Encoded {
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	codec, payload := codecRaw, content
+	if compressed := s2.Encode(*buffer, content); len(compressed) < len(content)-len(content)/8 {
+		codec, payload = codecS2, compressed
+	}
+	destination = slices.Grow(destination, EncodingOverhead+len(payload))
+	return append(append(destination, codec), payload...)
+}
+
+// ContentLength returns the uncompressed length without decoding the payload.
+func (e Encoded) ContentLength() (int, error) {
+	if len(e) == 0 {
+		return 0, fmt.Errorf("%w: empty encoding", ErrCorrupt)
+	}
+	length := len(e) - EncodingOverhead
+	switch e[0] {
+	case codecRaw:
+	case codecS2:
+		var err error
+		if length, err = s2.DecodedLen(e[1:]); err != nil {
+			return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+	default:
+		return 0, fmt.Errorf("%w: unknown codec %d", ErrCorrupt, e[0])
+	}
+	if length > MaxPageSize {
+		return 0, fmt.Errorf("%w: content length %d exceeds %d", ErrCorrupt, length, MaxPageSize)
+	}
+	return length, nil
+}
+
+// AppendContent appends the uncompressed content to destination.
+func (e Encoded) AppendContent(destination []byte) ([]byte, error) {
+	length, err := e.ContentLength()
+	if err != nil {
+		return nil, err
+	}
+	if e[0] == codecRaw {
+		return append(destination, e[1:]...), nil
+	}
+	start, end := len(destination), len(destination)+length
+	destination = slices.Grow(destination, length)[:end]
+	if _, err := s2.Decode(destination[start:end:end], e[1:]); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return destination, nil
+}
+
+// AppendVerifiedContent appends the uncompressed content to destination, and
+// returns ErrCorrupt unless that content matches b.Hash.
+func (b Block) AppendVerifiedContent(destination []byte) ([]byte, error) {
+	extended, err := b.Encoded.AppendContent(destination)
+	if err != nil {
+		return nil, err
+	}
+	if actual := ComputeHash(extended[len(destination):]); actual != b.Hash {
+		return nil, fmt.Errorf("%w: content of %s has hash %s", ErrCorrupt, b.Hash, actual)
+	}
+	return extended, nil
+}

@@ -1,0 +1,24 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// System is the Local clock of the operating system.
+type System struct{}
+
+// ReadMonotonic reads CLOCK_BOOTTIME. Go's own monotonic clock stops during a
+// suspend, which would extend a read lease.
+func (System) ReadMonotonic() Monotonic {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
+		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
+	}
+	return Monotonic(reading.Nano())
+}
+
+// ReadWall reads CLOCK_REALTIME.
+func (System) ReadWall() Timestamp { return FromTime(time.Now()) }
