@@ -1,0 +1,72 @@
+// Package pool stores blocks by hash on the nodes of a cluster.
+//
+// A Client sends puts and gets to the holders that the placement table names.
+// A Server answers them from one node's block store.
+//
+// Invariants:
+//   - A put succeeds only after three distinct nodes have synced every block
+//     with a GC stamp at or above the returned generation. That includes
+//     blocks that already exist: existence is never cached.
+//   - A server refuses a put made under an older table than its own, and
+//     reports a table as installed only after the puts of older tables ended.
+//   - A get returns only content that matches its hash.
+//   - A get returns ErrNotFound only after every holder has answered, in an
+//     order that cannot miss a block that is being handed off.
+package pool
+
+import (
+	"context"
+	"errors"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+var (
+	// ErrNotFound reports that no holder has an intact copy of a block.
+	ErrNotFound = errors.New("block not found")
+	// ErrFull reports that too few holders of a block have space for it.
+	ErrFull = errors.New("block pool is full")
+)
+
+// Reader gets blocks by hash. While a holder that may have the only copy of a
+// block is unreachable, a get waits until its context ends.
+type Reader interface {
+	// Get returns the verified content of a block. The caller must not modify it.
+	Get(ctx context.Context, hash block.Hash) ([]byte, error)
+	// GetMany calls deliver once for each index of hashes, with the verified
+	// content. deliver may run concurrently, never runs after GetMany returns,
+	// and must not block. content is valid only during the call.
+	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
+}
+
+// Writer puts blocks.
+type Writer interface {
+	// Put stores three synced copies of each block and returns the GC
+	// generation that it stamped them with. It retries until ctx ends, or
+	// returns ErrFull.
+	Put(ctx context.Context, blocks []block.Block) (id.Generation, error)
+}
+
+type (
+	reserveKey    struct{}
+	backgroundKey struct{}
+)
+
+// WithReserve lets puts use the space that a full pool reserves for restore,
+// trimming and delete.
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
+
+// HasReserve reports whether ctx derives from WithReserve.
+func HasReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
+
+// WithBackground marks gets that no user waits for. They use the bulk lane,
+// hedge late and do not fill the cache.
+func WithBackground(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// IsBackground reports whether ctx derives from WithBackground.
+func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
