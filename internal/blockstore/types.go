@@ -1,0 +1,131 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+var (
+	// ErrNotFound reports that the store has no intact copy of a block. When the
+	// call discarded a corrupt copy, the error also matches block.ErrCorrupt.
+	ErrNotFound = errors.New("block not found")
+	// ErrFull reports that a write would exceed the capacity or use the reserve.
+	ErrFull = errors.New("block store is full")
+	// ErrUnavailable reports that the store is recovering from a disk or index
+	// failure. It says nothing about the presence of a block.
+	ErrUnavailable = errors.New("block store is unavailable")
+	// ErrClosed reports a call after Close.
+	ErrClosed = errors.New("block store is closed")
+	// ErrUnknownVersion reports a file in a format that this release cannot read.
+	ErrUnknownVersion = errors.New("unknown block store format version")
+)
+
+// Config configures a Store. Only Directories is required.
+type Config struct {
+	// FS defaults to vfs.Default.
+	FS vfs.FS
+	// Directories has one directory per disk. The order may change between runs.
+	Directories []string
+	// CapacityBytes limits the total size of the store's files. With zero, only the file systems do.
+	CapacityBytes uint64
+	// PackBytes is the size at which a pack is sealed. The default is 256 MiB, or less on a small store.
+	PackBytes uint64
+	// OnLoss is called after the store discarded corrupt or unreadable copies. It must not block.
+	OnLoss     func(Loss)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// PutOptions modifies a put.
+type PutOptions struct {
+	// UseReserve lets the put use half of the reserve. It is for restore, trimming and delete.
+	UseReserve bool
+}
+
+// StampedBlock is a block with the GC stamp to store it under.
+type StampedBlock struct {
+	block.Block
+	Stamp id.Generation
+}
+
+// Entry describes one stored block.
+type Entry struct {
+	Hash  block.Hash
+	Stamp id.Generation
+	// StoredSize is the encoded length and ContentSize the uncompressed length, in bytes.
+	StoredSize, ContentSize uint32
+}
+
+// HashRange is an inclusive range of hash prefixes.
+type HashRange struct {
+	First, Last uint64
+}
+
+// AllHashes contains every hash.
+var AllHashes = HashRange{Last: math.MaxUint64}
+
+// GetPrefix returns the top 64 bits of hash.
+func GetPrefix(hash block.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// Contains reports whether the prefix of hash is in r.
+func (r HashRange) Contains(hash block.Hash) bool {
+	prefix := GetPrefix(hash)
+	return r.First <= prefix && prefix <= r.Last
+}
+
+// Summary is an order-independent digest of a set of (hash, stamp) pairs. It is comparable with ==.
+type Summary struct {
+	Count uint64
+	// HashDigest covers the hashes alone and StampDigest the (hash, stamp) pairs.
+	HashDigest, StampDigest uint64
+}
+
+// Loss reports copies that the store no longer has.
+type Loss struct {
+	// Range contains every lost hash.
+	Range      HashRange
+	BlockCount uint64
+}
+
+// Totals counts a set of blocks.
+type Totals struct {
+	BlockCount uint64
+	// ContentBytes is their uncompressed size and StoredBytes their encoded size.
+	ContentBytes, StoredBytes uint64
+}
+
+// Usage is the state of a Store.
+type Usage struct {
+	Totals
+	// FileBytes is the size of all packs and of the index.
+	FileBytes uint64
+	// GarbageBytes is the part of the packs that Compact would free.
+	GarbageBytes uint64
+	// AvailableBytes is what ordinary puts can still use of CapacityBytes.
+	CapacityBytes, AvailableBytes uint64
+	// NearlyFull is the early warning. Full means that ordinary puts fail with ErrFull.
+	NearlyFull, Full bool
+	// Failure is empty unless calls fail with ErrUnavailable.
+	Failure string
+	Disks   []DiskStatus
+}
+
+// DiskStatus is the state of one of Config.Directories.
+type DiskStatus struct {
+	Directory string
+	// Failure is empty unless the disk is unreadable or its last write failed.
+	Failure string
+}
+
+// ScrubResult counts the records that Scrub read and the copies that it discarded.
+type ScrubResult struct {
+	VerifiedCount, CorruptCount uint64
+}
