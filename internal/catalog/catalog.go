@@ -1,0 +1,101 @@
+// Package catalog stores the cluster's metadata: volumes, pins, snapshots, the GC
+// state, and the record types of other packages.
+//
+// Invariants:
+//   - Reads and transactions are linearizable.
+//   - Every write is a compare-and-swap on the revisions of all records that its
+//     transaction read, so a duplicated or delayed request commits at most once.
+//   - A call waits for a quorum until its context ends. It then returns an error that
+//     matches both ErrUnavailable and the context's error, and its outcome is unknown.
+//   - The name and attachment indexes change in the same transaction as their volume.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// Catalog is typed access to a Store. It is safe for concurrent use.
+type Catalog struct {
+	store Store
+	// observedRevision is some revision that the store has reached.
+	observedRevision atomic.Int64
+	// cachedGCState saves publishers one read. Their commit validates it.
+	cachedGCState atomic.Pointer[Record[GCState]]
+
+	volumes     *Collection[Volume]
+	volumeNames *Collection[id.Volume]
+	attachments *Collection[AttachedVolume]
+	pins        *Collection[Pin]
+	snapshots   *Collection[Snapshot]
+	gcState     *Collection[GCState]
+}
+
+// New returns a Catalog on store.
+func New(store Store) *Catalog {
+	c := &Catalog{store: store}
+	c.volumes = NewCollection[Volume](c, "volume")
+	c.volumeNames = NewCollection[id.Volume](c, "volume-name")
+	c.attachments = NewCollection[AttachedVolume](c, "attachment")
+	c.pins = NewCollection[Pin](c, "pin")
+	c.snapshots = NewCollection[Snapshot](c, "snapshot")
+	c.gcState = NewCollection[GCState](c, "gc-state")
+	return c
+}
+
+// GrantLease creates a lease for Collection.WriteLeased.
+func (c *Catalog) GrantLease(ctx context.Context, timeToLive time.Duration) (Lease, error) {
+	return callUntilAvailable(ctx, func() (Lease, error) { return c.store.GrantLease(ctx, timeToLive) })
+}
+
+// RenewLease restarts the time to live of lease, or returns ErrLeaseExpired.
+func (c *Catalog) RenewLease(ctx context.Context, lease Lease) error {
+	return runUntilAvailable(ctx, func() error { return c.store.RenewLease(ctx, lease) })
+}
+
+// RevokeLease ends lease and deletes its records.
+func (c *Catalog) RevokeLease(ctx context.Context, lease Lease) error {
+	return runUntilAvailable(ctx, func() error { return c.store.RevokeLease(ctx, lease) })
+}
+
+func (c *Catalog) getEntry(ctx context.Context, key string) (Entry, error) {
+	return callUntilAvailable(ctx, func() (Entry, error) { return c.store.Get(ctx, key) })
+}
+
+// runUntilAvailable repeats operation while it returns ErrUnavailable. The delay
+// grows with the length of the outage, so that an election adds little latency and
+// a long outage causes little traffic.
+func runUntilAvailable(ctx context.Context, operation func() error) error {
+	start := time.Now()
+	for {
+		err := operation()
+		if !errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		delay := min(minRetryDelay+time.Since(start)/16, maxRetryDelay)
+		select {
+		case <-time.After(delay/2 + rand.N(delay)):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+	}
+}
+
+func callUntilAvailable[T any](ctx context.Context, operation func() (T, error)) (result T, err error) {
+	err = runUntilAvailable(ctx, func() (err error) {
+		result, err = operation()
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const gcStateKey = "current"
+
+// GCState is the garbage collector's position. Both fields start at zero and never decrease.
+type GCState struct {
+	// Generation is the stamp of new puts.
+	Generation id.Generation
+	// Floor is the lowest generation whose puts a new root may name.
+	Floor id.Generation
+}
+
+// Roots is everything that the garbage collector must retain, read at one revision.
+type Roots struct {
+	Revision  id.Revision
+	GCState   GCState
+	Volumes   []Volume
+	Pins      []Pin
+	Snapshots []Snapshot
+}
+
+// GetGCState returns the current GC state.
+func (c *Catalog) GetGCState(ctx context.Context) (GCState, error) {
+	record, err := c.gcState.Get(ctx, gcStateKey)
+	if errors.Is(err, ErrNotFound) {
+		return GCState{}, nil
+	}
+	return record.Value, err
+}
+
+// RaiseGeneration increases the generation by at least one. No two calls return the same generation.
+func (c *Catalog) RaiseGeneration(ctx context.Context, options ...Option) (GCState, error) {
+	record, err := c.gcState.Update(ctx, gcStateKey, func(state *GCState, _ bool) error {
+		state.Generation++
+		return nil
+	}, options...)
+	return record.Value, err
+}
+
+// RaiseFloor raises the floor to at least floor, which must not exceed the generation.
+func (c *Catalog) RaiseFloor(ctx context.Context, floor id.Generation, options ...Option) (GCState, error) {
+	record, err := c.gcState.Update(ctx, gcStateKey, func(state *GCState, _ bool) error {
+		if floor > state.Generation {
+			return fmt.Errorf("GC floor %d exceeds generation %d", floor, state.Generation)
+		}
+		state.Floor = max(state.Floor, floor)
+		return nil
+	}, options...)
+	return record.Value, err
+}
+
+// WatchGCState calls observe with the GC state, at once and after changes. It returns
+// as Collection.Watch does.
+func (c *Catalog) WatchGCState(ctx context.Context, observe func(GCState)) error {
+	return c.gcState.Watch(ctx, gcStateKey, func(records map[string]Record[GCState]) {
+		observe(records[gcStateKey].Value)
+	})
+}
+
+// RequireFloorAtMost fails the transaction with ErrBelowFloor if the floor exceeds generation.
+func RequireFloorAtMost(generation id.Generation) Option {
+	return func(tx *Transaction) error {
+		c := tx.catalog
+		if cached := c.cachedGCState.Load(); cached != nil {
+			if err := c.gcState.assumeRecord(tx, *cached); err != nil {
+				return err
+			}
+		}
+		record, _, err := c.gcState.Read(tx, gcStateKey)
+		if err != nil {
+			return err
+		}
+		c.cachedGCState.Store(&record)
+		if record.Value.Floor > generation {
+			return fmt.Errorf("%w: generation %d, floor %d", ErrBelowFloor, generation, record.Value.Floor)
+		}
+		return nil
+	}
+}
+
+// ListRoots reads all volumes, pins and snapshots at one revision, which is not older
+// than any commit that preceded the call.
+func (c *Catalog) ListRoots(ctx context.Context) (Roots, error) {
+	for {
+		if roots, err := c.readRoots(ctx); !errors.Is(err, ErrCompacted) {
+			return roots, err
+		}
+	}
+}
+
+func (c *Catalog) readRoots(ctx context.Context) (Roots, error) {
+	states, revision, err := c.gcState.listAtRevision(ctx, gcStateKey, 0)
+	if err != nil {
+		return Roots{}, err
+	}
+	volumes, _, volumesErr := c.volumes.listAtRevision(ctx, "", revision)
+	pins, _, pinsErr := c.pins.listAtRevision(ctx, "", revision)
+	snapshots, _, snapshotsErr := c.snapshots.listAtRevision(ctx, "", revision)
+	if err := errors.Join(volumesErr, pinsErr, snapshotsErr); err != nil {
+		return Roots{}, err
+	}
+	roots := Roots{Revision: revision, Volumes: convertVolumes(volumes), Pins: collectValues(pins), Snapshots: collectValues(snapshots)}
+	if len(states) > 0 {
+		roots.GCState = states[0].Value
+	}
+	return roots, nil
+}

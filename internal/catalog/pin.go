@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// PinPurpose names the operation that holds a pin.
+type PinPurpose string
+
+// The operations that hold pins.
+const (
+	PinRestore  PinPurpose = "restore"
+	PinClone    PinPurpose = "clone"
+	PinSnapshot PinPurpose = "snapshot"
+	PinRead     PinPurpose = "read"
+	PinMove     PinPurpose = "move"
+	PinImport   PinPurpose = "import"
+)
+
+// Pin is a root that the garbage collector must retain.
+type Pin struct {
+	ID      id.Pin
+	Root    block.Hash
+	Volume  id.Volume
+	Imports []id.Move `cbor:",omitempty"`
+	Purpose PinPurpose
+	// Owner is the process that needs the pin. It is zero for a pin that outlives processes.
+	Owner Member
+}
+
+// CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that
+// pin.Root is still retained, as RequireVolumeRoot, RequireSnapshot and RequirePin do.
+func (c *Catalog) CreatePin(ctx context.Context, pin Pin, options ...Option) (Pin, error) {
+	if pin.ID == 0 {
+		pin.ID = id.NewRandom[id.Pin]()
+	}
+	_, err := c.Transact(ctx, append([]Option{AddPin(pin)}, options...)...)
+	return pin, err
+}
+
+// PinVolume pins the current root of pin.Volume, and returns the completed pin with the
+// volume record that it was taken from.
+func (c *Catalog) PinVolume(ctx context.Context, pin Pin) (Pin, Volume, error) {
+	if pin.ID == 0 {
+		pin.ID = id.NewRandom[id.Pin]()
+	}
+	var volume Volume
+	_, err := c.Transact(ctx, func(tx *Transaction) (err error) {
+		if volume, err = c.readVolume(tx, Volume{ID: pin.Volume}); err != nil {
+			return err
+		}
+		pin.Root, pin.Imports = volume.Root, volume.Imports
+		return AddPin(pin)(tx)
+	})
+	return pin, volume, err
+}
+
+// GetPin returns a pin, or ErrNotFound.
+func (c *Catalog) GetPin(ctx context.Context, pinID id.Pin) (Pin, error) {
+	record, err := c.pins.Get(ctx, pinID.String())
+	return record.Value, err
+}
+
+// ListPins returns all pins.
+func (c *Catalog) ListPins(ctx context.Context) ([]Pin, error) {
+	records, err := c.pins.List(ctx, "")
+	return collectValues(records), err
+}
+
+// RemovePin deletes a pin, if it exists.
+func (c *Catalog) RemovePin(ctx context.Context, pinID id.Pin, options ...Option) error {
+	return c.pins.Delete(ctx, pinID.String(), options...)
+}
+
+// AddPin creates pin in the transaction.
+func AddPin(pin Pin) Option {
+	return func(tx *Transaction) error { return tx.catalog.pins.createRecord(tx, pin.ID.String(), pin) }
+}
+
+// RequirePin fails the transaction with ErrPinMissing unless the pin existed before it.
+func RequirePin(pinID id.Pin) Option {
+	return func(tx *Transaction) error {
+		entry, err := tx.readEntry(tx.catalog.pins.prefix + pinID.String())
+		if err == nil && entry.Revision == 0 {
+			return fmt.Errorf("%w: %s", ErrPinMissing, pinID)
+		}
+		return err
+	}
+}
+
+// DeletePin deletes a pin, if it exists, in the transaction.
+func DeletePin(pinID id.Pin) Option {
+	return func(tx *Transaction) error { return tx.catalog.pins.Remove(tx, pinID.String()) }
+}

@@ -1,0 +1,84 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// Snapshot is a named instant of a volume. Its root is a GC root.
+type Snapshot struct {
+	Volume    id.Volume
+	Name      string
+	Root      block.Hash
+	Time      clock.Timestamp
+	SizeBytes uint64
+	Imports   []id.Move `cbor:",omitempty"`
+}
+
+func getSnapshotKey(volumeID id.Volume, name string) string { return volumeID.String() + "/" + name }
+
+// CreateSnapshot stores snapshot, or returns ErrExists if its volume has one of that name.
+func (c *Catalog) CreateSnapshot(ctx context.Context, snapshot Snapshot, options ...Option) error {
+	_, err := c.Transact(ctx, append([]Option{AddSnapshot(snapshot)}, options...)...)
+	return err
+}
+
+// GetSnapshot returns a snapshot, or ErrNotFound.
+func (c *Catalog) GetSnapshot(ctx context.Context, volumeID id.Volume, name string) (Snapshot, error) {
+	record, err := c.snapshots.Get(ctx, getSnapshotKey(volumeID, name))
+	return record.Value, err
+}
+
+// ListSnapshots returns the snapshots of a volume or, if volumeID is zero, of all volumes.
+func (c *Catalog) ListSnapshots(ctx context.Context, volumeID id.Volume) ([]Snapshot, error) {
+	keyPrefix := ""
+	if volumeID != 0 {
+		keyPrefix = getSnapshotKey(volumeID, "")
+	}
+	records, err := c.snapshots.List(ctx, keyPrefix)
+	return collectValues(records), err
+}
+
+// UpdateSnapshot applies mutate to a snapshot, or returns ErrNotFound.
+func (c *Catalog) UpdateSnapshot(ctx context.Context, volumeID id.Volume, name string, mutate func(*Snapshot) error, options ...Option) error {
+	_, err := c.snapshots.Update(ctx, getSnapshotKey(volumeID, name), func(snapshot *Snapshot, exists bool) error {
+		if !exists {
+			return c.snapshots.wrapError(name, ErrNotFound)
+		}
+		return mutate(snapshot)
+	}, options...)
+	return err
+}
+
+// RemoveSnapshot deletes a snapshot, if it exists.
+func (c *Catalog) RemoveSnapshot(ctx context.Context, volumeID id.Volume, name string, options ...Option) error {
+	return c.snapshots.Delete(ctx, getSnapshotKey(volumeID, name), options...)
+}
+
+// AddSnapshot creates snapshot in the transaction.
+func AddSnapshot(snapshot Snapshot) Option {
+	return func(tx *Transaction) error {
+		return tx.catalog.snapshots.createRecord(tx, getSnapshotKey(snapshot.Volume, snapshot.Name), snapshot)
+	}
+}
+
+// RequireSnapshot fails the transaction with ErrNotFound or ErrRootChanged unless the
+// snapshot still exists with snapshot.Root.
+func RequireSnapshot(snapshot Snapshot) Option {
+	return func(tx *Transaction) error {
+		snapshots := tx.catalog.snapshots
+		record, exists, err := snapshots.Read(tx, getSnapshotKey(snapshot.Volume, snapshot.Name))
+		switch {
+		case err != nil:
+			return err
+		case !exists:
+			return snapshots.wrapError(snapshot.Name, ErrNotFound)
+		case record.Value.Root != snapshot.Root:
+			return snapshots.wrapError(snapshot.Name, ErrRootChanged)
+		}
+		return nil
+	}
+}

@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// Store is a linearizable, multi-version key-value store. A method that returns
+// ErrUnavailable may or may not have taken effect.
+type Store interface {
+	// Get returns the entry of key. The Revision of an absent key is zero.
+	Get(ctx context.Context, key string) (Entry, error)
+	// List returns one page of entries in key order, or ErrCompacted.
+	List(ctx context.Context, request ListRequest) (Page, error)
+	// Commit applies writes atomically if all conditions hold. The store may
+	// evaluate one call several times, also after the call has returned.
+	Commit(ctx context.Context, conditions []Condition, writes []Write) (Outcome, error)
+	// Watch delivers, in commit order, the changes under prefix after a revision.
+	// A deletion has a nil Value. Watch always returns an error.
+	Watch(ctx context.Context, prefix string, after id.Revision, deliver func([]Entry) error) error
+	// GrantLease creates a lease that expires unless it is renewed within timeToLive.
+	GrantLease(ctx context.Context, timeToLive time.Duration) (Lease, error)
+	// RenewLease restarts the time to live of lease, or returns ErrLeaseExpired.
+	RenewLease(ctx context.Context, lease Lease) error
+	// RevokeLease ends lease and deletes its keys. An expired lease is not an error.
+	RevokeLease(ctx context.Context, lease Lease) error
+}
+
+// Lease identifies a group of keys that are deleted when their owner stops renewing them.
+type Lease int64
+
+// Entry is a key with its value and the revision of its last change.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision id.Revision
+}
+
+// ListRequest selects at most Limit keys that start with Prefix and sort after After.
+type ListRequest struct {
+	Prefix string
+	After  string
+	Limit  int
+	// Revision is the revision to read at. Zero selects the newest.
+	Revision id.Revision
+}
+
+// Page is the result of a ListRequest.
+type Page struct {
+	Entries  []Entry
+	Revision id.Revision
+	HasMore  bool
+}
+
+// Condition requires that the last change of Key has exactly Revision or, with
+// AtMost, no greater revision. An absent key has revision zero.
+type Condition struct {
+	Key      string
+	Revision id.Revision
+	AtMost   bool
+}
+
+// Write sets Key to Value, or deletes Key if Value is nil.
+type Write struct {
+	Key   string
+	Value []byte
+	Lease Lease
+}
+
+// Outcome is the result of Store.Commit.
+type Outcome struct {
+	Committed bool
+	// Revision is the store's revision after the call.
+	Revision id.Revision
+	// Current holds, if Committed is false, the existing entries of all keys in
+	// the conditions and writes.
+	Current map[string]Entry
+}

@@ -1,0 +1,77 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// Volume is the catalog record of a volume. Field names are part of the stored format.
+type Volume struct {
+	ID id.Volume
+	// Name is unique in the cluster. A deleted volume keeps it until RemoveVolume.
+	Name string
+	// Revision is the revision of the record's last change. The catalog sets it.
+	Revision  id.Revision `cbor:"-"`
+	SizeBytes uint64
+	Retention time.Duration
+	Labels    map[string]string `cbor:",omitempty"`
+	CreatedAt clock.Timestamp
+	// EarliestTime is the oldest restorable instant.
+	EarliestTime clock.Timestamp
+	// DeletedAt is non-zero while the volume is deleted but recoverable.
+	DeletedAt clock.Timestamp `cbor:",omitempty"`
+	// Hold suspends trimming.
+	Hold bool `cbor:",omitempty"`
+
+	Epoch      id.Epoch
+	Attachment *Attachment `cbor:",omitempty"`
+	// LeaseOutstanding means that a writer may still hold a read lease.
+	LeaseOutstanding bool `cbor:",omitempty"`
+	// Segments is the unpublished part of the write log, oldest first.
+	Segments []Segment `cbor:",omitempty"`
+
+	Root              block.Hash
+	PublishedSequence id.Sequence
+	// PublishedTime is the instant through which Root is complete. All later stamps are greater.
+	PublishedTime clock.Timestamp
+	// Imports lists the moves whose blocks may still be remote.
+	Imports []id.Move `cbor:",omitempty"`
+	// Leaving is the move that is handing the volume to another cluster.
+	Leaving id.Move `cbor:",omitempty"`
+}
+
+// Attachment names the writer of a volume.
+type Attachment struct {
+	ID     id.Attachment
+	Node   id.Node
+	Boot   id.Boot
+	Device bool `cbor:",omitempty"`
+}
+
+// Member is one run of a node process.
+type Member struct {
+	Node id.Node
+	Boot id.Boot
+}
+
+// Segment is one segment of a volume's write log.
+type Segment struct {
+	ID      id.Segment
+	Epoch   id.Epoch
+	Members []Member
+	First   id.Sequence
+	Closed  bool `cbor:",omitempty"`
+	// End is the exclusive end of a closed segment.
+	End id.Sequence `cbor:",omitempty"`
+}
+
+// AttachedVolume is an entry of the index of attachments by node.
+type AttachedVolume struct {
+	Volume     id.Volume
+	Name       string
+	Epoch      id.Epoch
+	Attachment Attachment
+}

@@ -1,0 +1,158 @@
+// Package membership registers nodes in the catalog and tracks which of them are up.
+//
+// Invariants:
+//   - Liveness is a hint. No safety property may depend on Up or on SelectOwner.
+//   - The catalog records one boot ID per node name. A process that finds a newer
+//     one stops.
+//   - A Snapshot is immutable, and the last one stays available without the catalog.
+package membership
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// State is the administrative state of a node.
+type State uint8
+
+const (
+	// Active nodes receive new data.
+	Active State = iota
+	// Draining nodes hand over their data before they are removed.
+	Draining
+	// Destroyed nodes have lost their disks permanently, as declared by an administrator.
+	Destroyed
+)
+
+func (s State) String() string {
+	switch s {
+	case Active:
+		return "active"
+	case Draining:
+		return "draining"
+	case Destroyed:
+		return "destroyed"
+	}
+	return "unknown"
+}
+
+// Node describes one node of the cluster.
+type Node struct {
+	Name    id.Node
+	Address string
+	Zone    string
+	// Boot identifies the process that registered last.
+	Boot  id.Boot
+	Voter bool
+	Up    bool
+	// DownSince is the local time at which this process first saw the node down.
+	// It is zero while Up.
+	DownSince     time.Time
+	State         State
+	CapacityBytes uint64
+}
+
+// View provides the newest known membership.
+type View interface {
+	// GetSnapshot does not block and never returns nil.
+	GetSnapshot() *Snapshot
+	// Changed returns a channel that is closed at the next change. Call it before GetSnapshot.
+	Changed() <-chan struct{}
+}
+
+// Snapshot is the membership at one instant.
+type Snapshot struct {
+	nodes   []Node
+	indexes map[id.Node]int
+}
+
+// NewSnapshot returns a snapshot of a copy of nodes.
+func NewSnapshot(nodes []Node) *Snapshot {
+	s := &Snapshot{nodes: slices.Clone(nodes), indexes: make(map[id.Node]int, len(nodes))}
+	slices.SortFunc(s.nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	for index, node := range s.nodes {
+		s.indexes[node.Name] = index
+	}
+	return s
+}
+
+// GetNode returns the node called name.
+func (s *Snapshot) GetNode(name id.Node) (node Node, exists bool) {
+	index, exists := s.indexes[name]
+	if !exists {
+		return Node{}, false
+	}
+	return s.nodes[index], true
+}
+
+// ListNodes returns a copy of all nodes, in any state, sorted by name.
+func (s *Snapshot) ListNodes() []Node { return slices.Clone(s.nodes) }
+
+// ListVoters returns the sorted names of the voters that are not destroyed.
+func (s *Snapshot) ListVoters() []id.Node {
+	var voters []id.Node
+	for _, node := range s.nodes {
+		if node.Voter && node.State != Destroyed {
+			voters = append(voters, node.Name)
+		}
+	}
+	return voters
+}
+
+// SelectOwner assigns key to one of the nodes that are up, by rendezvous hashing.
+// It returns the empty name if no node is up.
+func (s *Snapshot) SelectOwner(key uint64) id.Node {
+	var owner id.Node
+	var highestScore uint64
+	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), key)
+	for _, node := range s.nodes {
+		if !node.Up {
+			continue
+		}
+		if score := xxhash.Sum64(append(input, node.Name...)); score >= highestScore {
+			owner, highestScore = node.Name, score
+		}
+	}
+	return owner
+}
+
+// Publisher is a View whose owner supplies the snapshots.
+type Publisher struct {
+	snapshot atomic.Pointer[Snapshot]
+	mutex    sync.Mutex
+	changed  chan struct{}
+}
+
+// NewPublisher returns a Publisher with an initial snapshot.
+func NewPublisher(initial *Snapshot) *Publisher {
+	p := &Publisher{changed: make(chan struct{})}
+	p.snapshot.Store(initial)
+	return p
+}
+
+// GetSnapshot implements View.
+func (p *Publisher) GetSnapshot() *Snapshot { return p.snapshot.Load() }
+
+// Changed implements View.
+func (p *Publisher) Changed() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.changed
+}
+
+// PublishSnapshot replaces the snapshot and signals the change.
+func (p *Publisher) PublishSnapshot(snapshot *Snapshot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.snapshot.Store(snapshot)
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
