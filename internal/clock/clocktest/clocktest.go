@@ -1,0 +1,67 @@
+// Package clocktest provides clocks for tests. All are safe for concurrent use.
+package clocktest
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/clock"
+)
+
+// Exact is a clock.Cluster that reads the system's wall clock, with no error bound.
+type Exact struct{}
+
+// ReadInterval implements clock.Cluster.
+func (Exact) ReadInterval() clock.Interval { return readExactInterval(clock.System{}) }
+
+func readExactInterval(local clock.Local) clock.Interval {
+	now := local.ReadWall()
+	return clock.Interval{Earliest: now, Latest: now}
+}
+
+// Manual is a clock.Local and clock.Cluster that moves only on request.
+type Manual struct {
+	monotonic, wall atomic.Int64
+}
+
+// NewManual returns a clock whose wall time is start.
+func NewManual(start clock.Timestamp) *Manual {
+	manual := &Manual{}
+	manual.wall.Store(int64(start))
+	return manual
+}
+
+// Advance moves both the monotonic and the wall clock forward.
+func (m *Manual) Advance(duration time.Duration) {
+	m.monotonic.Add(int64(duration))
+	m.StepWall(duration)
+}
+
+// StepWall moves the wall clock alone, in either direction.
+func (m *Manual) StepWall(step time.Duration) { m.wall.Add(int64(step)) }
+
+// ReadMonotonic implements clock.Local.
+func (m *Manual) ReadMonotonic() clock.Monotonic { return clock.Monotonic(m.monotonic.Load()) }
+
+// ReadWall implements clock.Local.
+func (m *Manual) ReadWall() clock.Timestamp { return clock.Timestamp(m.wall.Load()) }
+
+// ReadInterval implements clock.Cluster.
+func (m *Manual) ReadInterval() clock.Interval { return readExactInterval(m) }
+
+// Shifted is a clock.Local and clock.Cluster that runs with the system's clocks,
+// plus what Advance and StepWall have added. The zero value is ready for use.
+type Shifted struct {
+	Manual
+}
+
+// ReadMonotonic implements clock.Local.
+func (s *Shifted) ReadMonotonic() clock.Monotonic {
+	return clock.System{}.ReadMonotonic() + s.Manual.ReadMonotonic()
+}
+
+// ReadWall implements clock.Local.
+func (s *Shifted) ReadWall() clock.Timestamp { return clock.System{}.ReadWall() + s.Manual.ReadWall() }
+
+// ReadInterval implements clock.Cluster.
+func (s *Shifted) ReadInterval() clock.Interval { return readExactInterval(s) }

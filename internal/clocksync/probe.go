@@ -1,0 +1,42 @@
+package clocksync
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+const timestampSize = 8
+
+var probeMethod = transport.Method{Code: 0x0001, Lane: transport.LaneRead, Name: "clock.probe"}
+
+// RegisterServer makes endpoint answer probes with its wall clock. Every node
+// registers, because any node can become a voter.
+func RegisterServer(endpoint *transport.Endpoint, local clock.Local) {
+	endpoint.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder transport.Responder) {
+		responder.Reply(binary.LittleEndian.AppendUint64(nil, uint64(local.ReadWall())))
+	})
+}
+
+// probeVoter measures one round trip. The voter read its clock at some instant
+// between the send and the receive, which bounds the offset on both sides.
+func (t *Tracker) probeVoter(ctx context.Context, voter id.Node) (estimate, error) {
+	sentAt := t.config.Local.ReadMonotonic()
+	reply, err := t.config.Endpoint.Call(ctx, voter, probeMethod)
+	receivedAt := t.config.Local.ReadMonotonic()
+	if err != nil {
+		return estimate{}, err
+	}
+	if len(reply) != timestampSize {
+		return estimate{}, fmt.Errorf("clock reply from %s has %d bytes, expected %d", voter, len(reply), timestampSize)
+	}
+	wall := clock.Timestamp(binary.LittleEndian.Uint64(reply))
+	return estimate{
+		interval:   clock.Interval{Earliest: wall, Latest: wall.Add(receivedAt.Sub(sentAt))},
+		measuredAt: receivedAt,
+	}, nil
+}

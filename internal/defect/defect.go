@@ -1,0 +1,18 @@
+// Package defect removes single safety rules on request, so that tests can show
+// that each removal is detected.
+//
+// Invariant: without the build tag "defects", IsEnabled is the constant false and
+// the compiler removes every guarded branch.
+package defect
+
+// Name identifies a seeded defect. It is the value of VARVE_DEFECT that enables it.
+type Name string
+
+// Defects of the write log and of restores.
+const (
+	AcknowledgeAtTwoCopies Name = "acknowledge-at-two-copies"
+	SkipLogSync            Name = "skip-log-sync"
+	SkipSeal               Name = "skip-seal"
+	SkipLease              Name = "skip-lease"
+	RestoreOffByOne        Name = "restore-off-by-one"
+)

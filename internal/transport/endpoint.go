@@ -1,0 +1,208 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// Lane selects one of the connections to a peer, so that large transfers do not
+// delay small ones.
+type Lane uint8
+
+// The lanes.
+const (
+	LaneLog  Lane = iota // Log appends.
+	LaneRead             // Other small, urgent requests.
+	LaneBulk             // Background transfers.
+)
+
+// Method describes one kind of request.
+type Method struct {
+	Code uint16
+	Lane Lane
+	Name string
+}
+
+// Handler serves a request on its own goroutine. ctx ends when the caller cancels
+// or disconnects. body is valid until the handler returns; the reply may alias it.
+type Handler func(ctx context.Context, from id.Node, body []byte) ([]byte, error)
+
+// InlineHandler serves a request on the connection's reader goroutine, and must
+// not block. body is valid only during the call.
+type InlineHandler func(from id.Node, body []byte, responder Responder)
+
+// Config configures an Endpoint.
+type Config struct {
+	Self id.Node
+	// Dial connects to a peer. Connections from DialTLS have the lowest latency.
+	Dial   func(ctx context.Context, peer id.Node) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+type route struct {
+	peer id.Node
+	lane Lane
+}
+
+// Endpoint sends and serves the requests of one node. It connects on first use.
+type Endpoint struct {
+	config          Config
+	lifetime        context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	handlers        sync.Map // From method code to Handler or InlineHandler.
+	connectionCount atomic.Int64
+
+	mutex  sync.RWMutex // Also orders the start of goroutines before Close.
+	routes map[route]*outbound
+}
+
+// NewEndpoint returns an endpoint with no handlers.
+func NewEndpoint(config Config) *Endpoint {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}}
+}
+
+// GetSelf returns the name of the endpoint's node.
+func (e *Endpoint) GetSelf() id.Node { return e.config.Self }
+
+// CountConnections returns the number of open connections in both directions.
+func (e *Endpoint) CountConnections() int { return int(e.connectionCount.Load()) }
+
+// Handle registers the handler of method.
+func (e *Endpoint) Handle(method Method, handler Handler) { e.registerHandler(method, handler) }
+
+// HandleInline registers the non-blocking handler of method.
+func (e *Endpoint) HandleInline(method Method, handler InlineHandler) {
+	e.registerHandler(method, handler)
+}
+
+func (e *Endpoint) registerHandler(method Method, handler any) {
+	if _, exists := e.handlers.LoadOrStore(method.Code, handler); exists {
+		panic(fmt.Sprintf("code %#04x of method %s is registered twice", method.Code, method.Name))
+	}
+}
+
+// Serve accepts connections until the listener fails. After Close it closes the
+// listener and returns nil.
+func (e *Endpoint) Serve(listener net.Listener) error {
+	defer context.AfterFunc(e.lifetime, func() { _ = listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		if err == nil {
+			e.ServeConn(conn)
+			continue
+		}
+		if e.lifetime.Err() != nil {
+			return nil
+		}
+		return fmt.Errorf("accept connection: %w", err)
+	}
+}
+
+// ServeConn serves the requests of one accepted connection in the background.
+func (e *Endpoint) ServeConn(conn net.Conn) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if e.lifetime.Err() != nil {
+		_ = conn.Close()
+		return
+	}
+	e.goroutines.Go(func() {
+		ctx, cancel := context.WithCancel(e.lifetime)
+		defer cancel()
+		stream := newStream()
+		defer e.attachStream(stream, conn)()
+		server := newInbound(e, stream)
+		for {
+			header, body, err := stream.reader.readFrame()
+			if err != nil {
+				e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)
+				return
+			}
+			server.handleFrame(ctx, header, body)
+		}
+	})
+}
+
+// attachStream connects stream until the endpoint closes or detach is called.
+func (e *Endpoint) attachStream(stream *stream, conn net.Conn) (detach func()) {
+	stream.connect(conn)
+	e.connectionCount.Add(1)
+	stop := context.AfterFunc(e.lifetime, stream.close)
+	return func() {
+		stop()
+		stream.close()
+		e.connectionCount.Add(-1)
+	}
+}
+
+// Close fails all outstanding calls, and waits for all handlers and callbacks.
+func (e *Endpoint) Close() {
+	e.mutex.Lock()
+	e.cancel()
+	e.mutex.Unlock()
+	e.goroutines.Wait()
+}
+
+func (e *Endpoint) getOutbound(key route) (*outbound, error) {
+	e.mutex.RLock()
+	known := e.routes[key]
+	e.mutex.RUnlock()
+	if known != nil && !known.needsRedial() {
+		return known, nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	switch {
+	case e.lifetime.Err() != nil:
+		return nil, newUnreachableError(key.peer, errEndpointClosed)
+	case e.routes[key] != known: // Another caller has connected.
+	case key.peer == e.config.Self:
+		e.routes[key] = e.connectLoopback()
+	default:
+		e.routes[key] = e.connectPeer(key.peer)
+	}
+	return e.routes[key], nil
+}
+
+// connectPeer returns a connection that queues requests while it dials.
+func (e *Endpoint) connectPeer(peer id.Node) *outbound {
+	stream := newStream()
+	_ = stream.writeFrame(frameHeader{kind: frameHello}, [][]byte{[]byte(e.config.Self)}, unlimited)
+	caller := newOutbound(stream)
+	caller.watchdog = &watchdog{stream: stream, hasOutstandingCalls: caller.hasOutstandingCalls}
+	e.goroutines.Go(func() {
+		err := e.receiveReplies(peer, stream, caller)
+		e.config.Logger.Debug("outbound connection ended", "peer", peer, "error", err)
+		caller.fail(newUnreachableError(peer, err))
+	})
+	return caller
+}
+
+// receiveReplies dials peer and completes calls until the connection fails.
+func (e *Endpoint) receiveReplies(peer id.Node, stream *stream, caller *outbound) error {
+	ctx, cancel := context.WithTimeout(e.lifetime, maxSilentIntervals*pingInterval)
+	conn, err := e.config.Dial(ctx, peer)
+	cancel()
+	if err != nil {
+		return err
+	}
+	defer e.attachStream(stream, conn)()
+	for {
+		header, body, err := stream.reader.readFrame()
+		if err != nil {
+			return err
+		}
+		caller.handleFrame(header, body.Bytes)
+		body.Release()
+	}
+}

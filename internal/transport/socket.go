@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/bufferpool"
+)
+
+const (
+	connectTimeout   = 2500 * time.Millisecond
+	handshakeTimeout = 15 * time.Second
+)
+
+// socket lies below TLS. A tls.Conn cannot resume a partial write, so a socket
+// can capture the ciphertext instead and write it afterwards: without blocking,
+// and with one system call for many TLS records.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+
+	mutex    sync.Mutex
+	captured *bufferpool.Buffer // Non-nil from startCapture until all of it is written.
+}
+
+// wrapSocket returns conn itself if it has no file descriptor.
+func wrapSocket(conn net.Conn) net.Conn {
+	if system, ok := conn.(syscall.Conn); ok {
+		if raw, err := system.SyscallConn(); err == nil {
+			return &socket{Conn: conn, raw: raw}
+		}
+	}
+	return conn
+}
+
+// DialTLS connects to address and completes the TLS handshake.
+func DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout}
+	conn, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	secured := tls.Client(wrapSocket(conn), config)
+	if err := completeHandshake(ctx, secured); err != nil {
+		return nil, err
+	}
+	return secured, nil
+}
+
+// completeHandshake closes conn if the handshake fails.
+func completeHandshake(ctx context.Context, conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if err != nil {
+		_ = conn.Close()
+	}
+	return err
+}
+
+func (s *socket) startCapture(expectedLength int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.captured = bufferpool.Get(expectedLength)
+	s.captured.Bytes = s.captured.Bytes[:0]
+}
+
+func (s *socket) Write(ciphertext []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.captured == nil {
+		return s.Conn.Write(ciphertext)
+	}
+	s.captured.Append(ciphertext)
+	return len(ciphertext), nil
+}
+
+// tryFlush writes what the kernel accepts at once, and reports whether that was
+// everything. After false, flush writes the remainder or reports the error.
+func (s *socket) tryFlush() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.raw.Write(s.writeWithoutBlocking) != nil || len(s.captured.Bytes) > 0 {
+		return false
+	}
+	s.endCapture()
+	return true
+}
+
+func (s *socket) writeWithoutBlocking(descriptor uintptr) bool {
+	pending := s.captured.Bytes
+	if written, err := unix.Write(int(descriptor), pending); err == nil {
+		s.captured.Bytes = pending[:copy(pending, pending[written:])]
+	}
+	return true
+}
+
+// flush blocks until the captured ciphertext, if there is any, is written.
+func (s *socket) flush() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.captured == nil {
+		return nil
+	}
+	defer s.endCapture()
+	_, err := s.Conn.Write(s.captured.Bytes)
+	return err
+}
+
+func (s *socket) endCapture() {
+	s.captured.Release()
+	s.captured = nil
+}
