@@ -1,0 +1,173 @@
+// Package nbd implements a server and a client of the Network Block Device protocol.
+//
+// Invariants of the server:
+//   - The writes, trims and write-zeroes of a connection reach the Backend in the order sent,
+//     each as one call, and only after the whole request was received and validated.
+//   - A write is acknowledged only after the Backend reported it durable, so flush and FUA need no work.
+//   - A Backend's completion callback never blocks, whatever the client does.
+//   - Memory is bounded per connection, and so is the number of connections.
+package nbd
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+const (
+	maxConnections   = 256
+	handshakeTimeout = time.Minute
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Backend is the storage behind an export. The server passes it only non-empty ranges inside
+// the export. An error that wraps syscall.ENOSPC or syscall.ESHUTDOWN keeps that code on
+// the wire; others become EIO.
+type Backend interface {
+	// GetSize returns the size in bytes. It may grow. It is called for each request.
+	GetSize() uint64
+	// IsReadOnly reports whether the server must refuse all changes.
+	IsReadOnly() bool
+	// StartWrite sequences a write in call order. data is valid only during the call. It blocks
+	// only for backpressure, after dispatching. done runs once, when the write is durable or
+	// has failed, and does not block.
+	StartWrite(offset block.Offset, data []byte, done func(error))
+	// StartZero is StartWrite for a range of zeros.
+	StartZero(offset block.Offset, length uint64, done func(error))
+	// Dispatch submits the writes that were started. The server calls it before it waits.
+	Dispatch()
+	// Read fills all of buffer. Calls are concurrent.
+	Read(ctx context.Context, offset block.Offset, buffer []byte) error
+	// ListExtents visits consecutive extents from offset until visit returns false.
+	// An extent that is not allocated reads as zeros.
+	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
+}
+
+// Options configures a Server. The zero value is valid.
+type Options struct {
+	// ExportName is the name that the server lists. The empty name always selects the export too.
+	ExportName string
+	Logger     *slog.Logger
+	// Metrics is shared by all servers of a process.
+	Metrics *Metrics
+}
+
+// Server serves one export.
+type Server struct {
+	backend Backend
+	options Options
+
+	mutex           sync.Mutex
+	closed          bool
+	closers         map[io.Closer]struct{} // listeners and connections
+	connectionSlots chan struct{}
+}
+
+// NewServer returns a server that exports backend.
+func NewServer(backend Backend, options Options) *Server {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.Metrics == nil {
+		options.Metrics = NewMetrics(nil)
+	}
+	return &Server{
+		backend:         backend,
+		options:         options,
+		closers:         make(map[io.Closer]struct{}),
+		connectionSlots: make(chan struct{}, maxConnections),
+	}
+}
+
+// Serve accepts connections and closes listener when it returns. After Close it returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	defer s.closeAndUnregister(listener)
+	if !s.registerCloser(listener) {
+		return nil
+	}
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.isClosed():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // For example EMFILE, which must not end the export.
+			s.options.Logger.Warn("NBD accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close closes the listeners and connections and cancels reads. It does not wait for Backend
+// calls in progress, because a write under backpressure returns only when the Backend ends it.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closed = true
+	var failures []error
+	for closer := range s.closers {
+		if err := closer.Close(); !errors.Is(err, net.ErrClosed) {
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	select {
+	case s.connectionSlots <- struct{}{}:
+		go func() {
+			defer func() { <-s.connectionSlots }()
+			s.serveConnection(socket)
+		}()
+	default:
+		s.options.Logger.Warn("NBD connection refused at the connection limit", "limit", maxConnections)
+		_ = socket.Close()
+	}
+}
+
+func (s *Server) serveConnection(socket net.Conn) {
+	c := newConnection(socket, s.backend, s.options.Metrics)
+	defer s.closeAndUnregister(c)
+	if !s.registerCloser(c) {
+		return
+	}
+	s.options.Metrics.connections.Inc()
+	defer s.options.Metrics.connections.Dec()
+
+	if err := c.serve(s.options.ExportName); errors.Is(err, ErrProtocol) {
+		s.options.Logger.Warn("NBD connection closed", "error", err)
+	} else if err != nil {
+		s.options.Logger.Debug("NBD connection closed", "error", err)
+	}
+}
+
+func (s *Server) isClosed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closed
+}
+
+// registerCloser makes Close close closer. It returns false if the server is already closed.
+func (s *Server) registerCloser(closer io.Closer) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closers[closer] = struct{}{}
+	return !s.closed
+}
+
+func (s *Server) closeAndUnregister(closer io.Closer) {
+	_ = closer.Close() // Close may have closed it already.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.closers, closer)
+}
