@@ -1,0 +1,148 @@
+// Package client is the Go client of the public API.
+//
+// Invariants:
+//   - A request goes only to a node that has recently answered a ping, and it
+//     moves to another node when that one stops answering.
+//   - A request that fences a writer carries a precondition, so a copy that a
+//     paused node executes later changes nothing.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	retryDelay      = 50 * time.Millisecond
+	maxResponseSize = 64 << 20
+)
+
+var connectParameters = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: time.Second},
+	MinConnectTimeout: 10 * time.Second,
+}
+
+// Client calls one cluster. It is safe for concurrent use. Calls are repeated
+// until their context ends while no node is available; errors are gRPC statuses.
+//
+// Client implements grpc.ClientConnInterface, so any generated client works on it.
+type Client struct {
+	varvev1.VolumeServiceClient
+	varvev1.SnapshotServiceClient
+	varvev1.BlockServiceClient
+	varvev1.ClusterServiceClient
+
+	cluster   string
+	endpoints []*grpc.ClientConn
+	// lastReady is the most recent ping that found a ready node.
+	lastReady atomic.Pointer[pingResult]
+}
+
+// New returns a client of cluster. It connects on first use.
+func New(cluster config.Cluster) (*Client, error) {
+	tlsConfig, err := cluster.Credential.NewClientConfig(pki.ServiceAPI)
+	if err != nil {
+		return nil, err
+	}
+	if len(cluster.Endpoints) == 0 {
+		return nil, fmt.Errorf("cluster %q has no endpoints", cluster.Name)
+	}
+	c := &Client{cluster: cluster.Name}
+	for _, address := range cluster.Endpoints {
+		endpoint, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+			grpc.WithAuthority(tlsConfig.ServerName),
+			grpc.WithNoProxy(),
+			grpc.WithConnectParams(connectParameters),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("endpoint %s: %w", address, err), c.Close())
+		}
+		c.endpoints = append(c.endpoints, endpoint)
+	}
+	c.VolumeServiceClient = varvev1.NewVolumeServiceClient(c)
+	c.SnapshotServiceClient = varvev1.NewSnapshotServiceClient(c)
+	c.BlockServiceClient = varvev1.NewBlockServiceClient(c)
+	c.ClusterServiceClient = varvev1.NewClusterServiceClient(c)
+	return c, nil
+}
+
+// Close closes all connections.
+func (c *Client) Close() error {
+	var errs []error
+	for _, endpoint := range c.endpoints {
+		errs = append(errs, endpoint.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	var lastFailure error
+	for {
+		err := c.invokeOnce(ctx, method, request, response, options)
+		switch status.Code(err) {
+		case codes.Unavailable:
+			lastFailure = err
+			c.lastReady.Store(nil)
+			if retry.Sleep(ctx, retryDelay) != nil {
+				return c.newInterruptionError(status.FromContextError(ctx.Err()).Code(), lastFailure)
+			}
+		case codes.DeadlineExceeded, codes.Canceled:
+			return c.newInterruptionError(status.Code(err), lastFailure)
+		default:
+			return err
+		}
+	}
+}
+
+// NewStream implements grpc.ClientConnInterface. A stream stays on the node where it started.
+func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	selected, err := c.selectEndpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return selected.endpoint.NewStream(ctx, description, method, options...)
+}
+
+func (c *Client) invokeOnce(ctx context.Context, method string, request, response any, options []grpc.CallOption) error {
+	selected, err := c.selectEndpoint(ctx)
+	if err != nil {
+		return err
+	}
+	callCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(c.waitForFailover(callCtx, selected)) }()
+
+	err = selected.endpoint.Invoke(callCtx, method, request, response, options...)
+	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {
+		return cause
+	}
+	return err
+}
+
+func (c *Client) newInterruptionError(code codes.Code, lastFailure error) error {
+	if lastFailure != nil {
+		return status.Errorf(code, "cluster %q is unavailable: %s; check its nodes with `varve cluster status`",
+			c.cluster, status.Convert(lastFailure).Message())
+	}
+	if code == codes.Canceled {
+		return status.Error(code, "the request was interrupted and may have taken effect; it is safe to repeat")
+	}
+	return status.Errorf(code, "cluster %q did not finish the request before the timeout; "+
+		"check `varve cluster status`, then repeat the request with a longer timeout", c.cluster)
+}

@@ -1,0 +1,22 @@
+package id
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+)
+
+// ErrInvalidName is returned for a name that ValidateName rejects.
+var ErrInvalidName = errors.New("invalid name")
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,252}$`)
+
+// ValidateName checks the name of a cluster, node, zone, volume or snapshot.
+// A valid name is safe as a path element and as a command-line argument.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%w %.300q: use 1 to 253 lower-case letters, digits, '-' and '.', starting with a letter or digit",
+			ErrInvalidName, name)
+	}
+	return nil
+}
