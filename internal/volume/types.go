@@ -1,0 +1,221 @@
+package volume
+
+import (
+	"context"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// Backend is the block device of one attachment.
+type Backend interface {
+	GetSize() uint64
+	IsReadOnly() bool
+	// StartWrite sequences a write in call order. data is valid only during the call.
+	// done runs once, when the write is durable or has failed, and must not block.
+	StartWrite(offset block.Offset, data []byte, done func(error))
+	// StartZero is StartWrite for a range of zeros.
+	StartZero(offset block.Offset, length uint64, done func(error))
+	// Dispatch sends the started writes.
+	Dispatch()
+	Read(ctx context.Context, offset block.Offset, buffer []byte) error
+	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
+}
+
+// Exporter makes a Backend reachable for clients on this node.
+type Exporter interface {
+	Export(Export, Backend) (ExportInfo, error)
+	// Unexport ends an attachment for good. The Manager does not call it on Close,
+	// because attachments survive a restart of the node.
+	Unexport(id.Attachment)
+}
+
+// Export describes an attachment to the Exporter.
+type Export struct {
+	Attachment id.Attachment
+	Name       string
+	Device     bool
+}
+
+// ExportInfo tells a client how to reach an attachment.
+type ExportInfo struct {
+	URI    string
+	Device string
+}
+
+// Info describes a volume.
+type Info struct {
+	ID        id.Volume
+	Name      string
+	SizeBytes uint64
+	Retention time.Duration
+	Labels    map[string]string
+	Hold      bool
+	CreatedAt clock.Timestamp
+	// EarliestTime is the oldest restorable instant.
+	EarliestTime clock.Timestamp
+	// DeletedAt is zero unless the volume is deleted and still recoverable.
+	DeletedAt clock.Timestamp
+	Epoch     id.Epoch
+	// AttachedNode is empty for a detached volume.
+	AttachedNode id.Node
+	// LogNodes are the members of the newest open log segment.
+	LogNodes []id.Node
+	// Hydrated is false while blocks may still be in another cluster only.
+	Hydrated bool
+}
+
+// Instant selects a state of a volume. At most one field is set; the zero value is the present.
+type Instant struct {
+	Time     clock.Timestamp
+	Snapshot string
+}
+
+// Precondition makes a delayed duplicate of a request harmless. The request fails with
+// ErrPreconditionFailed unless the volume has this ID and Epoch. The zero value always holds.
+type Precondition struct {
+	Volume id.Volume
+	Epoch  id.Epoch
+}
+
+// CreateRequest holds the parameters of Manager.Create.
+type CreateRequest struct {
+	Name string
+	// SizeBytes is rounded up to a multiple of block.Size.
+	SizeBytes uint64
+	// Retention defaults to DefaultRetention.
+	Retention time.Duration
+	Labels    map[string]string
+}
+
+// CloneRequest holds the parameters of Manager.Clone.
+type CloneRequest struct {
+	Source string
+	Name   string
+	At     Instant
+	// SizeBytes defaults to the size of Source at the instant, and may not be smaller.
+	SizeBytes uint64
+	// Retention defaults to the retention of Source.
+	Retention time.Duration
+	Labels    map[string]string
+}
+
+// ListRequest holds the parameters of Manager.List.
+type ListRequest struct {
+	// Selector lists labels that a volume must all have.
+	Selector       map[string]string
+	IncludeDeleted bool
+}
+
+// AttachRequest holds the parameters of Manager.Attach.
+type AttachRequest struct {
+	Name string
+	// Node defaults to the node of the present attachment if it is up and Force is
+	// false, and otherwise to the node that receives the request.
+	Node id.Node
+	// Force fences the present writer, also one on Node, and makes a new attachment.
+	Force        bool
+	Device       bool
+	Precondition Precondition
+}
+
+// AttachAtRequest holds the parameters of Manager.AttachAt.
+type AttachAtRequest struct {
+	Name string
+	At   Instant
+	// Node defaults to the node that receives the request.
+	Node   id.Node
+	Device bool
+}
+
+// Attachment describes an exported writer or read-only view.
+type Attachment struct {
+	ExportInfo
+	ID   id.Attachment
+	Node id.Node
+	// Epoch is zero for a read-only view.
+	Epoch id.Epoch
+	// Time is the instant of a read-only view, and zero for a writer.
+	Time clock.Timestamp
+}
+
+// DetachRequest holds the parameters of Manager.Detach.
+type DetachRequest struct {
+	Name string
+	// Node, if set, makes the request do nothing unless the volume is attached there.
+	Node         id.Node
+	Precondition Precondition
+}
+
+// DeleteRequest holds the parameters of Manager.Delete.
+type DeleteRequest struct {
+	Name string
+	// Force fences the writer of an attached volume.
+	Force        bool
+	Precondition Precondition
+}
+
+// RestoreRequest holds the parameters of Manager.Restore.
+type RestoreRequest struct {
+	Names []string
+	To    Instant
+	// Force fences the writers of attached volumes.
+	Force bool
+	// DryRun validates the request and counts ChangedBytes, but restores and fences nothing.
+	DryRun bool
+	// Preconditions are optional, by volume name.
+	Preconditions map[string]Precondition
+	// OnResult, if set, reports each volume as it completes. Calls are serialized.
+	OnResult func(RestoreResult)
+}
+
+// RestoreResult is the outcome of a restore for one volume.
+type RestoreResult struct {
+	Name       string
+	RestoredTo clock.Timestamp
+	// UndoTime is the last instant of the state that the restore replaced.
+	UndoTime clock.Timestamp
+	// ChangedBytes is set by a dry run only.
+	ChangedBytes uint64
+	Err          error
+}
+
+// Snapshot describes a named instant of a volume.
+type Snapshot struct {
+	Volume    string
+	Name      string
+	Time      clock.Timestamp
+	SizeBytes uint64
+}
+
+// Mapping is the result of Manager.Map.
+type Mapping struct {
+	// Hash is zero for a block that reads as zeros.
+	Hash block.Hash
+	Time clock.Timestamp
+}
+
+// HistoryRequest holds the parameters of Manager.ReadHistory.
+type HistoryRequest struct {
+	Name string
+	// From defaults to the earliest retained instant, and To to the present.
+	From, To clock.Timestamp
+	// Bucket defaults to a sixtieth of the range, rounded up to whole seconds.
+	Bucket time.Duration
+}
+
+// History is the write activity and the events of a volume in [From, To).
+type History struct {
+	timeindex.History
+	From, To clock.Timestamp
+	Bucket   time.Duration
+}
+
+// Range is a range of bytes in a volume.
+type Range struct {
+	Offset block.Offset
+	Length uint64
+}
