@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
 // Limits of one connection.
@@ -196,9 +197,9 @@ func (c *connection) receiveWrite(r *request) (err error) {
 	if r.length <= receiveBufferSize {
 		data, err = consumeBytes(c.reader, int(r.length))
 	} else {
-		buffer := acquireBuffer(int(r.length))
-		defer releaseBuffer(buffer)
-		data = *buffer
+		buffer := bufferpool.Get(int(r.length))
+		defer buffer.Release()
+		data = buffer.Bytes
 		_, err = io.ReadFull(c.reader, data)
 	}
 	if err != nil {

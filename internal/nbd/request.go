@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
 const (
@@ -22,7 +23,7 @@ type request struct {
 	completeWriteFunc func(error) // completeWrite, bound once
 	reply             message
 	replyHeader       [chunkHeaderSize + 8]byte
-	payload           *[]byte // counted in connection.readMemory
+	payload           *bufferpool.Buffer // counted in connection.readMemory
 }
 
 func newRequest(c *connection) *request {
@@ -33,8 +34,8 @@ func newRequest(c *connection) *request {
 
 func (r *request) releaseResources() {
 	if r.payload != nil {
-		r.connection.readMemory.Release(int64(cap(*r.payload)))
-		releaseBuffer(r.payload)
+		r.connection.readMemory.Release(int64(len(r.payload.Bytes)))
+		r.payload.Release()
 	}
 	r.payload, r.reply.parts = nil, [2][]byte{}
 	r.connection.freeRequests <- r
@@ -42,11 +43,11 @@ func (r *request) releaseResources() {
 
 // acquirePayload waits for the connection's memory budget and returns a reply buffer.
 func (r *request) acquirePayload(length int) ([]byte, error) {
-	if err := r.connection.readMemory.Acquire(r.connection.ctx, 1<<getBufferShift(length)); err != nil {
+	if err := r.connection.readMemory.Acquire(r.connection.ctx, int64(length)); err != nil {
 		return nil, err
 	}
-	r.payload = acquireBuffer(length)
-	return *r.payload, nil
+	r.payload = bufferpool.Get(length)
+	return r.payload.Bytes, nil
 }
 
 // completeWrite is the Backend's completion callback.
@@ -90,7 +91,10 @@ func (r *request) serveBlockStatus() {
 
 // appendExtents encodes the extents of the requested range, merging neighbors of equal state.
 func (r *request) appendExtents(descriptors []byte) ([]byte, error) {
-	remaining := uint64(r.length)
+	remaining, maxExtents := uint64(r.length), maxExtentsPerReply
+	if r.flags&flagRequestOne != 0 {
+		maxExtents = 1
+	}
 	visit := func(length uint64, allocated bool) bool {
 		length = min(length, remaining)
 		state := stateHole | stateZero
@@ -100,7 +104,7 @@ func (r *request) appendExtents(descriptors []byte) ([]byte, error) {
 		switch last := len(descriptors) - extentDescriptorSize; {
 		case last >= 0 && wire.Uint32(descriptors[last+4:]) == state:
 			wire.PutUint32(descriptors[last:], wire.Uint32(descriptors[last:])+uint32(length))
-		case len(descriptors) == maxExtentsPerReply*extentDescriptorSize:
+		case len(descriptors) == maxExtents*extentDescriptorSize:
 			return false
 		case length > 0:
 			descriptors = wire.AppendUint32(wire.AppendUint32(descriptors, uint32(length)), state)
