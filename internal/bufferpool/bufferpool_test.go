@@ -1,0 +1,27 @@
+package bufferpool_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/varve-storage/varve/internal/bufferpool"
+)
+
+func TestBuffersNeverShareMemory(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		buffers := []*bufferpool.Buffer{bufferpool.Get(0), bufferpool.Get(0)}
+		expected := [][]byte{{}, {}}
+		for step, length := range rapid.SliceOf(rapid.IntRange(0, 5000)).Draw(t, "lengths") {
+			part, index := bytes.Repeat([]byte{byte(step)}, length), step%len(buffers)
+			buffers[index].Append(part)
+			expected[index] = append(expected[index], part...)
+		}
+		for index, buffer := range buffers {
+			require.Equal(t, expected[index], buffer.Bytes)
+			buffer.Release()
+		}
+	})
+}

@@ -1,0 +1,121 @@
+package clocksync_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/clocksync"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport/transporttest"
+)
+
+// simulatedClock follows the time of the synctest bubble, with an error in its wall clock.
+type simulatedClock struct{ wallError atomic.Int64 }
+
+func (*simulatedClock) ReadMonotonic() clock.Monotonic {
+	return clock.Monotonic(time.Now().UnixNano()).Add(-1000 * time.Hour)
+}
+
+func (c *simulatedClock) ReadWall() clock.Timestamp {
+	return clock.FromTime(time.Now()).Add(time.Duration(c.wallError.Load()))
+}
+
+var voterNames = []id.Node{"v0", "v1", "v2", "v3", "v4"}
+
+type fixture struct {
+	network *transporttest.Network
+	clocks  map[id.Node]*simulatedClock
+	tracker *clocksync.Tracker
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{network: transporttest.NewNetwork(t), clocks: map[id.Node]*simulatedClock{"node": {}}}
+	for _, name := range voterNames {
+		f.clocks[name] = &simulatedClock{}
+		clocksync.RegisterServer(f.network.AddEndpoint(name), f.clocks[name])
+		f.network.SetDelay("node", name, 30*time.Microsecond)
+		f.network.SetDelay(name, "node", 170*time.Microsecond)
+	}
+	f.tracker = clocksync.NewTracker(clocksync.Config{
+		Endpoint:   f.network.AddEndpoint("node"),
+		Local:      f.clocks["node"],
+		ListVoters: func() []id.Node { return voterNames },
+	})
+	go f.tracker.Run(t.Context())
+	require.NoError(t, f.tracker.WaitUntilSynchronized(t.Context()))
+	return f
+}
+
+// requireTracking checks for a simulated minute that the interval contains true
+// time plus offset, and is no wider than maxBound.
+func (f *fixture) requireTracking(t *testing.T, offset, maxBound time.Duration) {
+	t.Helper()
+	for range 200 {
+		interval, expected := f.tracker.ReadInterval(), clock.FromTime(time.Now()).Add(offset)
+		require.LessOrEqual(t, interval.Earliest, expected)
+		require.GreaterOrEqual(t, interval.Latest, expected)
+		require.LessOrEqual(t, interval.ErrorBound(), maxBound)
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+// narrowBound is half the round trip plus the drift of one round.
+const narrowBound = 150 * time.Microsecond
+
+func TestMinorityOfSteppedClocksHasNoEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, name := range []id.Node{"node", "v0", "v3"} {
+			f.clocks[name].wallError.Store(int64(240 * time.Hour))
+		}
+		f.requireTracking(t, 0, narrowBound)
+	})
+}
+
+func TestStepOfAllVotersIsFollowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, name := range voterNames {
+			f.clocks[name].wallError.Store(int64(time.Hour))
+		}
+		time.Sleep(5 * time.Second)
+		f.requireTracking(t, time.Hour, narrowBound)
+	})
+}
+
+func TestBoundStaysNarrowWithTwoVotersDownAndOneWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.Isolate("v1")
+		f.network.Isolate("v2")
+		f.clocks["v0"].wallError.Store(int64(-time.Hour))
+		f.requireTracking(t, 0, narrowBound)
+	})
+}
+
+func TestOffsetIsKeptWithoutMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, name := range voterNames[:3] {
+			f.network.Isolate(name)
+		}
+		f.clocks["v3"].wallError.Store(int64(-time.Hour))
+		f.requireTracking(t, 0, 2*time.Millisecond)
+		require.Greater(t, f.tracker.ReadInterval().ErrorBound(), narrowBound)
+	})
+}
+
+func TestCongestionWidensBoundOnlyByDrift(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, name := range voterNames {
+			f.network.SetDelay(name, "node", 40*time.Millisecond)
+		}
+		f.requireTracking(t, 0, time.Millisecond)
+	})
+}
