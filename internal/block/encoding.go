@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 )
 
 // Encoded is the stored and transmitted form of a block: one codec byte, then the payload.
@@ -17,15 +17,15 @@ type Encoded []byte
 const EncodingOverhead = 1
 
 const (
-	codecRaw byte = 1
-	codecS2  byte = 2
+	codecRaw   byte = 1
+	codecMinLZ byte = 2
 )
 
 // ErrCorrupt reports an encoding that is malformed or does not match its hash.
 var ErrCorrupt = errors.New("corrupt block")
 
 var compressionBuffers = sync.Pool{New: func() any {
-	buffer := make([]byte, s2.MaxEncodedLen(MaxPageSize))
+	buffer := make([]byte, minlz.MaxEncodedLen(MaxPageSize))
 	return &buffer
 }}
 
@@ -35,8 +35,9 @@ func AppendEncoded(destination, content []byte) Encoded {
 	buffer := compressionBuffers.Get().(*[]byte)
 	defer compressionBuffers.Put(buffer)
 	codec, payload := codecRaw, content
-	if compressed := s2.Encode(*buffer, content); len(compressed) < len(content)-len(content)/8 {
-		codec, payload = codecS2, compressed
+	compressed := minlz.TryEncode(*buffer, content, minlz.LevelFastest)
+	if compressed != nil && len(compressed) < len(content)-len(content)/8 {
+		codec, payload = codecMinLZ, compressed
 	}
 	destination = slices.Grow(destination, EncodingOverhead+len(payload))
 	return append(append(destination, codec), payload...)
@@ -50,9 +51,9 @@ func (e Encoded) ContentLength() (int, error) {
 	length := len(e) - EncodingOverhead
 	switch e[0] {
 	case codecRaw:
-	case codecS2:
+	case codecMinLZ:
 		var err error
-		if length, err = s2.DecodedLen(e[1:]); err != nil {
+		if length, err = minlz.DecodedLen(e[1:]); err != nil {
 			return 0, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	default:
@@ -66,16 +67,14 @@ func (e Encoded) ContentLength() (int, error) {
 
 // AppendContent appends the uncompressed content to destination.
 func (e Encoded) AppendContent(destination []byte) ([]byte, error) {
-	length, err := e.ContentLength()
+	_, err := e.ContentLength()
 	if err != nil {
 		return nil, err
 	}
 	if e[0] == codecRaw {
 		return append(destination, e[1:]...), nil
 	}
-	start, end := len(destination), len(destination)+length
-	destination = slices.Grow(destination, length)[:end]
-	if _, err := s2.Decode(destination[start:end:end], e[1:]); err != nil {
+	if destination, err = minlz.AppendDecoded(destination, e[1:]); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return destination, nil
