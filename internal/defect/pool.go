@@ -1,0 +1,9 @@
+package defect
+
+// Defects of the block pool and of its repair.
+const (
+	AcceptStaleTable      Name = "accept-stale-table"
+	SearchOneRound        Name = "search-one-round"
+	HandOffToOneOwner     Name = "hand-off-to-one-owner"
+	DropDespiteNewerStamp Name = "drop-despite-newer-stamp"
+)

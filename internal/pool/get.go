@@ -1,0 +1,168 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
+)
+
+const (
+	// maxFetchesPerCall bounds the blocks that one call has in flight.
+	maxFetchesPerCall = 2048
+	// maxPrefetches bounds the blocks that Prefetch has in flight.
+	maxPrefetches = 4096
+)
+
+// deliverFunc receives a verified block. encoded is nil for a cache hit.
+type deliverFunc func(index int, encoded block.Encoded, content []byte)
+
+// Get implements Reader.
+func (c *Client) Get(ctx context.Context, hash block.Hash) (result []byte, err error) {
+	err = c.GetMany(ctx, []block.Hash{hash}, func(_ int, content []byte) { result = slices.Clone(content) })
+	return result, err
+}
+
+// GetMany implements Reader.
+func (c *Client) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+	return c.getBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+}
+
+// GetEncoded returns the verified stored form of a block. It does not use the cache.
+func (c *Client) GetEncoded(ctx context.Context, hash block.Hash) (result block.Encoded, err error) {
+	err = c.GetManyEncoded(ctx, []block.Hash{hash}, func(_ int, encoded block.Encoded) { result = slices.Clone(encoded) })
+	return result, err
+}
+
+// GetManyEncoded is GetMany for the stored form. It does not use the cache.
+func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, deliver func(index int, encoded block.Encoded)) error {
+	return c.getBlocks(ctx, hashes, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })
+}
+
+// TryGetMany is GetMany for a caller that has another source. It returns, in
+// ascending order, the indexes of the blocks that the responsive holders lack,
+// without waiting for the others. That is no proof of absence.
+func (c *Client) TryGetMany(
+	ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte),
+) (missing []int, err error) {
+	return c.fetchBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+}
+
+// Prefetch starts to load blocks into the cache. It does not block, and ignores
+// the blocks that exceed its limit of blocks in flight.
+func (c *Client) Prefetch(hashes []block.Hash) {
+	routing := c.router.getRouting()
+	if routing == nil {
+		return
+	}
+	var started []*fetch
+	for _, hash := range hashes {
+		if c.cache.hasContent(hash) {
+			continue
+		}
+		if c.prefetchCount.Add(1) > maxPrefetches {
+			c.prefetchCount.Add(-1)
+			break
+		}
+		if created := c.joinFetch(routing, hash, true, waiter{}); created != nil {
+			started = append(started, created)
+		}
+	}
+	c.advanceFetches(started, false)
+}
+
+func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) error {
+	missing, err := c.fetchBlocks(ctx, hashes, useCache, deliver)
+	if err != nil {
+		return err
+	}
+	for indexes := range slices.Chunk(missing, MaxHashesPerGet) {
+		if err := c.searchBlocks(ctx, hashes, indexes, deliver); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchBlocks is the fast path. It returns the indexes that it did not deliver.
+func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) ([]int, error) {
+	call := &getCall{deliver: deliver, done: make(chan struct{}, 1)}
+	for first := 0; first < len(hashes); first += maxFetchesPerCall {
+		routing, err := c.waitForRouting(ctx)
+		if err != nil {
+			return nil, err
+		}
+		c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache, IsBackground(ctx))
+		select {
+		case <-call.done:
+		case <-ctx.Done():
+			call.cancelDelivery()
+			return nil, fmt.Errorf("get %d blocks: %w", len(hashes), context.Cause(ctx))
+		}
+	}
+	slices.Sort(call.missing)
+	return call.missing, nil
+}
+
+// startFetches completes call for hashes[first:], from the cache or later.
+func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Hash, first int, useCache, isBackground bool) {
+	call.remainingCount.Store(int32(len(hashes) - first))
+	buffer := bufferpool.Get(block.MaxPageSize)
+	var started []*fetch
+	for index := first; index < len(hashes); index++ {
+		if useCache {
+			if content, isCached := c.cache.appendContent(buffer.Bytes[:0], hashes[index]); isCached {
+				c.metrics.cacheHits.Inc()
+				call.deliverBlock(index, nil, content)
+				continue
+			}
+		}
+		if created := c.joinFetch(routing, hashes[index], useCache && !isBackground, waiter{call, index}); created != nil {
+			started = append(started, created)
+		}
+	}
+	buffer.Release()
+	c.advanceFetches(started, isBackground)
+}
+
+// getCall collects the outcomes of one caller's fetches.
+type getCall struct {
+	remainingCount atomic.Int32
+	done           chan struct{}
+
+	mutex   sync.RWMutex // Held for reading during deliver.
+	deliver deliverFunc  // Nil after the caller has returned.
+	missing []int
+}
+
+func (g *getCall) deliverBlock(index int, encoded block.Encoded, content []byte) {
+	g.mutex.RLock()
+	if g.deliver != nil {
+		g.deliver(index, encoded, content)
+	}
+	g.mutex.RUnlock()
+	g.finishBlock()
+}
+
+func (g *getCall) reportMissing(index int) {
+	g.mutex.Lock()
+	g.missing = append(g.missing, index)
+	g.mutex.Unlock()
+	g.finishBlock()
+}
+
+func (g *getCall) finishBlock() {
+	if g.remainingCount.Add(-1) == 0 {
+		g.done <- struct{}{}
+	}
+}
+
+func (g *getCall) cancelDelivery() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.deliver = nil
+}

@@ -1,0 +1,118 @@
+package pool
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+var (
+	putMethod           = transport.Method{Code: 0x0201, Lane: transport.LaneBulk, Name: "pool.put"}
+	getMethod           = transport.Method{Code: 0x0202, Lane: transport.LaneRead, Name: "pool.get"}
+	backgroundGetMethod = transport.Method{Code: 0x0203, Lane: transport.LaneBulk, Name: "pool.background_get"}
+	searchMethod        = transport.Method{Code: 0x0204, Lane: transport.LaneRead, Name: "pool.search"}
+	verifyMethod        = transport.Method{Code: 0x0205, Lane: transport.LaneBulk, Name: "pool.verify"}
+	tableMethod         = transport.Method{Code: 0x0206, Lane: transport.LaneRead, Name: "pool.table"}
+)
+
+var (
+	// ErrStaleTable reports a request made under an older placement table than the server's.
+	ErrStaleTable = transport.NewError(0x0201, "placement table is stale")
+	errNodeFull   = transport.NewError(0x0202, "node is full")
+	// ErrInvalidBlock reports a put of a block whose encoding does not match its hash.
+	ErrInvalidBlock = transport.NewError(0x0203, "put of an invalid block")
+	errMalformed    = errors.New("malformed pool message")
+)
+
+const (
+	// MaxHashesPerGet keeps a reply of index pages within transport.MaxMessageSize.
+	MaxHashesPerGet = 96
+
+	lengthSize     = 4
+	putHeaderSize  = 8 + 8 + 1
+	flagUseReserve = 1
+)
+
+// putHeader is what all blocks of one put message have in common.
+type putHeader struct {
+	version    id.TableVersion
+	generation id.Generation
+	useReserve bool
+}
+
+func appendPutHeader(message []byte, header putHeader) []byte {
+	message = binary.LittleEndian.AppendUint64(message, uint64(header.version))
+	message = binary.LittleEndian.AppendUint64(message, uint64(header.generation))
+	if header.useReserve {
+		return append(message, flagUseReserve)
+	}
+	return append(message, 0)
+}
+
+func getPutSize(added block.Block) int { return block.HashSize + lengthSize + len(added.Encoded) }
+
+func appendPutBlock(message []byte, added block.Block) []byte {
+	message = append(message, added.Hash[:]...)
+	return append(binary.LittleEndian.AppendUint32(message, uint32(len(added.Encoded))), added.Encoded...)
+}
+
+// decodePut returns blocks that alias message.
+func decodePut(message []byte) (putHeader, []block.Block, error) {
+	if len(message) < putHeaderSize || message[putHeaderSize-1]&^flagUseReserve != 0 {
+		return putHeader{}, nil, fmt.Errorf("%w: invalid put header", errMalformed)
+	}
+	header := putHeader{
+		version:    id.TableVersion(binary.LittleEndian.Uint64(message)),
+		generation: id.Generation(binary.LittleEndian.Uint64(message[8:])),
+		useReserve: message[putHeaderSize-1] == flagUseReserve,
+	}
+	blocks := make([]block.Block, 0, len(message)/block.Size+1)
+	for message = message[putHeaderSize:]; len(message) > 0; {
+		encoded, rest, err := cutEncoded(message[min(block.HashSize, len(message)):])
+		if err != nil {
+			return putHeader{}, nil, err
+		}
+		blocks, message = append(blocks, block.Block{Hash: block.Hash(message), Encoded: encoded}), rest
+	}
+	return header, blocks, nil
+}
+
+// cutEncoded splits off one length-prefixed encoding. In a reply, an empty one
+// means that the node has no copy.
+func cutEncoded(message []byte) (encoded block.Encoded, rest []byte, err error) {
+	if len(message) < lengthSize {
+		return nil, nil, fmt.Errorf("%w: truncated block length", errMalformed)
+	}
+	length, rest := binary.LittleEndian.Uint32(message), message[lengthSize:]
+	if uint64(length) > uint64(len(rest)) {
+		return nil, nil, fmt.Errorf("%w: block length %d exceeds the remaining %d bytes", errMalformed, length, len(rest))
+	}
+	return block.Encoded(rest[:length:length]), rest[length:], nil
+}
+
+// hashList is the body of a get: concatenated hashes.
+type hashList []byte
+
+func encodeHashes(hashes []block.Hash) hashList {
+	list := make(hashList, 0, len(hashes)*block.HashSize)
+	for _, hash := range hashes {
+		list = append(list, hash[:]...)
+	}
+	return list
+}
+
+func (l hashList) validateLength() error {
+	if len(l) == 0 || len(l)%block.HashSize != 0 || len(l) > MaxHashesPerGet*block.HashSize {
+		return fmt.Errorf("%w: %d bytes are not 1 to %d hashes", errMalformed, len(l), MaxHashesPerGet)
+	}
+	return nil
+}
+
+type searchRequest struct {
+	Version id.TableVersion
+	Hashes  hashList
+}

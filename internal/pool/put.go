@@ -1,0 +1,241 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+const (
+	// maxPutBytesInFlight bounds the puts of one client. A larger put runs alone.
+	maxPutBytesInFlight = 128 << 20
+	// putPlanInterval is how often a waiting put looks for overdue targets.
+	putPlanInterval = 25 * time.Millisecond
+	// putRetryDelay is how long a put waits before it sends to a failed target again.
+	putRetryDelay = 100 * time.Millisecond
+)
+
+var errRoutingChanged = errors.New("the table changed or a target restarted")
+
+// Put implements Writer.
+func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+	start, size := time.Now(), int64(0)
+	for _, added := range blocks {
+		size = min(size+int64(getPutSize(added)), maxPutBytesInFlight)
+	}
+	if err := c.putBytes.Acquire(ctx, size); err != nil {
+		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
+	}
+	defer c.putBytes.Release(size)
+	for {
+		generation, err := c.attemptPut(ctx, blocks)
+		if err == nil {
+			c.metrics.putBlocks.Add(float64(len(blocks)))
+			c.metrics.putSeconds.Observe(time.Since(start).Seconds())
+			return generation, nil
+		}
+		if !errors.Is(err, errRoutingChanged) {
+			return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
+		}
+	}
+}
+
+func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+	routing, err := c.waitForRouting(ctx)
+	if err != nil {
+		return 0, err
+	}
+	generation, err := c.getGeneration(ctx)
+	if err != nil {
+		return 0, err
+	}
+	attempt := &putAttempt{
+		client: c, routing: routing, blocks: blocks,
+		header:          putHeader{version: routing.table.Version, generation: generation, useReserve: HasReserve(ctx)},
+		copies:          make([]copyState, len(blocks)),
+		incompleteCount: len(blocks),
+		failures:        map[placement.NodeIndex]targetFailure{},
+		hasAnswers:      make(chan struct{}, 1),
+	}
+	defer attempt.releaseBlocks()
+	return generation, attempt.run(ctx)
+}
+
+// slotMask is a set of positions in a partition's targets.
+type slotMask uint8
+
+func (m slotMask) countSlots() int       { return bits.OnesCount8(uint8(m)) }
+func (m slotMask) hasSlot(slot int) bool { return m&(1<<slot) != 0 }
+
+// copyState is the progress of one block.
+type copyState struct {
+	pending, synced, refusedAsFull slotMask
+}
+
+func (s copyState) isComplete() bool { return s.synced.countSlots() >= placement.OwnerCount }
+
+type targetFailure struct {
+	err     error
+	retryAt time.Duration // A value of readUptime.
+}
+
+// putAttempt puts blocks under one table. The goroutine of Put owns all fields
+// that have no mutex.
+type putAttempt struct {
+	client          *Client
+	routing         *routing
+	header          putHeader
+	copies          []copyState // By index into blocks.
+	incompleteCount int
+	failures        map[placement.NodeIndex]targetFailure
+
+	blocksMutex sync.RWMutex
+	blocks      []block.Block // The caller's; nil once the attempt has ended.
+
+	answersMutex sync.Mutex
+	answers      []*putBatch
+	hasAnswers   chan struct{}
+}
+
+func (a *putAttempt) run(ctx context.Context) error {
+	ticker := time.NewTicker(putPlanInterval)
+	defer ticker.Stop()
+	for needsPlan := true; a.incompleteCount > 0; {
+		if needsPlan {
+			if a.client.config.Tables.GetTable() != a.routing.table {
+				return errRoutingChanged
+			}
+			a.sendMissingCopies()
+		}
+		var err error
+		select {
+		case <-a.hasAnswers:
+			needsPlan, err = a.applyAnswers(ctx)
+		case <-ticker.C:
+			needsPlan = true
+		case <-ctx.Done():
+			err = fmt.Errorf("%w: %s", context.Cause(ctx), a.describeWait())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if a.hasRestartedHolder() {
+		return errRoutingChanged
+	}
+	return nil
+}
+
+func (a *putAttempt) getTargets(index int) []placement.NodeIndex {
+	return a.routing.table.GetTargets(a.routing.table.GetPartition(a.blocks[index].Hash))
+}
+
+func (a *putAttempt) releaseBlocks() {
+	a.blocksMutex.Lock()
+	defer a.blocksMutex.Unlock()
+	a.blocks = nil
+}
+
+func (a *putAttempt) addAnswer(batch *putBatch) {
+	a.answersMutex.Lock()
+	a.answers = append(a.answers, batch)
+	a.answersMutex.Unlock()
+	select {
+	case a.hasAnswers <- struct{}{}:
+	default:
+	}
+}
+
+func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err error) {
+	a.answersMutex.Lock()
+	answers := a.answers
+	a.answers = nil
+	a.answersMutex.Unlock()
+	for _, batch := range answers {
+		switch {
+		case errors.Is(batch.err, ErrInvalidBlock):
+			// The invalid block may belong to another put in the same message.
+			if err := verifyBlocks(a.blocks); err != nil {
+				return true, err
+			}
+		case errors.Is(batch.err, ErrStaleTable):
+			// With or without the newer table, the next plan continues the put.
+			fetchContext, cancel := context.WithTimeout(ctx, tableFetchTimeout)
+			_ = a.client.tables.fetchVersion(fetchContext, a.routing.routes[batch.target].name, a.header.version+1)
+			cancel()
+		}
+		if batch.err != nil {
+			hasFailure, a.failures[batch.target] = true, targetFailure{err: batch.err, retryAt: readUptime() + putRetryDelay}
+		}
+		if err := a.updateCopies(batch); err != nil {
+			return true, err
+		}
+	}
+	return hasFailure, nil
+}
+
+func (a *putAttempt) updateCopies(batch *putBatch) error {
+	isFull := errors.Is(batch.err, errNodeFull)
+	for _, index := range batch.indexes {
+		state, targets := &a.copies[index], a.getTargets(index)
+		if state.isComplete() {
+			continue
+		}
+		slot := slotMask(1) << slices.Index(targets, batch.target)
+		state.pending &^= slot
+		if batch.err == nil {
+			if state.synced |= slot; state.isComplete() {
+				a.incompleteCount--
+			}
+		} else if isFull {
+			if state.refusedAsFull |= slot; len(targets)-state.refusedAsFull.countSlots() < placement.OwnerCount {
+				return fmt.Errorf("%w: node %s has no space", ErrFull, a.routing.routes[batch.target].name)
+			}
+		}
+	}
+	return nil
+}
+
+// hasRestartedHolder reports whether a node restarted during the attempt and has
+// one of its copies. That node may have lost the copy and finished its repair
+// before the other copies arrived.
+func (a *putAttempt) hasRestartedHolder() bool {
+	members := a.client.config.Members.GetSnapshot()
+	if members == a.routing.members {
+		return false
+	}
+	for index, state := range a.copies {
+		for slot, target := range a.getTargets(index) {
+			holder := a.routing.routes[target]
+			if member, _ := members.GetNode(holder.name); state.synced.hasSlot(slot) && member.Boot != holder.boot {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (a *putAttempt) describeWait() string {
+	awaited, lastFailure := map[id.Node]bool{}, ""
+	for index, state := range a.copies {
+		for slot, target := range a.getTargets(index) {
+			if state.isComplete() || state.synced.hasSlot(slot) {
+				continue
+			}
+			awaited[a.routing.routes[target].name] = true
+			if failure, exists := a.failures[target]; exists {
+				lastFailure = ": " + failure.err.Error()
+			}
+		}
+	}
+	return fmt.Sprintf("waiting for nodes %v%s", slices.Sorted(maps.Keys(awaited)), lastFailure)
+}

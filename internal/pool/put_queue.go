@@ -1,0 +1,134 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+const (
+	maxPutBatchBytes      = 960 << 10
+	maxPutMessageBytes    = 2000 << 10
+	maxPutMessagesPerPeer = 4
+	// slowPutPenaltyFactor times the latency of an overdue put is how long its peer is avoided.
+	slowPutPenaltyFactor = 2
+)
+
+// putBatch is the blocks of one attempt that go to one target together.
+type putBatch struct {
+	attempt *putAttempt
+	target  placement.NodeIndex
+	indexes []int
+	size    int
+	err     error // The target's answer.
+}
+
+// putQueue holds the batches for one peer. Batches that wait for a free sender
+// share a message, whichever volumes they are from.
+type putQueue struct {
+	mutex       sync.Mutex
+	batches     []*putBatch
+	senderCount int
+}
+
+func (c *Client) enqueueBatch(batch *putBatch) {
+	target := batch.attempt.routing.routes[batch.target].peer
+	queue := &target.queue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(queue.batches) == cap(queue.batches) {
+		queue.batches = slices.DeleteFunc(queue.batches, (*putBatch).isObsolete)
+	}
+	queue.batches = append(queue.batches, batch)
+	if queue.senderCount < maxPutMessagesPerPeer {
+		queue.senderCount++
+		go func() {
+			for batches := queue.takeBatches(); len(batches) > 0; batches = queue.takeBatches() {
+				c.sendBatches(target, batches)
+			}
+		}()
+	}
+}
+
+// takeBatches removes the batches of the next message. If there are none, the
+// calling sender must end.
+func (q *putQueue) takeBatches() []*putBatch {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, size := 0, 0
+	for _, batch := range q.batches {
+		size += batch.size
+		if count > 0 && (size > maxPutMessageBytes || batch.attempt.header != q.batches[0].attempt.header) {
+			break
+		}
+		count++
+	}
+	if count == 0 {
+		q.senderCount--
+	}
+	taken := slices.Clone(q.batches[:count])
+	q.batches = slices.Delete(q.batches, 0, count)
+	return taken
+}
+
+func (c *Client) sendBatches(target *peer, batches []*putBatch) {
+	size := putHeaderSize
+	for _, batch := range batches {
+		size += batch.size
+	}
+	message := bufferpool.Get(size)
+	defer message.Release()
+	message.Bytes = appendPutHeader(message.Bytes[:0], batches[0].attempt.header)
+	for _, batch := range batches {
+		message.Bytes = batch.appendBlocks(message.Bytes)
+	}
+	if len(message.Bytes) == putHeaderSize {
+		return
+	}
+	err := c.sendPutMessage(target, message.Bytes)
+	for _, batch := range batches {
+		batch.err = err
+		batch.attempt.addAnswer(batch)
+	}
+}
+
+// sendPutMessage waits until the peer answers or the transport gives up on it.
+func (c *Client) sendPutMessage(target *peer, message []byte) error {
+	c.metrics.putMessages.Inc()
+	start := time.Now()
+	overdueTimer := time.AfterFunc(c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })
+	_, err := c.config.Endpoint.Call(context.Background(), target.name, putMethod, message)
+	latency := time.Since(start)
+	if err == nil {
+		c.putHedging.recordLatency(latency)
+	} else if !errors.Is(err, ErrStaleTable) {
+		target.puts.recordFailure()
+	}
+	if !overdueTimer.Stop() {
+		target.puts.finishOverdue(slowPutPenaltyFactor * latency)
+	}
+	return err
+}
+
+func (b *putBatch) isObsolete() bool {
+	b.attempt.blocksMutex.RLock()
+	defer b.attempt.blocksMutex.RUnlock()
+	return b.attempt.blocks == nil
+}
+
+// appendBlocks appends nothing if the attempt has ended.
+func (b *putBatch) appendBlocks(message []byte) []byte {
+	b.attempt.blocksMutex.RLock()
+	defer b.attempt.blocksMutex.RUnlock()
+	if b.attempt.blocks != nil {
+		for _, index := range b.indexes {
+			message = appendPutBlock(message, b.attempt.blocks[index])
+		}
+	}
+	return message
+}

@@ -1,0 +1,187 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// Store is the part of a blockstore.Store that a Server uses.
+type Store interface {
+	Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error
+	Get(hash block.Hash, buffer []byte) (block.Encoded, error)
+	Verify(block.Hash) error
+}
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Endpoint *transport.Endpoint
+	Store    Store
+	Tables   *placement.Cache
+}
+
+// Server answers puts and gets from one node's block store.
+type Server struct {
+	config                               ServerConfig
+	tables                               *tableFetcher
+	foregroundReaders, backgroundReaders *readerPool
+	onSparePut                           atomic.Pointer[func([]id.Partition)]
+	foregroundRequestCount               atomic.Uint64
+
+	// tableMutex is held for reading during RunUnderTable. All calls under
+	// versions below installedVersion have ended.
+	tableMutex       sync.RWMutex
+	installedVersion atomic.Uint64
+}
+
+// NewServer registers the pool's methods on config.Endpoint.
+func NewServer(config ServerConfig) *Server {
+	s := &Server{
+		config:            config,
+		tables:            &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
+		foregroundReaders: newReaderPool(config.Store, maxForegroundReaders),
+		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
+	}
+	config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
+		s.selectReaders(false).startRead(body, responder)
+	})
+	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {
+		s.selectReaders(true).startRead(body, responder)
+	})
+	config.Endpoint.Handle(putMethod, s.handlePut)
+	config.Endpoint.Handle(verifyMethod, s.handleVerify)
+	transport.HandleTyped(config.Endpoint, searchMethod, s.handleSearch)
+	transport.HandleTyped(config.Endpoint, tableMethod, s.handleTable)
+	return s
+}
+
+// Close stops the server's goroutines. Later gets fail.
+func (s *Server) Close() {
+	s.foregroundReaders.close()
+	s.backgroundReaders.close()
+}
+
+// ObserveSparePuts sets the function that receives the partitions in which a put
+// stored blocks that this node does not own. It runs before the put is
+// acknowledged, and must not block.
+func (s *Server) ObserveSparePuts(observe func([]id.Partition)) { s.onSparePut.Store(&observe) }
+
+// CountForegroundRequests returns the number of puts and foreground gets so far.
+func (s *Server) CountForegroundRequests() uint64 { return s.foregroundRequestCount.Load() }
+
+// RunUnderTable runs operation if version is that of this node's table, and
+// returns ErrStaleTable if it is older. A newer table is first obtained from the
+// catalog or from requester. Operations under different versions never overlap,
+// so operation must not wait for another node.
+func (s *Server) RunUnderTable(
+	ctx context.Context, requester id.Node, version id.TableVersion, operation func(*placement.Table) error,
+) error {
+	if err := s.tables.fetchVersion(ctx, requester, version); err != nil {
+		return err
+	}
+	if s.installedVersion.Load() < uint64(version) {
+		s.tableMutex.Lock()
+		s.installedVersion.Store(max(s.installedVersion.Load(), uint64(version)))
+		s.tableMutex.Unlock()
+	}
+	s.tableMutex.RLock()
+	defer s.tableMutex.RUnlock()
+	table := s.config.Tables.GetTable()
+	if table.Version != version && !defect.IsEnabled(defect.AcceptStaleTable) {
+		return fmt.Errorf("%w: request has version %d, node has %d", ErrStaleTable, version, table.Version)
+	}
+	return operation(table)
+}
+
+func (s *Server) selectReaders(isBackground bool) *readerPool {
+	if isBackground {
+		return s.backgroundReaders
+	}
+	s.foregroundRequestCount.Add(1)
+	return s.foregroundReaders
+}
+
+func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
+	s.foregroundRequestCount.Add(1)
+	header, blocks, err := decodePut(body)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyBlocks(blocks); err != nil {
+		return nil, err
+	}
+	err = s.RunUnderTable(ctx, from, header.version, func(table *placement.Table) error {
+		// A failed put may have stored some blocks. A canceled one could still
+		// complete in the store after the next table was installed.
+		defer s.reportSparePuts(table, blocks)
+		options := blockstore.PutOptions{UseReserve: header.useReserve}
+		return s.config.Store.Put(context.WithoutCancel(ctx), blocks, header.generation, options)
+	})
+	if errors.Is(err, blockstore.ErrFull) {
+		return nil, errNodeFull
+	}
+	return nil, err
+}
+
+// verifyBlocks keeps wrong content from taking a hash, onto which correct puts
+// would then deduplicate.
+func verifyBlocks(blocks []block.Block) error {
+	content := bufferpool.Get(block.MaxPageSize)
+	defer content.Release()
+	for _, received := range blocks {
+		if _, err := received.AppendVerifiedContent(content.Bytes[:0]); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+		}
+	}
+	return nil
+}
+
+func (s *Server) reportSparePuts(table *placement.Table, blocks []block.Block) {
+	self, isListed := table.FindNode(s.config.Endpoint.GetSelf())
+	var partitions []id.Partition
+	for _, stored := range blocks {
+		partition := table.GetPartition(stored.Hash)
+		if !isListed || !slices.Contains(table.GetOwners(partition), self) {
+			partitions = append(partitions, partition)
+		}
+	}
+	if observe := s.onSparePut.Load(); observe != nil && len(partitions) > 0 {
+		(*observe)(partitions)
+	}
+}
+
+func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchRequest) (reply []byte, err error) {
+	if err := request.Hashes.validateLength(); err != nil {
+		return nil, err
+	}
+	err = s.RunUnderTable(ctx, from, request.Version, func(*placement.Table) error {
+		buffer, err := readBlocks(s.config.Store, request.Hashes)
+		defer buffer.Release()
+		reply = slices.Clone(buffer.Bytes)
+		return err
+	})
+	return reply, err
+}
+
+// handleVerify makes the store discard a copy that a reader found corrupt, which starts its repair.
+func (s *Server) handleVerify(_ context.Context, _ id.Node, body []byte) ([]byte, error) {
+	if len(body) != block.HashSize {
+		return nil, fmt.Errorf("%w: %d bytes are not a hash", errMalformed, len(body))
+	}
+	return nil, s.config.Store.Verify(block.Hash(body))
+}
+
+func (s *Server) handleTable(ctx context.Context, _ id.Node, version id.TableVersion) (*placement.Table, error) {
+	return s.config.Tables.WaitForVersion(ctx, version)
+}
