@@ -1,70 +1,206 @@
-// Package blockstore stores one node's copies of blocks.
+// Package blockstore stores one node's copies of blocks in append-only pack
+// files on one or more disks, and finds them through a hash index.
+//
+// The packs are the index's write-ahead log: a put appends records, syncs once,
+// and then updates the index in memory. Open replays what follows the last
+// checkpoint, or every pack when the index is missing or corrupt.
+//
+// Invariants:
+//   - A block or a raised stamp is visible only after its record is synced.
+//   - A stamp never decreases. When a stamp record may have been lost, every
+//     stamp rises to the highest one that the store has ever acknowledged.
+//   - A put that deduplicates has read and checked the stored copy.
+//   - A put, a delete and a relocation of the same hash exclude each other.
+//   - A pack is removed only after an index without references to it is durable.
+//   - A pack is never written or synced again after a failed write or sync.
+//
+// Deletes are not logged. A crash or a rebuild may bring deleted blocks back,
+// and the next sweep deletes them again.
 package blockstore
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Store is safe for concurrent use.
-type Store struct{}
+// reopenInterval separates attempts to recover from a disk or index failure.
+const reopenInterval = time.Second
 
-// Open opens or creates a store.
-func Open(Config) (*Store, error) { return nil, ErrUnavailable }
+// Store is safe for concurrent use. It replaces its engine after a disk or
+// index failure, so recovery at run time is the same code as recovery at start.
+type Store struct {
+	config  Config
+	disks   []*disk
+	metrics *metrics
 
-// Close checkpoints the index and closes all files.
-func (s *Store) Close() error { return ErrUnavailable }
+	lifetime   context.Context
+	stop       context.CancelCauseFunc
+	stopped    chan struct{}
+	closeError error // written before stopped is closed
 
-// Put durably stores blocks with a stamp of at least generation. It does not verify their hashes or retain them.
-func (s *Store) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options PutOptions) error {
-	return ErrUnavailable
+	mutex   sync.RWMutex
+	engine  *engine // nil while failure is set
+	failure error
 }
 
-// PutStamped is Put with a stamp per block.
-func (s *Store) PutStamped(ctx context.Context, blocks []StampedBlock, options PutOptions) error {
-	return ErrUnavailable
+// Open opens or creates a store. It succeeds if at least one disk is usable.
+func Open(config Config) (*Store, error) {
+	if len(config.Directories) == 0 {
+		return nil, errors.New("open block store: Config.Directories is empty")
+	}
+	if config.PackBytes > maxPackBytes {
+		return nil, fmt.Errorf("open block store: Config.PackBytes %d exceeds %d", config.PackBytes, maxPackBytes)
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.OnLoss == nil {
+		config.OnLoss = func(Loss) {}
+	}
+	s := &Store{config: config, stopped: make(chan struct{}), failure: ErrUnavailable}
+	for _, directory := range config.Directories {
+		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory})
+	}
+	s.metrics = newMetrics(config.Registerer, s.GetUsage)
+	s.lifetime, s.stop = context.WithCancelCause(context.Background())
+	opened, err := s.startEngine(false)
+	if err != nil {
+		s.stop(ErrClosed)
+		return nil, errors.Join(fmt.Errorf("open block store: %w", err), s.unlockDisks())
+	}
+	go s.superviseEngine(opened)
+	return s, nil
 }
 
-// RaiseStamps is a put without payloads. It returns the hashes that have no intact copy.
-func (s *Store) RaiseStamps(ctx context.Context, entries []Entry) (missing []block.Hash, err error) {
-	return nil, ErrUnavailable
+// Close waits for running calls, checkpoints the index and closes all files.
+func (s *Store) Close() error {
+	s.stop(ErrClosed)
+	<-s.stopped
+	return s.closeError
 }
 
-// Get returns the checksum-verified encoding, in buffer's array if its capacity suffices.
-func (s *Store) Get(hash block.Hash, buffer []byte) (block.Encoded, error) {
-	return nil, ErrUnavailable
+// RebuildIndex discards the index and rebuilds it from the packs. Other calls
+// fail with ErrUnavailable meanwhile. The rebuild continues if ctx ends.
+func (s *Store) RebuildIndex(ctx context.Context) error {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	e.fail(fmt.Errorf("%w: rebuild requested", errIndexCorrupt))
+	e.release()
+	if cause := context.Cause(e.lifetime); !errors.Is(cause, errIndexCorrupt) {
+		return cause
+	}
+	select {
+	case <-e.replaced:
+		return nil
+	case <-s.lifetime.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
-// GetEntry reads only the index.
-func (s *Store) GetEntry(hash block.Hash) (Entry, error) { return Entry{}, ErrUnavailable }
-
-// Scan visits entries in hash order. visit may call the store.
-func (s *Store) Scan(hashRange HashRange, visit func(Entry) error) error { return ErrUnavailable }
-
-// Summarize returns the summary of hashRange.
-func (s *Store) Summarize(hashRange HashRange) (Summary, error) { return Summary{}, ErrUnavailable }
-
-// DropIfStampAtMost deletes each block whose stamp is at most that of its entry.
-func (s *Store) DropIfStampAtMost(entries []Entry) (Totals, error) { return Totals{}, ErrUnavailable }
-
-// Sweep deletes the unmarked blocks whose stamp is less than below.
-func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generation, isMarked func(Entry) (bool, error)) (Totals, error) {
-	return Totals{}, ErrUnavailable
+// acquireEngine returns the engine, which stays open until its release method is called.
+func (s *Store) acquireEngine() (*engine, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.engine == nil {
+		return nil, s.failure
+	}
+	s.engine.users.Add(1)
+	return s.engine, nil
 }
 
-// Compact returns all garbage to the file system.
-func (s *Store) Compact(ctx context.Context) error { return ErrUnavailable }
+func (s *Store) setEngine(e *engine, failure error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.engine, s.failure = e, failure
+}
 
-// Verify checks a copy against its hash, and discards it if it is corrupt.
-func (s *Store) Verify(hash block.Hash) error { return ErrUnavailable }
+func (s *Store) startEngine(discardIndex bool) (*engine, error) {
+	for {
+		e := newEngine(s)
+		err := e.recoverState(discardIndex)
+		if err == nil {
+			lostCount := e.countLostBlocks()
+			e.users.Go(e.runCheckpoints)
+			e.users.Go(e.runCompactions)
+			s.setEngine(e, nil)
+			if e.recoveredWithLoss {
+				s.config.OnLoss(Loss{Range: AllHashes, BlockCount: lostCount})
+			}
+			return e, nil
+		}
+		e.fail(err)
+		_ = e.close() // err is the cause of any error in close.
+		switch {
+		case errors.Is(err, errIndexCorrupt) && !discardIndex:
+			s.config.Logger.Error("rebuilding the hash index from the packs", "error", err)
+			discardIndex = true
+		case errors.Is(err, errDiskUnreadable): // The next attempt has one disk fewer.
+		default:
+			return nil, err
+		}
+	}
+}
 
-// Scrub verifies every copy.
-func (s *Store) Scrub(ctx context.Context) (ScrubResult, error) { return ScrubResult{}, ErrUnavailable }
+// superviseEngine replaces each failed engine until the store is closed.
+func (s *Store) superviseEngine(e *engine) {
+	defer close(s.stopped)
+	for e != nil {
+		<-e.lifetime.Done()
+		cause := context.Cause(e.lifetime)
+		s.setEngine(nil, cause)
+		err := e.close()
+		if errors.Is(cause, ErrClosed) {
+			s.closeError = err
+			break
+		}
+		s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
+		s.metrics.recoveries.Inc()
+		failed := e
+		if e = s.restartEngine(errors.Is(cause, errIndexCorrupt)); e != nil {
+			close(failed.replaced)
+		}
+	}
+	s.setEngine(nil, ErrClosed)
+	s.closeError = errors.Join(s.closeError, s.unlockDisks())
+}
 
-// GetUsage reads counters only.
-func (s *Store) GetUsage() Usage { return Usage{} }
+// restartEngine retries startEngine. It returns nil when the store is closed.
+func (s *Store) restartEngine(discardIndex bool) *engine {
+	for {
+		e, err := s.startEngine(discardIndex)
+		if err == nil {
+			return e
+		}
+		s.setEngine(nil, fmt.Errorf("%w: %w", ErrUnavailable, err))
+		select {
+		case <-s.lifetime.Done():
+			return nil
+		case <-time.After(reopenInterval):
+		}
+		for _, d := range s.disks {
+			d.setReadFailure(nil)
+		}
+	}
+}
 
-// RebuildIndex discards the index and rebuilds it from the packs.
-func (s *Store) RebuildIndex(ctx context.Context) error { return ErrUnavailable }
+func (s *Store) unlockDisks() (err error) {
+	for _, d := range s.disks {
+		if d.lock != nil {
+			err = errors.Join(err, d.lock.Close())
+		}
+	}
+	return err
+}

@@ -84,6 +84,8 @@ func (r HashRange) Contains(hash block.Hash) bool {
 // Summary is an order-independent digest of a set of (hash, stamp) pairs. It is comparable with ==.
 type Summary struct {
 	Count uint64
+	// ContentBytes is the uncompressed size of the blocks.
+	ContentBytes uint64
 	// HashDigest covers the hashes alone and StampDigest the (hash, stamp) pairs.
 	HashDigest, StampDigest uint64
 }
@@ -100,6 +102,20 @@ type Totals struct {
 	BlockCount uint64
 	// ContentBytes is their uncompressed size and StoredBytes their encoded size.
 	ContentBytes, StoredBytes uint64
+}
+
+// Add adds the counts of other.
+func (t *Totals) Add(other Totals) {
+	*t = Totals{t.BlockCount + other.BlockCount, t.ContentBytes + other.ContentBytes, t.StoredBytes + other.StoredBytes}
+}
+
+// AddEntry counts one more block.
+func (t *Totals) AddEntry(entry Entry) {
+	t.Add(Totals{1, uint64(entry.ContentSize), uint64(entry.StoredSize)})
+}
+
+func (t *Totals) subtractEntry(entry Entry) {
+	*t = Totals{t.BlockCount - 1, t.ContentBytes - uint64(entry.ContentSize), t.StoredBytes - uint64(entry.StoredSize)}
 }
 
 // Usage is the state of a Store.

@@ -1,0 +1,229 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/defect"
+)
+
+const (
+	// maxWriteSize bounds each write. The appender waits for one write to reach
+	// the device before it submits the next, so a sync of the write log on the
+	// same disk queues behind at most this many bytes.
+	maxWriteSize = 256 << 10
+	// maxGroupSize is the size at which a commit group takes no further request.
+	maxGroupSize = 4 << 20
+	// writeRetryInterval is how long other disks are preferred after a write failure.
+	writeRetryInterval = time.Minute
+)
+
+// appender group-commits records to the active pack. It has no goroutine: the
+// caller that holds turn writes and syncs the queued requests of all callers.
+type appender struct {
+	engine *engine
+
+	queueMutex sync.Mutex
+	queue      []*appendRequest // one element per blocked caller
+
+	// turn is a lock that guards the fields below it.
+	turn       chan struct{}
+	active     *pack // nil until the next append
+	lastPackID packID
+	buffer     []byte
+}
+
+type appendRequest struct {
+	records []record
+	size    uint64
+	// keepFreeBytes is the part of the reserve that the request must not use.
+	keepFreeBytes uint64
+
+	done  chan struct{}
+	start location
+	err   error
+}
+
+// appendRecords makes records durable, contiguously, and returns the location of the first.
+func (a *appender) appendRecords(records []record, keepFreeBytes uint64) (location, error) {
+	request := &appendRequest{records: records, keepFreeBytes: keepFreeBytes, done: make(chan struct{})}
+	for i := range records {
+		request.size += uint64(records[i].getSize())
+	}
+	a.queueMutex.Lock()
+	a.queue = append(a.queue, request)
+	a.queueMutex.Unlock()
+	for {
+		select {
+		case <-request.done:
+			return request.start, request.err
+		case a.turn <- struct{}{}:
+		}
+		select {
+		case <-request.done:
+		default:
+			a.commitGroup(a.dequeueGroup())
+		}
+		<-a.turn
+	}
+}
+
+// dequeueGroup removes the oldest requests that have the same access to the reserve.
+func (a *appender) dequeueGroup() (group []*appendRequest, size uint64) {
+	a.queueMutex.Lock()
+	defer a.queueMutex.Unlock()
+	limit := min(maxGroupSize, a.engine.limits.packBytes)
+	for _, request := range a.queue {
+		if size >= limit || request.keepFreeBytes != a.queue[0].keepFreeBytes {
+			break
+		}
+		group, size = append(group, request), size+request.size
+	}
+	a.queue = slices.Delete(a.queue, 0, len(group))
+	return group, size
+}
+
+// commitGroup completes every request of group. After a failure it retries in a new pack, once per disk.
+func (a *appender) commitGroup(group []*appendRequest, size uint64) {
+	var err error
+	for range len(a.engine.disks) + 1 {
+		var target *disk
+		if target, err = a.selectDisk(size, group[0].keepFreeBytes); err != nil {
+			break
+		}
+		start := time.Now()
+		if err = a.writeGroup(target, group); err == nil {
+			target.recordWriteResult(nil)
+			a.engine.metrics.commitSeconds.Observe(time.Since(start).Seconds())
+			break
+		}
+		err = a.engine.recordWriteFailure(target, err)
+		a.active = nil
+	}
+	for _, request := range group {
+		request.err = err
+		close(request.done)
+	}
+}
+
+// selectDisk returns the disk for the next size bytes, and seals the active pack if they do not belong in it.
+func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
+	e := a.engine
+	if p := a.active; p != nil && uint64(p.size.Load()) < e.limits.packBytes && e.hasSpace(p.disk, size, keepFreeBytes) {
+		return p.disk, nil
+	}
+	for _, d := range e.rankDisks() {
+		if e.hasSpace(d, size, keepFreeBytes) {
+			a.active = nil
+			return d, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %d bytes requested, %d bytes available, %d bytes reserved",
+		ErrFull, size, e.getAvailableBytes(keepFreeBytes), keepFreeBytes)
+}
+
+func (a *appender) createPack(target *disk) error {
+	a.lastPackID++
+	target.lastPackID = a.lastPackID
+	p := &pack{id: a.lastPackID, salt: rand.Uint32(), disk: target}
+	var err error
+	if p.file, err = target.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	disableReadahead(p.file)
+	a.engine.addPack(p)
+	a.active = p
+	a.buffer = appendFileHeader(a.buffer, *a.engine.label.Load())
+	return syncDirectory(target.fs, target.directory)
+}
+
+func (a *appender) writeGroup(target *disk, group []*appendRequest) error {
+	a.buffer = a.buffer[:0]
+	if a.active != nil {
+		return a.writeRecords(group)
+	}
+	err := a.createPack(target)
+	if err == nil {
+		err = a.writeRecords(group)
+	}
+	if err != nil && a.active != nil {
+		// Otherwise every retry on a failing disk would leave a file and a descriptor.
+		err = errors.Join(err, a.engine.removePackFile(a.active))
+	}
+	return err
+}
+
+func (a *appender) writeRecords(group []*appendRequest) error {
+	p := a.active
+	getOffset := func() uint32 { return p.size.Load() + uint32(len(a.buffer)) }
+	for _, request := range group {
+		request.start = location{p.id, getOffset()}
+		for i := range request.records {
+			a.buffer = appendRecord(a.buffer, &request.records[i], p.salt, getOffset())
+			if len(a.buffer) <= maxWriteSize {
+				continue
+			}
+			// Ending on a page boundary keeps the next write off the pages under writeback.
+			if err := a.writeBuffer(maxWriteSize - int(p.size.Load()%sectorSize)); err != nil {
+				return err
+			}
+			if _, err := p.file.SyncTo(int64(p.size.Load())); err != nil {
+				return err
+			}
+		}
+	}
+	if err := a.writeBuffer(len(a.buffer)); err != nil || defect.IsEnabled(defect.SkipPackSync) {
+		return err
+	}
+	return p.file.SyncData()
+}
+
+// writeBuffer moves the first length bytes of the buffer to the active pack.
+func (a *appender) writeBuffer(length int) error {
+	written, err := a.active.file.Write(a.buffer[:length])
+	a.active.size.Add(uint32(written))
+	a.engine.packBytes.Add(int64(written))
+	a.engine.metrics.writtenBytes.Add(float64(written))
+	a.buffer = a.buffer[:copy(a.buffer, a.buffer[length:])]
+	return err
+}
+
+// sealPacks ensures that nothing more is appended to packs.
+func (a *appender) sealPacks(packs []*pack) {
+	a.turn <- struct{}{}
+	if slices.Contains(packs, a.active) {
+		a.active = nil
+	}
+	<-a.turn
+}
+
+// recordWriteFailure returns the error to report for a failed write to d.
+func (e *engine) recordWriteFailure(d *disk, err error) error {
+	if isOutOfSpace(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	if d.getWriteFailureTime().IsZero() {
+		e.config.Logger.Error("write to disk failed", "directory", d.directory, "error", err)
+	}
+	d.recordWriteResult(err)
+	if probeError := e.probeDisk(d); probeError != nil {
+		return probeError
+	}
+	return fmt.Errorf("write to %s: %w", d.directory, err)
+}
+
+// probeDisk distinguishes a failed disk, which stops the engine, from one failed operation.
+func (e *engine) probeDisk(d *disk) error {
+	_, err := d.readLabel()
+	if err != nil && isDiskFault(err) {
+		e.fail(d.markUnreadable(err))
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return err
+}

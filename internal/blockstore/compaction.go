@@ -1,0 +1,232 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	// toleratedGarbageDivisor lets ReclaimSpace leave 1/8 of the pack bytes as garbage.
+	toleratedGarbageDivisor = 8
+	// reclaimDelay collects the drops of a handoff before packs are rewritten.
+	reclaimDelay = time.Minute
+	// maxSmallPackCount is the number of packs below a quarter of the pack size above which they are merged.
+	maxSmallPackCount = 16
+)
+
+// Compact rewrites every pack that contains garbage, the active one included,
+// and returns when that space is back with the file system.
+func (s *Store) Compact(ctx context.Context) error {
+	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		if err := e.compactPacks(task, 0); err != nil || !e.hasDeletedEntries.Swap(false) {
+			return err
+		}
+		if err := e.index.compact(task.ctx); err != nil {
+			return e.checkIndexError(err)
+		}
+		e.indexBytes.Store(int64(e.index.getFileBytes()))
+		return nil
+	})
+}
+
+// ReclaimSpace rewrites the emptiest packs until the garbage is at most an
+// eighth of the packs, and at most the space that is available.
+func (s *Store) ReclaimSpace(ctx context.Context) error {
+	return s.runBackgroundTask(ctx, (*engine).reclaimSpace)
+}
+
+func (e *engine) reclaimSpace(task *backgroundTask) error {
+	tolerated := min(uint64(e.packBytes.Load())/toleratedGarbageDivisor, e.getAvailableBytes(e.limits.reserveBytes))
+	return e.compactPacks(task, tolerated)
+}
+
+// runCompactions purges the packs that recovery found missing or truncated, and reclaims the space of dropped blocks.
+func (e *engine) runCompactions() {
+	for isDue := len(e.truncatedSizes) > 0; ; isDue = true {
+		if isDue {
+			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime)); err != nil && e.lifetime.Err() == nil {
+				e.config.Logger.Warn("pack compaction failed", "error", err)
+			}
+		}
+		select {
+		case <-e.lifetime.Done():
+		case <-e.deletionSignal:
+		}
+		if retry.Sleep(e.lifetime, reclaimDelay) != nil {
+			return
+		}
+	}
+}
+
+func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64) error {
+	if e.compactionLock.Acquire(task.ctx, 1) != nil {
+		return context.Cause(task.ctx)
+	}
+	defer e.compactionLock.Release(1)
+	// The barrier keeps records that the index does not have yet from counting as garbage.
+	e.checkpointBarrier.Lock()
+	selected := e.selectPacks(toleratedGarbageBytes)
+	e.appender.sealPacks(selected)
+	e.checkpointBarrier.Unlock()
+
+	var emptied, damaged []*pack
+	var copiedBytes uint64
+	for _, p := range selected {
+		// Removing emptied packs in batches bounds both the checkpoints and the temporary space.
+		liveBytes := e.getLiveTotals(p).StoredBytes
+		if liveBytes > 0 && copiedBytes+liveBytes > min(4*e.limits.packBytes, e.getAvailableBytes(e.limits.reserveBytes)) {
+			if err := e.removePacks(task.ctx, emptied); err != nil {
+				return err
+			}
+			emptied, copiedBytes = nil, 0
+		}
+		if liveBytes > 0 && p.disk != nil {
+			if _, err := e.visitRecords(task, p, e.relocateRecords); err != nil {
+				return errors.Join(err, e.removePacks(task.ctx, emptied))
+			}
+		}
+		if copiedBytes += liveBytes; e.getLiveTotals(p).BlockCount == 0 {
+			emptied = append(emptied, p)
+		} else {
+			damaged = append(damaged, p)
+		}
+	}
+	if err := e.discardReferences(task, damaged); err != nil {
+		return err
+	}
+	return e.removePacks(task.ctx, append(emptied, damaged...))
+}
+
+// selectPacks returns the packs to rewrite: the emptiest first, then small, missing and truncated ones.
+func (e *engine) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
+	usages := e.listPackUsage()
+	var garbageBytes uint64
+	for _, usage := range usages {
+		garbageBytes += usage.garbageBytes
+	}
+	getGarbageShare := func(u packUsage) float64 { return float64(u.garbageBytes+1) / float64(u.size+1) }
+	slices.SortStableFunc(usages, func(a, b packUsage) int { return cmp.Compare(getGarbageShare(b), getGarbageShare(a)) })
+	var small []*pack
+	for _, usage := range usages {
+		switch {
+		case garbageBytes > toleratedGarbageBytes || usage.live.BlockCount == 0:
+			selected = append(selected, usage.pack)
+			garbageBytes -= usage.garbageBytes
+		case usage.size < e.limits.packBytes/4:
+			small = append(small, usage.pack)
+		}
+	}
+	if len(small) > maxSmallPackCount {
+		selected = append(selected, small...)
+	}
+	for identifier := range e.truncatedSizes {
+		if p := e.getPack(identifier); p != nil && !slices.Contains(selected, p) {
+			selected = append(selected, p)
+		}
+	}
+	return selected
+}
+
+func (e *engine) getLiveTotals(p *pack) Totals {
+	e.stateMutex.Lock()
+	defer e.stateMutex.Unlock()
+	return p.state.live
+}
+
+// relocateRecords copies the intact records that the index references to the
+// active pack, with their current stamps. Stamp records are not copied.
+func (e *engine) relocateRecords(scanned []scannedRecord) error {
+	scanned = slices.DeleteFunc(scanned, func(r scannedRecord) bool { return len(r.payload) == 0 })
+	hashes := collectHashes(scanned, func(r *scannedRecord) block.Hash { return r.hash })
+	return e.updateEntries(hashes, func(current []indexEntry) error {
+		var records []record
+		var changes []indexChange
+		for i, r := range scanned {
+			if entry := current[i]; entry.location == r.location && r.isPayloadIntact() {
+				r.stamp = entry.Stamp
+				records, changes = append(records, r.record), append(changes, indexChange{entry, entry})
+			}
+		}
+		e.metrics.relocatedBlocks.Add(float64(len(records)))
+		return e.commitChanges(records, changes, 0)
+	})
+}
+
+// visitReferences scans the whole index for the hashes that reference packs.
+// It finds the blocks whose record headers are unreadable.
+func (e *engine) visitReferences(task *backgroundTask, packs []*pack, visit func([]indexEntry) error) error {
+	if len(packs) == 0 {
+		return nil
+	}
+	isSelected := make(map[packID]bool, len(packs))
+	for _, p := range packs {
+		isSelected[p.id] = true
+	}
+	return e.visitPages(task, AllHashes, func(page []indexEntry) error {
+		return visit(slices.DeleteFunc(page, func(entry indexEntry) bool { return !isSelected[entry.location.pack] }))
+	})
+}
+
+// discardReferences discards the blocks that remain in packs after every intact record was relocated.
+func (e *engine) discardReferences(task *backgroundTask, packs []*pack) error {
+	return e.visitReferences(task, packs, func(found []indexEntry) error {
+		hashes := collectHashes(found, func(entry *indexEntry) block.Hash { return entry.Hash })
+		return e.updateEntries(hashes, func(current []indexEntry) error {
+			var lost []indexEntry
+			for i, entry := range current {
+				if entry.location == found[i].location {
+					lost = append(lost, entry)
+				}
+			}
+			return e.discardEntries(lost)
+		})
+	})
+}
+
+// removePacks deletes sealed packs that the index no longer references.
+func (e *engine) removePacks(ctx context.Context, packs []*pack) (err error) {
+	if len(packs) == 0 {
+		return nil
+	}
+	if !defect.IsEnabled(defect.RemovePackBeforeCheckpoint) {
+		if err := e.writeLabeledCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	var batch indexBatch
+	for _, p := range packs {
+		err = errors.Join(err, e.removePackFile(p))
+		batch.removedPacks = append(batch.removedPacks, p.id)
+	}
+	for _, d := range e.disks {
+		err = errors.Join(err, syncDirectory(d.fs, d.directory))
+	}
+	if err != nil {
+		// The index keeps the empty packs, so the next recovery does not replay them.
+		return err
+	}
+	return e.checkIndexError(e.index.apply(batch))
+}
+
+func (e *engine) removePackFile(p *pack) error {
+	e.packsMutex.Lock()
+	delete(e.packs, p.id)
+	e.packsMutex.Unlock()
+	e.packBytes.Add(-int64(p.size.Load()))
+	if p.disk == nil {
+		return nil
+	}
+	err := p.disk.fs.Remove(p.getPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return errors.Join(err, p.closeFile())
+}

@@ -1,0 +1,191 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	labelName = "LABEL"
+	lockName  = "LOCK"
+	indexName = "index"
+)
+
+var (
+	errDiskUnreadable = errors.New("disk is unreadable")
+	errDirectoryInUse = errors.New("directory is locked by another block store")
+)
+
+// disk is one of Config.Directories.
+type disk struct {
+	fs        vfs.FS
+	directory string
+	lock      io.Closer
+	// lastPackID is guarded by appender.turn.
+	lastPackID packID
+
+	mutex sync.Mutex
+	// readFailure excludes the disk until the next Open, or until no disk is left.
+	readFailure error
+	// writeFailure makes the appender prefer other disks. Reads continue.
+	writeFailure     error
+	writeFailureTime time.Time
+}
+
+func (d *disk) getPath(name string) string { return d.fs.PathJoin(d.directory, name) }
+
+// isDiskFault reports whether err can be blamed on the disk rather than on the process or the operator.
+func isDiskFault(err error) bool {
+	for _, other := range []error{unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOSPC, unix.EDQUOT,
+		fs.ErrPermission, ErrUnknownVersion, errDirectoryInUse} {
+		if errors.Is(err, other) {
+			return false
+		}
+	}
+	return true
+}
+
+func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+// lockDirectory creates the directory durably if necessary, and locks it.
+func (d *disk) lockDirectory() error {
+	if d.lock != nil {
+		return nil
+	}
+	if err := createDirectory(d.fs, d.directory); err != nil {
+		return err
+	}
+	lock, err := d.fs.Lock(d.getPath(lockName))
+	if _, isOpenError := errors.AsType[*fs.PathError](err); err != nil && !isOpenError {
+		return fmt.Errorf("%w: %w", errDirectoryInUse, err)
+	}
+	d.lock = lock
+	return err
+}
+
+func createDirectory(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := fileSystem.PathDir(directory)
+	if parent != directory {
+		if err := createDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, parent)
+}
+
+func syncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// readLabel bypasses the page cache, so it also probes the disk.
+func (d *disk) readLabel() (fileHeader, error) {
+	file, err := d.fs.Open(d.getPath(labelName))
+	if err != nil {
+		return fileHeader{}, err
+	}
+	evictPages(file)
+	header, err := readFileHeader(file)
+	return header, errors.Join(err, file.Close())
+}
+
+func (d *disk) writeLabel(header fileHeader) error {
+	temporaryPath := d.getPath(labelName + ".tmp")
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(appendFileHeader(nil, header))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporaryPath, d.getPath(labelName)); err != nil {
+		return err
+	}
+	return syncDirectory(d.fs, d.directory)
+}
+
+func readFileHeader(file vfs.File) (fileHeader, error) {
+	header := make([]byte, fileHeaderSize)
+	length, err := file.ReadAt(header, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return fileHeader{}, err
+	}
+	return parseFileHeader(header[:length])
+}
+
+func (d *disk) setReadFailure(err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.readFailure = err
+}
+
+// markUnreadable excludes the disk and returns the cause with which to stop the engine.
+func (d *disk) markUnreadable(err error) error {
+	d.setReadFailure(err)
+	return fmt.Errorf("%w: %s: %w", errDiskUnreadable, d.directory, err)
+}
+
+func (d *disk) getReadFailure() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.readFailure
+}
+
+func (d *disk) recordWriteResult(err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.writeFailure = err; err != nil {
+		d.writeFailureTime = time.Now()
+	}
+}
+
+// getWriteFailureTime returns the zero time if no write failed within writeRetryInterval.
+func (d *disk) getWriteFailureTime() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.writeFailure == nil || time.Since(d.writeFailureTime) > writeRetryInterval {
+		return time.Time{}
+	}
+	return d.writeFailureTime
+}
+
+func (d *disk) getStatus() DiskStatus {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	status := DiskStatus{Directory: d.directory}
+	if d.readFailure != nil {
+		status.Failure = "unreadable: " + d.readFailure.Error()
+	} else if d.writeFailure != nil {
+		status.Failure = "write failed: " + d.writeFailure.Error()
+	}
+	return status
+}
+
+// disableReadahead keeps a get from reading more pages than its record occupies.
+func disableReadahead(file vfs.File) { adviseKernel(file, unix.FADV_RANDOM) }
+
+// evictPages drops the file's clean pages from the page cache.
+func evictPages(file vfs.File) { adviseKernel(file, unix.FADV_DONTNEED) }
+
+func adviseKernel(file vfs.File, advice int) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, advice) // It fails only on invalid arguments.
+	}
+}

@@ -1,0 +1,252 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// engine is the open state of a Store, from one recovery to the next failure.
+//
+// Lock order: compactionLock, hashLocks, checkpointBarrier, appender.turn, stateMutex, packsMutex.
+type engine struct {
+	config  Config
+	metrics *metrics
+	// disks are the readable disks.
+	disks     []*disk
+	index     hashIndex
+	indexDisk *disk
+	limits    spaceLimits
+	// truncatedSizes has the size of each pack that recovery found shorter than
+	// the index expects, or missing. It is constant after recovery.
+	truncatedSizes                 map[packID]uint32
+	isRecovered, recoveredWithLoss bool
+
+	// lifetime ends with ErrClosed, or with a cause that matches ErrUnavailable.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	users    sync.WaitGroup
+	replaced chan struct{}
+
+	compactionLock *semaphore.Weighted
+	hashLocks      hashLocks
+	// checkpointBarrier is held shared from the append of records until the index has them.
+	checkpointBarrier sync.RWMutex
+	appender          appender
+
+	// stateMutex makes an index update atomic with the pack states and summaries derived from it.
+	stateMutex       sync.Mutex
+	summaries        summaryTable
+	checkpointNumber uint64
+	// hasUnappliedRecords forbids checkpoints after a failed index update.
+	hasUnappliedRecords bool
+
+	packsMutex sync.RWMutex
+	packs      map[packID]*pack
+
+	// labelMutex serializes the writers of label, the content of the disk labels.
+	labelMutex sync.Mutex
+	label      atomic.Pointer[fileHeader]
+	// minimumStamp is constant after recovery.
+	minimumStamp id.Generation
+
+	packBytes, indexBytes atomic.Int64
+	// replayCost estimates the work of replaying from the last checkpoint, in bytes.
+	replayCost atomic.Uint64
+	// foregroundCallCount counts gets and puts, so that background work can yield to them.
+	foregroundCallCount atomic.Uint64
+	hasDeletedEntries   atomic.Bool
+
+	checkpointSignal, deletionSignal chan struct{}
+}
+
+func newEngine(s *Store) *engine {
+	e := &engine{
+		config:           s.config,
+		metrics:          s.metrics,
+		disks:            s.disks,
+		truncatedSizes:   map[packID]uint32{},
+		replaced:         make(chan struct{}),
+		compactionLock:   semaphore.NewWeighted(1),
+		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
+		packs:            map[packID]*pack{},
+		checkpointSignal: make(chan struct{}, 1),
+		deletionSignal:   make(chan struct{}, 1),
+	}
+	e.label.Store(&fileHeader{})
+	e.appender = appender{engine: e, turn: make(chan struct{}, 1)}
+	e.lifetime, e.cancel = context.WithCancelCause(s.lifetime)
+	return e
+}
+
+func (e *engine) release() { e.users.Done() }
+
+// fail stops the engine, which the Store then replaces.
+func (e *engine) fail(cause error) { e.cancel(fmt.Errorf("%w: %w", ErrUnavailable, cause)) }
+
+// failIndex stops the engine after an index error, and selects the recovery.
+func (e *engine) failIndex(err error) {
+	if e.lifetime.Err() != nil {
+		return
+	}
+	if _, probeError := e.indexDisk.readLabel(); probeError != nil && isDiskFault(probeError) {
+		err = e.indexDisk.markUnreadable(probeError)
+	} else if errors.Is(err, unix.EIO) {
+		err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
+	}
+	e.fail(err)
+}
+
+// checkIndexError converts the result of an index call to an error of this package.
+func (e *engine) checkIndexError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case isOutOfSpace(err):
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return cmp.Or(context.Cause(e.lifetime), err)
+	}
+	e.failIndex(err)
+	return context.Cause(e.lifetime)
+}
+
+// bindContext returns a context that ends with ctx or with the engine.
+func (e *engine) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	bound, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(e.lifetime, func() { cancel(context.Cause(e.lifetime)) })
+	return bound, func() { stop(); cancel(nil) }
+}
+
+// close must be called after lifetime has ended.
+func (e *engine) close() (err error) {
+	e.users.Wait()
+	if e.index != nil {
+		if e.isRecovered && errors.Is(context.Cause(e.lifetime), ErrClosed) {
+			err = e.writeFinalCheckpoint()
+		}
+		err = errors.Join(err, e.index.close())
+	}
+	for _, p := range e.packs {
+		err = errors.Join(err, p.closeFile())
+	}
+	return err
+}
+
+func (e *engine) getPack(identifier packID) *pack {
+	e.packsMutex.RLock()
+	defer e.packsMutex.RUnlock()
+	return e.packs[identifier]
+}
+
+func (e *engine) addPack(p *pack) {
+	e.packsMutex.Lock()
+	defer e.packsMutex.Unlock()
+	e.packs[p.id] = p
+	e.packBytes.Add(int64(p.size.Load()))
+}
+
+// listPacks returns the packs in order of creation.
+func (e *engine) listPacks() []*pack {
+	e.packsMutex.RLock()
+	defer e.packsMutex.RUnlock()
+	return slices.SortedFunc(maps.Values(e.packs), func(a, b *pack) int { return cmp.Compare(a.id, b.id) })
+}
+
+// isPresent reports whether entry exists and lies inside its pack.
+func (e *engine) isPresent(entry *indexEntry) bool {
+	size, isTruncated := e.truncatedSizes[entry.location.pack]
+	return entry.exists() && (!isTruncated || entry.getRecordEnd() <= size)
+}
+
+// applyChanges updates the index together with the counters of the affected
+// packs, so the counters are exact after a crash too. The caller holds the hash locks.
+func (e *engine) applyChanges(changes []indexChange) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	e.stateMutex.Lock()
+	defer e.stateMutex.Unlock()
+	if e.hasUnappliedRecords {
+		return context.Cause(e.lifetime)
+	}
+	affected := map[packID]*pack{}
+	getState := func(identifier packID) *packState {
+		p := affected[identifier]
+		if p == nil {
+			p = e.getPack(identifier)
+			affected[identifier] = p
+		}
+		return &p.state
+	}
+	for i := range changes {
+		before, after := &changes[i].before, &changes[i].after
+		if before.exists() {
+			getState(before.location.pack).live.subtractEntry(before.Entry)
+		}
+		if e.isPresent(before) {
+			e.summaries.subtractEntry(before.Entry)
+		}
+		if after.exists() {
+			state := getState(after.location.pack)
+			state.live.AddEntry(after.Entry)
+			state.referencedSize = max(state.referencedSize, after.getRecordEnd())
+		}
+		if e.isPresent(after) {
+			e.summaries.addEntry(after.Entry)
+		}
+	}
+	batch := indexBatch{changes: changes}
+	for _, p := range affected {
+		batch.packs = append(batch.packs, indexedPack{p.id, p.salt, p.state})
+	}
+	if err := e.index.apply(batch); err != nil {
+		e.hasUnappliedRecords = true
+		e.failIndex(err)
+		return context.Cause(e.lifetime)
+	}
+	return nil
+}
+
+// commitChanges makes records[i] durable and then applies changes[i], pointing
+// it at the record if that has a payload. The caller holds the hash locks.
+func (e *engine) commitChanges(records []record, changes []indexChange, keepFreeBytes uint64) error {
+	if len(records) == 0 {
+		return nil
+	}
+	e.checkpointBarrier.RLock()
+	defer e.checkpointBarrier.RUnlock()
+	next, err := e.appender.appendRecords(records, keepFreeBytes)
+	if err != nil {
+		return err
+	}
+	var cost uint64
+	for i := range records {
+		if len(records[i].payload) > 0 {
+			changes[i].after.location = next
+		}
+		next.offset += uint32(records[i].getSize())
+		cost += uint64(max(records[i].getSize(), minimumReplayCost))
+	}
+	if e.replayCost.Add(cost) >= checkpointReplayCost {
+		sendSignal(e.checkpointSignal)
+	}
+	return e.applyChanges(changes)
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

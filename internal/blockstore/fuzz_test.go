@@ -1,0 +1,74 @@
+package blockstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+// FuzzPackScanner checks that the scanner terminates and returns only records that are in the file at their offsets.
+func FuzzPackScanner(f *testing.F) {
+	const salt = 7
+	seed := newRecord(block.Hash{1}, 3, block.Encoded{1, 2, 3})
+	valid := appendRecord(appendFileHeader(nil, fileHeader{3, 1}), &seed, salt, fileHeaderSize)
+	f.Add(valid)
+	f.Add(valid[:len(valid)-1])
+	f.Add(appendRecord(make([]byte, 100), &seed, salt, 100))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if _, err := parseFileHeader(content); err != nil {
+			require.ErrorIs(t, err, ErrUnknownVersion)
+		}
+		scanContent(t, content, salt, func(r scannedRecord) {
+			require.Equal(t, content[r.location.offset:][:r.getSize()], appendRecord(nil, &r.record, salt, r.location.offset))
+		})
+	})
+}
+
+func scanContent(t *testing.T, content []byte, salt uint32, visit func(scannedRecord)) {
+	p := &pack{salt: salt, file: vfs.NewMemFile(content)}
+	p.size.Store(uint32(len(content)))
+	for scanner := newPackScanner(p, 0); !scanner.isDone(); {
+		records, err := scanner.readChunk()
+		require.NoError(t, err)
+		for _, r := range records {
+			visit(r)
+		}
+	}
+}
+
+func TestRecordImageInsidePayloadIsNotParsed(t *testing.T) {
+	const salt = 7
+	inner := newRecord(block.Hash{1}, 1<<60, nil)
+	outer := newRecord(block.Hash{2}, 1, appendRecord(nil, &inner, salt, fileHeaderSize))
+	last := newRecord(block.Hash{3}, 1, nil)
+	content := appendRecord(appendFileHeader(nil, fileHeader{}), &outer, salt, fileHeaderSize)
+	content = appendRecord(content, &last, salt, uint32(len(content)))
+	content[fileHeaderSize]++
+	var hashes []block.Hash
+	scanContent(t, content, salt, func(r scannedRecord) { hashes = append(hashes, r.hash) })
+	require.Equal(t, []block.Hash{last.hash}, hashes)
+}
+
+func FuzzIndexValues(f *testing.F) {
+	f.Add(appendFields(nil, formatVersion, 24, 4097, 4096, 3, 9000))
+	f.Add([]byte{0xff})
+	f.Fuzz(func(t *testing.T, value []byte) {
+		entryKey, packKey := appendEntryKey(nil, block.Hash{1}), appendPackKey(nil, 1)
+		if entry, err := parseEntry(entryKey, value); err == nil {
+			reparsed, err := parseEntry(entryKey, appendEntryValue(nil, &entry))
+			require.NoError(t, err)
+			require.Equal(t, entry, reparsed)
+		}
+		if parsed, err := parsePack(packKey, value); err == nil {
+			reparsed, err := parsePack(packKey, appendPackValue(nil, parsed))
+			require.NoError(t, err)
+			require.Equal(t, parsed, reparsed)
+		}
+		if _, err := parseIndexHeader(value); len(value) > 0 && value[0] == formatVersion+1 {
+			require.ErrorIs(t, err, ErrUnknownVersion)
+		}
+	})
+}

@@ -1,0 +1,150 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/defect"
+)
+
+// Get appends the block's encoding to buffer. It verifies the record's checksums but not the hash.
+func (s *Store) Get(hash block.Hash, buffer []byte) (block.Encoded, error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return nil, err
+	}
+	defer e.release()
+	e.foregroundCallCount.Add(1)
+	e.metrics.gets.Inc()
+	err = e.readBlock(hash, func(payload block.Encoded) error {
+		buffer = append(buffer, payload...)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// Verify checks a copy against its hash, and discards it if it is corrupt.
+func (s *Store) Verify(hash block.Hash) error {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer e.release()
+	return e.verifyBlock(hash)
+}
+
+// GetEntry reads only the index.
+func (s *Store) GetEntry(hash block.Hash) (Entry, error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return Entry{}, err
+	}
+	defer e.release()
+	entry, err := e.findEntry(hash)
+	return entry.Entry, err
+}
+
+func (e *engine) findEntry(hash block.Hash) (indexEntry, error) {
+	entry, err := e.index.get(hash)
+	if err != nil {
+		return indexEntry{}, e.checkIndexError(err)
+	}
+	if !e.isPresent(&entry) {
+		return indexEntry{}, ErrNotFound
+	}
+	return entry, nil
+}
+
+func (e *engine) verifyBlock(hash block.Hash) error {
+	return e.readBlock(hash, func(payload block.Encoded) error { return verifyPayload(hash, payload) })
+}
+
+func verifyPayload(hash block.Hash, payload block.Encoded) error {
+	buffer := bufferpool.Get(block.MaxPageSize)
+	defer buffer.Release()
+	_, err := block.Block{Hash: hash, Encoded: payload}.AppendVerifiedContent(buffer.Bytes[:0])
+	return err
+}
+
+// readBlock passes the block's payload to use. It takes no hash lock unless it discards a corrupt copy.
+func (e *engine) readBlock(hash block.Hash, use func(block.Encoded) error) error {
+	for {
+		entry, err := e.findEntry(hash)
+		if err != nil {
+			return err
+		}
+		readError := e.readPayload(&entry, use)
+		if errors.Is(readError, errPackRemoved) && !defect.IsEnabled(defect.SkipRelocatedRead) {
+			continue // Compaction moved the block after findEntry.
+		}
+		if !errors.Is(readError, block.ErrCorrupt) {
+			return readError
+		}
+		isReplaced := false
+		err = e.updateEntries([]block.Hash{hash}, func(current []indexEntry) error {
+			if isReplaced = current[0].location != entry.location; isReplaced {
+				return nil
+			}
+			return e.discardEntries(current)
+		})
+		if err != nil {
+			return err
+		}
+		if !isReplaced {
+			return fmt.Errorf("%w: %w", ErrNotFound, readError)
+		}
+	}
+}
+
+// readPayload reads the record of entry with one read, and passes its payload to
+// use. It returns block.ErrCorrupt for a bad record on a disk that still works.
+func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) error {
+	if !e.isPresent(entry) {
+		return fmt.Errorf("%w: pack %08x is missing or truncated", block.ErrCorrupt, entry.location.pack)
+	}
+	p, offset := e.getPack(entry.location.pack), entry.location.offset
+	if p == nil {
+		return errPackRemoved
+	}
+	buffer := bufferpool.Get(recordHeaderSize + int(entry.StoredSize))
+	defer buffer.Release()
+	data := buffer.Bytes
+	err := p.readAt(data, offset)
+	if err != nil && !errors.Is(err, errPackRemoved) {
+		if err := e.probeDisk(p.disk); err != nil {
+			return err
+		}
+		if err = p.readAt(data, offset); err != nil && !errors.Is(err, errPackRemoved) && isDiskFault(err) {
+			return fmt.Errorf("%w: read %s at offset %d: %w", block.ErrCorrupt, p.getPath(), offset, err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	parsed, result := parseRecord(data, p.salt, offset)
+	if result != recordParsed || parsed.hash != entry.Hash || parsed.getSize() != len(data) || !parsed.isPayloadIntact() {
+		return fmt.Errorf("%w: checksum mismatch in %s at offset %d", block.ErrCorrupt, p.getPath(), offset)
+	}
+	return use(parsed.payload)
+}
+
+// discardEntries deletes the entries of lost copies and reports them. The caller holds the hash locks.
+func (e *engine) discardEntries(entries []indexEntry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if _, err := e.deleteEntries(entries); err != nil {
+		return err
+	}
+	first, last := slices.MinFunc(entries, compareEntryHashes), slices.MaxFunc(entries, compareEntryHashes)
+	e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", first.Hash, "pack", first.location.pack)
+	e.metrics.lostBlocks.Add(float64(len(entries)))
+	e.config.OnLoss(Loss{Range: HashRange{GetPrefix(first.Hash), GetPrefix(last.Hash)}, BlockCount: uint64(len(entries))})
+	return nil
+}

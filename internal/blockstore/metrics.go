@@ -1,0 +1,51 @@
+package blockstore
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const metricPrefix = "varve_blockstore_"
+
+type metrics struct {
+	gets, storedBlocks, deduplicatedBlocks, relocatedBlocks, lostBlocks, writtenBytes, recoveries prometheus.Counter
+
+	commitSeconds prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, getUsage func() Usage) *metrics {
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, getValue func(Usage) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
+			func() float64 { return float64(getValue(getUsage())) })
+	}
+	addGauge("blocks", "Stored blocks.", func(u Usage) uint64 { return u.BlockCount })
+	addGauge("file_bytes", "Size of the packs and the hash index.", func(u Usage) uint64 { return u.FileBytes })
+	addGauge("garbage_bytes", "Pack bytes that compaction can free.", func(u Usage) uint64 { return u.GarbageBytes })
+	addGauge("capacity_bytes", "Capacity of the store.", func(u Usage) uint64 { return u.CapacityBytes })
+	addGauge("available_bytes", "Space that ordinary puts can use.", func(u Usage) uint64 { return u.AvailableBytes })
+	addGauge("failed_disks", "Disks that are unreadable or failed their last write.", func(u Usage) (count uint64) {
+		for _, status := range u.Disks {
+			if status.Failure != "" {
+				count++
+			}
+		}
+		return count
+	})
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		gets:               newCounter("gets_total", "Block reads."),
+		storedBlocks:       newCounter("stored_blocks_total", "Blocks that a put wrote."),
+		deduplicatedBlocks: newCounter("deduplicated_blocks_total", "Blocks that a put found intact."),
+		relocatedBlocks:    newCounter("relocated_blocks_total", "Blocks that compaction copied."),
+		lostBlocks:         newCounter("lost_blocks_total", "Copies that were discarded as corrupt or missing."),
+		writtenBytes:       newCounter("written_bytes_total", "Bytes appended to packs."),
+		recoveries:         newCounter("recoveries_total", "Recoveries from a disk or index failure at run time."),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: metricPrefix + "commit_seconds", Help: "Time to write and sync one commit group.",
+			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+		}),
+	}
+}

@@ -1,0 +1,185 @@
+package blockstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// maxBatchCount bounds the blocks of one index update, and so the size of one append.
+const maxBatchCount = 2048
+
+// Put durably stores blocks with a stamp of at least generation. It does not
+// verify their hashes or retain them. After an error, any subset may be stored.
+func (s *Store) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options PutOptions) error {
+	stamped := make([]StampedBlock, len(blocks))
+	for i, b := range blocks {
+		stamped[i] = StampedBlock{Block: b, Stamp: generation}
+	}
+	return s.PutStamped(ctx, stamped, options)
+}
+
+// PutStamped is Put with a stamp per block.
+func (s *Store) PutStamped(ctx context.Context, blocks []StampedBlock, options PutOptions) error {
+	items := make([]putItem, len(blocks))
+	for i, b := range blocks {
+		entry, err := describeBlock(b.Hash, b.Encoded)
+		if err != nil {
+			return err
+		}
+		entry.Stamp = b.Stamp
+		items[i] = putItem{Entry: entry, payload: b.Encoded}
+	}
+	_, err := s.putItems(ctx, items, options)
+	return err
+}
+
+// RaiseStamps is a put without payloads: it reads only Hash and Stamp of each
+// entry. It returns the hashes of which the store has no intact copy.
+func (s *Store) RaiseStamps(ctx context.Context, entries []Entry) (missing []block.Hash, err error) {
+	items := make([]putItem, len(entries))
+	for i, entry := range entries {
+		items[i].Entry = entry
+	}
+	return s.putItems(ctx, items, PutOptions{})
+}
+
+// putItem has no payload if it only raises a stamp.
+type putItem struct {
+	Entry
+	payload block.Encoded
+}
+
+// describeBlock returns the entry of an encoded block, without a stamp.
+func describeBlock(hash block.Hash, encoded block.Encoded) (Entry, error) {
+	contentSize, err := encoded.ContentLength()
+	if err != nil {
+		return Entry{}, fmt.Errorf("block %s: %w", hash, err)
+	}
+	if len(encoded) > maxPayloadSize {
+		return Entry{}, fmt.Errorf("block %s: %w: encoded length %d exceeds %d", hash, block.ErrCorrupt, len(encoded), maxPayloadSize)
+	}
+	return Entry{Hash: hash, StoredSize: uint32(len(encoded)), ContentSize: uint32(contentSize)}, nil
+}
+
+func (s *Store) putItems(ctx context.Context, items []putItem, options PutOptions) (missing []block.Hash, err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return nil, err
+	}
+	defer e.release()
+	e.foregroundCallCount.Add(1)
+
+	// Of the items with one hash, only the one with the highest stamp remains.
+	slices.SortFunc(items, func(a, b putItem) int { return cmp.Or(a.Hash.Compare(b.Hash), cmp.Compare(b.Stamp, a.Stamp)) })
+	items = slices.CompactFunc(items, func(a, b putItem) bool { return a.Hash == b.Hash })
+	var highestStamp id.Generation
+	for i := range items {
+		items[i].Stamp = max(items[i].Stamp, e.minimumStamp)
+		highestStamp = max(highestStamp, items[i].Stamp)
+	}
+	if err := e.raiseLabels(fileHeader{highestStamp: highestStamp}); err != nil {
+		return nil, err
+	}
+	for batch := range slices.Chunk(items, maxBatchCount) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		hashes := collectHashes(batch, func(item *putItem) block.Hash { return item.Hash })
+		err := e.updateEntries(hashes, func(current []indexEntry) error {
+			batchMissing, err := e.putBatch(batch, current, options)
+			missing = append(missing, batchMissing...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
+}
+
+// putBatch writes what current lacks. The caller holds the hash locks.
+func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOptions) (missing []block.Hash, err error) {
+	isIntact, err := e.checkCopies(items, current)
+	if err != nil {
+		return nil, err
+	}
+	records, changes := make([]record, 0, len(items)), make([]indexChange, 0, len(items))
+	var corrupt []indexEntry
+	var storedCount int
+	for i, item := range items {
+		before, stamp := current[i], max(item.Stamp, current[i].Stamp)
+		switch {
+		case isIntact[i] && (stamp == before.Stamp || defect.IsEnabled(defect.SkipStampRaise)):
+		case isIntact[i]:
+			after := before
+			after.Stamp = stamp
+			records, changes = append(records, newRecord(item.Hash, stamp, nil)), append(changes, indexChange{before, after})
+		case item.payload != nil:
+			item.Stamp = stamp
+			records = append(records, newRecord(item.Hash, stamp, item.payload))
+			changes = append(changes, indexChange{before, indexEntry{Entry: item.Entry}})
+			storedCount++
+		default:
+			missing = append(missing, item.Hash)
+			if before.exists() {
+				corrupt = append(corrupt, before)
+			}
+		}
+	}
+	keepFreeBytes := e.limits.reserveBytes
+	if options.UseReserve || storedCount == 0 {
+		keepFreeBytes /= 2
+	}
+	if err := errors.Join(e.discardEntries(corrupt), e.commitChanges(records, changes, keepFreeBytes)); err != nil {
+		return nil, err
+	}
+	e.metrics.storedBlocks.Add(float64(storedCount))
+	e.metrics.deduplicatedBlocks.Add(float64(len(items) - storedCount - len(missing)))
+	return missing, nil
+}
+
+// checkCopies reports for each item whether its stored copy exists and is intact.
+func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]bool, error) {
+	const copiesPerTask, maxTaskCount = 32, 8 // The reads may go to the disk, so they overlap.
+	var existing []int
+	for i := range current {
+		if current[i].exists() {
+			existing = append(existing, i)
+		}
+	}
+	isIntact := make([]bool, len(items))
+	checkChunk := func(indexes []int) error {
+		for _, i := range indexes {
+			err := e.readPayload(&current[i], func(stored block.Encoded) error {
+				if bytes.Equal(stored, items[i].payload) {
+					return nil
+				}
+				return verifyPayload(items[i].Hash, stored)
+			})
+			if err != nil && !errors.Is(err, block.ErrCorrupt) {
+				return err
+			}
+			isIntact[i] = err == nil || defect.IsEnabled(defect.TrustStoredCopy)
+		}
+		return nil
+	}
+	if len(existing) <= copiesPerTask {
+		return isIntact, checkChunk(existing)
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(maxTaskCount)
+	for indexes := range slices.Chunk(existing, copiesPerTask) {
+		tasks.Go(func() error { return checkChunk(indexes) })
+	}
+	return isIntact, tasks.Wait()
+}

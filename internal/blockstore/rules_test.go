@@ -1,0 +1,90 @@
+package blockstore
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
+)
+
+// ruleScenarios has, for each seeded defect, a scenario that returns a violation if and only if the defect is enabled.
+var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error{
+	defect.SkipPackSync: func(t *testing.T, fs *vfs.MemFS, _ *Store, blocks []block.Block) error {
+		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 1)
+	},
+	defect.SkipStampRaise: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
+		putBlocks(t, store, blocks, 2)
+		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 2)
+	},
+	defect.SkipStampRecheck: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
+		_, err := store.Sweep(t.Context(), AllHashes, 2, func(Entry) (bool, error) {
+			return false, store.Put(t.Context(), blocks[:1], 2, PutOptions{})
+		})
+		require.NoError(t, err)
+		require.Len(t, listMissing(t, store, blocks[1:], 0), len(blocks)-1)
+		return checkBlocks(store, blocks[:1], 2)
+	},
+	defect.TrustStoredCopy: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
+		corruptRecord(t, store, blocks[0].Hash, recordHeaderSize+7)
+		corruptRecord(t, store, blocks[1].Hash, 3)
+		putBlocks(t, store, blocks, 1)
+		return checkBlocks(store, blocks, 1)
+	},
+	defect.RebuildLowersStamps: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
+		store.engine.appender.sealPacks(store.engine.listPacks())
+		putBlocks(t, store, blocks, 7)
+		require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
+		require.NoError(t, store.RebuildIndex(t.Context()))
+		return checkBlocks(store, blocks, 7)
+	},
+	defect.SkipRelocatedRead: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
+		dropBlocks(t, store, blocks[1:], 1)
+		store.engine.index = &pausingIndex{hashIndex: store.engine.index, afterFirstGet: func() {
+			require.NoError(t, store.Compact(context.Background()))
+		}}
+		return checkBlocks(store, blocks[:1], 1)
+	},
+	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
+		store.engine.appender.sealPacks(store.engine.listPacks())
+		putBlocks(t, store, blocks, 7)
+		require.NoError(t, store.Compact(t.Context()))
+		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 7)
+	},
+}
+
+// pausingIndex runs a function between a reader's index lookup and its data read.
+type pausingIndex struct {
+	hashIndex
+	afterFirstGet func()
+	hasPaused     atomic.Bool
+}
+
+func (x *pausingIndex) get(hash block.Hash) (indexEntry, error) {
+	entry, err := x.hashIndex.get(hash)
+	if !x.hasPaused.Swap(true) {
+		x.afterFirstGet()
+	}
+	return entry, err
+}
+
+func openAfterPowerLoss(t testingT, fs *vfs.MemFS) *Store {
+	return openStore(t, makeConfig(fs.CrashClone(vfs.CrashCloneCfg{})))
+}
+
+func runRuleScenario(t *testing.T, name defect.Name) error {
+	fs, blocks := vfs.NewCrashableMem(), makeBlocks(0, 40)
+	store := openStore(t, makeConfig(fs))
+	putBlocks(t, store, blocks, 1)
+	return ruleScenarios[name](t, fs, store, blocks)
+}
+
+func TestSafetyRulesHold(t *testing.T) {
+	for name := range ruleScenarios {
+		t.Run(string(name), func(t *testing.T) { require.NoError(t, runRuleScenario(t, name)) })
+	}
+}

@@ -1,0 +1,131 @@
+package blockstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+// unknownDiskBytes is the size assumed for a file system that reports none.
+const unknownDiskBytes = 64 << 30
+
+// spaceLimits are derived from the capacity at recovery.
+type spaceLimits struct {
+	capacityBytes uint64
+	// reserveBytes stays free after ordinary puts. PutOptions.UseReserve and stamp
+	// raises may use one half. The other is for compaction, the index and GC marks.
+	reserveBytes    uint64
+	packBytes       uint64
+	indexCacheBytes uint64
+}
+
+func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
+	var capacity uint64
+	for _, d := range disks {
+		capacity += d.getUsage().TotalBytes
+	}
+	capacity = min(capacity, cmp.Or(config.CapacityBytes, capacity))
+	reserve := min(capacity/8, 1<<30+capacity/200)
+	return spaceLimits{
+		capacityBytes: capacity,
+		reserveBytes:  reserve,
+		packBytes:     cmp.Or(config.PackBytes, min(256<<20, max(reserve/4/uint64(len(disks)), block.Size))),
+		// 1.5 bytes per uncompressed block hold the Bloom filters. The cache allocates on demand.
+		indexCacheBytes: max(16<<20, capacity/block.Size*3/2),
+	}
+}
+
+func (d *disk) getUsage() vfs.DiskUsage {
+	usage, err := d.fs.GetDiskUsage(d.directory)
+	if err != nil { // If the disk has failed, the next write reports it.
+		return vfs.DiskUsage{TotalBytes: unknownDiskBytes, AvailBytes: unknownDiskBytes}
+	}
+	return usage
+}
+
+func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
+
+func (e *engine) getFileBytes() uint64 { return uint64(e.packBytes.Load() + e.indexBytes.Load()) }
+
+// getAvailableBytesOn returns how much can be written to disks while keepFreeBytes, spread evenly over all disks, stay free.
+func (e *engine) getAvailableBytesOn(disks []*disk, keepFreeBytes uint64) (available uint64) {
+	for _, d := range disks {
+		available += subtractSaturating(d.getUsage().AvailBytes, keepFreeBytes/uint64(len(e.disks)))
+	}
+	if limit := e.config.CapacityBytes; limit != 0 {
+		available = min(available, subtractSaturating(limit, e.getFileBytes()+keepFreeBytes))
+	}
+	return available
+}
+
+func (e *engine) getAvailableBytes(keepFreeBytes uint64) uint64 {
+	return e.getAvailableBytesOn(e.disks, keepFreeBytes)
+}
+
+func (e *engine) hasSpace(d *disk, size, keepFreeBytes uint64) bool {
+	// Compaction is exempt from Config.CapacityBytes, which the operator may have set below the current size.
+	if keepFreeBytes == 0 {
+		return size <= d.getUsage().AvailBytes
+	}
+	return size <= e.getAvailableBytesOn([]*disk{d}, keepFreeBytes)
+}
+
+// rankDisks orders the disks for a new file: no recent write failure first, then round robin.
+func (e *engine) rankDisks() []*disk {
+	return slices.SortedStableFunc(slices.Values(e.disks), func(a, b *disk) int {
+		return cmp.Or(a.getWriteFailureTime().Compare(b.getWriteFailureTime()),
+			cmp.Compare(a.lastPackID, b.lastPackID))
+	})
+}
+
+// packUsage is a snapshot of one pack's counters.
+type packUsage struct {
+	pack               *pack
+	live               Totals
+	size, garbageBytes uint64
+}
+
+// listPackUsage omits missing packs. Records between their append and their index update count as garbage.
+func (e *engine) listPackUsage() []packUsage {
+	packs := e.listPacks()
+	usages := make([]packUsage, 0, len(packs))
+	e.stateMutex.Lock()
+	defer e.stateMutex.Unlock()
+	for _, p := range packs {
+		if p.disk == nil {
+			continue
+		}
+		live, size := p.state.live, uint64(p.size.Load())
+		liveBytes := live.StoredBytes + live.BlockCount*recordHeaderSize + min(live.BlockCount, 1)*fileHeaderSize
+		usages = append(usages, packUsage{p, live, size, subtractSaturating(size, liveBytes)})
+	}
+	return usages
+}
+
+// GetUsage reads counters and the free space of the file systems, and no block or index data.
+func (s *Store) GetUsage() Usage {
+	var usage Usage
+	for _, d := range s.disks {
+		usage.Disks = append(usage.Disks, d.getStatus())
+	}
+	e, err := s.acquireEngine()
+	if err != nil {
+		usage.Failure = err.Error()
+		return usage
+	}
+	defer e.release()
+	for _, p := range e.listPackUsage() {
+		usage.Add(p.live)
+		usage.GarbageBytes += p.garbageBytes
+	}
+	usage.FileBytes = e.getFileBytes()
+	usage.CapacityBytes = e.limits.capacityBytes
+	usage.AvailableBytes = e.getAvailableBytes(e.limits.reserveBytes)
+	usage.Full = usage.AvailableBytes < min(maxGroupSize, e.limits.packBytes)
+	// Space that other programs use on the same file system is not part of the ratio.
+	usage.NearlyFull = usage.AvailableBytes < max(e.limits.reserveBytes, (usage.FileBytes+usage.AvailableBytes)/5)
+	return usage
+}

@@ -1,0 +1,131 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"sync"
+)
+
+// A bucket is the hashes that share their top 16 bits, and a group is the
+// buckets that share their top 8 bits.
+const (
+	bucketShift     = 48
+	bucketMask      = 1<<bucketShift - 1
+	groupShift      = 56
+	groupCount      = 1 << (64 - groupShift)
+	bucketsPerGroup = 1 << (groupShift - bucketShift)
+)
+
+type summaryGroup [bucketsPerGroup]Summary
+
+// summaryTable has a summary per bucket, 2 MiB in all. A group is computed
+// from the index at its first use, and from then on updated with every change.
+type summaryTable struct {
+	// loadMutex is held while a group is read, so no caller sees one that is partly loaded.
+	loadMutex sync.Mutex
+	// groups is guarded by engine.stateMutex.
+	groups [groupCount]*summaryGroup
+}
+
+// SummarizeEntry returns the summary of one (hash, stamp) pair. Nodes exchange
+// summaries, so the function is part of the wire format.
+func SummarizeEntry(entry Entry) Summary {
+	// The odd factor makes every change of one stamp change the sum.
+	factor := binary.LittleEndian.Uint64(entry.Hash[16:]) | 1
+	return Summary{
+		Count: 1, ContentBytes: uint64(entry.ContentSize),
+		HashDigest: binary.LittleEndian.Uint64(entry.Hash[8:]), StampDigest: factor * uint64(entry.Stamp+1),
+	}
+}
+
+// Add makes s the summary of its union with a disjoint set.
+func (s *Summary) Add(other Summary) {
+	s.Count += other.Count
+	s.ContentBytes += other.ContentBytes
+	s.HashDigest += other.HashDigest
+	s.StampDigest += other.StampDigest
+}
+
+func (g *summaryGroup) getBucket(prefix uint64) *Summary {
+	return &g[prefix>>bucketShift%bucketsPerGroup]
+}
+
+func (t *summaryTable) addDelta(prefix uint64, delta Summary) {
+	if group := t.groups[prefix>>groupShift]; group != nil {
+		group.getBucket(prefix).Add(delta)
+	}
+}
+
+func (t *summaryTable) addEntry(entry Entry) {
+	t.addDelta(GetPrefix(entry.Hash), SummarizeEntry(entry))
+}
+
+func (t *summaryTable) subtractEntry(entry Entry) {
+	s := SummarizeEntry(entry)
+	t.addDelta(GetPrefix(entry.Hash), Summary{-s.Count, -s.ContentBytes, -s.HashDigest, -s.StampDigest})
+}
+
+// Summarize returns the summary of hashRange. It reads memory for the part of
+// the range that is aligned to the top 16 bits of the hash, and the index for the rest.
+func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return Summary{}, err
+	}
+	defer e.release()
+	for first := hashRange.First; first <= hashRange.Last; {
+		last := min(first|bucketMask, hashRange.Last)
+		if last-first == bucketMask {
+			err = e.addBucketSummary(&summary, first)
+		} else {
+			err = s.Scan(HashRange{first, last}, func(entry Entry) error {
+				summary.Add(SummarizeEntry(entry))
+				return nil
+			})
+		}
+		if err != nil || last == hashRange.Last {
+			break
+		}
+		first = last + 1
+	}
+	return summary, err
+}
+
+func (e *engine) addBucketSummary(summary *Summary, prefix uint64) error {
+	e.summaries.loadMutex.Lock()
+	defer e.summaries.loadMutex.Unlock()
+	e.stateMutex.Lock()
+	defer e.stateMutex.Unlock()
+	groupIndex := prefix >> groupShift
+	if e.summaries.groups[groupIndex] == nil {
+		if err := e.loadSummaryGroup(groupIndex); err != nil {
+			e.summaries.groups[groupIndex] = nil
+			return err
+		}
+	}
+	summary.Add(*e.summaries.groups[groupIndex].getBucket(prefix))
+	return nil
+}
+
+// loadSummaryGroup is called with stateMutex held, and releases it during the
+// scan. The group collects the changes that follow the cursor's snapshot.
+func (e *engine) loadSummaryGroup(groupIndex uint64) error {
+	first := groupIndex << groupShift
+	cursor, err := e.index.openCursor(HashRange{first, first | (1<<groupShift - 1)})
+	if err != nil {
+		return e.checkIndexError(err)
+	}
+	group, scanned := new(summaryGroup), new(summaryGroup)
+	e.summaries.groups[groupIndex] = group
+	e.stateMutex.Unlock()
+	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
+		if e.isPresent(&entry) {
+			scanned.getBucket(GetPrefix(entry.Hash)).Add(SummarizeEntry(entry.Entry))
+		}
+		return true
+	})
+	e.stateMutex.Lock()
+	for i := range group {
+		group[i].Add(scanned[i])
+	}
+	return err
+}
