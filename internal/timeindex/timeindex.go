@@ -40,7 +40,6 @@ var (
 
 // Reader fetches verified pages. pool.Reader satisfies it.
 type Reader interface {
-	Get(ctx context.Context, hash block.Hash) ([]byte, error)
 	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
 }
 

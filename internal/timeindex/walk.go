@@ -1,0 +1,185 @@
+package timeindex
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+// walkCacheBytes limits the private cache of one walk, which holds inner pages.
+const walkCacheBytes = 8 << 20
+
+// Walk calls visitPage for every page reachable from root, and visitData, unless
+// it is nil, for exactly the data blocks that some retained instant can read.
+// Both are called serially, and may see a hash more than once.
+//
+// visitPage may return false for a page that an earlier walk has covered. For
+// the root that ends the walk, and for a page of a run it omits the pages below.
+// It never omits data below another page, because what is visible there depends on the root.
+//
+// Walk bypasses the page cache, and reads only the pages that it needs to find
+// other hashes: a leaf that is reported is not always read.
+func (s *Store) Walk(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
+	w := s.newWalker(reader, visitPage, visitData)
+	return w.walkRoot(ctx, root, w.walkHistory)
+}
+
+// WalkLive is Walk restricted to the pages and data blocks that Open and reads of the newest state need.
+func (s *Store) WalkLive(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
+	w := s.newWalker(reader, visitPage, visitData)
+	return w.walkRoot(ctx, root, w.walkLiveState)
+}
+
+// walker compares each checkpoint with its predecessor instead of keeping a set
+// of visited pages, so its memory is bounded.
+type walker struct {
+	pageReader
+	visitPage func(block.Hash) bool
+	visitData func(block.Hash)
+	// visitedLevels are those of the last checkpoint whose pages were visited.
+	visitedLevels [levelCount]runRef
+	// visitedImage is the last state whose data blocks were all visited.
+	visitedImage *View
+}
+
+func (s *Store) newWalker(reader Reader, visitPage func(block.Hash) bool, visitData func(block.Hash)) *walker {
+	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes)}
+	return &walker{pageReader: pages, visitPage: visitPage, visitData: visitData}
+}
+
+func (w *walker) walkRoot(ctx context.Context, hash block.Hash, walk func(context.Context, *rootPage) error) error {
+	if hash.IsZero() || !w.visitPage(hash) {
+		return nil
+	}
+	root, err := w.readRootPage(ctx, hash)
+	if err != nil {
+		return err
+	}
+	return walk(ctx, root)
+}
+
+// walkHistory finds the data in three sources: the state at the horizon, the
+// later writes, and the later restores. Other checkpoints only repeat those.
+func (w *walker) walkHistory(ctx context.Context, root *rootPage) error {
+	if err := w.walkCheckpoint(ctx, &root.origin); err != nil {
+		return err
+	}
+	if w.visitData != nil {
+		view, err := w.readViewAt(ctx, root, root.earliestTime)
+		if err != nil {
+			return err
+		}
+		if err := w.walkImage(ctx, view); err != nil {
+			return err
+		}
+	}
+	for _, timeline := range []timelineNode{root.timeline, root.events} {
+		err := w.walkTimeline(ctx, timeline, 0, func(r *record, _ uint64) error {
+			return w.walkRecord(ctx, r, w.visitData != nil && r.time > root.earliestTime)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return w.walkCheckpoint(ctx, &root.live)
+}
+
+func (w *walker) walkLiveState(ctx context.Context, root *rootPage) error {
+	if err := w.walkTimeline(ctx, root.timeline, root.getTailStart(), func(*record, uint64) error { return nil }); err != nil {
+		return err
+	}
+	if err := w.walkCheckpoint(ctx, &root.live); err != nil || w.visitData == nil {
+		return err
+	}
+	view, err := w.readLiveView(ctx, root)
+	if err != nil {
+		return err
+	}
+	return w.walkImage(ctx, view)
+}
+
+// walkTimeline visits the pages that hold the records from position start on.
+func (w *walker) walkTimeline(ctx context.Context, timeline timelineNode, start uint64, visitRecord func(*record, uint64) error) error {
+	return w.traverseTimeline(ctx, timeline, timelineVisitor{
+		selectSubtree: func(ref *timelineRef, position uint64) bool {
+			if position+ref.recordCount <= start {
+				return false
+			}
+			w.visitPage(ref.hash)
+			return true
+		},
+		visitRecord: visitRecord,
+	})
+}
+
+func (w *walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
+	if r.isCheckpoint() {
+		if err := w.walkCheckpoint(ctx, r.checkpoint); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !includesData:
+	case r.kind == recordRestore:
+		return w.walkImage(ctx, &View{pages: w.pageReader, checkpoint: *r.checkpoint})
+	case !r.extent.hash.IsZero():
+		w.visitData(r.extent.hash)
+	}
+	return nil
+}
+
+// walkImage visits the data blocks of view, except those that visitedImage has at the same index.
+func (w *walker) walkImage(ctx context.Context, view *View) error {
+	visitExtents := func(data []extent) bool {
+		for i := range data {
+			w.visitData(data[i].hash)
+		}
+		return true
+	}
+	previous := w.visitedImage
+	if w.visitedImage = view; previous == nil {
+		return view.scanData(ctx, span{0, maxBlockIndex}, visitExtents)
+	}
+	return compareViews(ctx, previous, view, func(visited, data []extent) bool { return visitExtents(subtractExtents(data, visited)) })
+}
+
+func (w *walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
+	for level, run := range &c.levels {
+		if run.isEmpty() {
+			continue
+		}
+		if err := w.walkRun(ctx, run, w.visitedLevels[level:level+1]); err != nil {
+			return err
+		}
+		w.visitedLevels[level] = run
+	}
+	return nil
+}
+
+// walkRun visits the pages of the tree ref, except those that are also in the trees visited.
+func (w *walker) walkRun(ctx context.Context, ref runRef, visited []runRef) error {
+	visited, err := w.descendToHeight(ctx, visited, ref.span, ref.height)
+	if err != nil || slices.Contains(visited, ref) || !w.visitPage(ref.hash) || ref.height == 0 {
+		return err
+	}
+	if visited, err = w.descendToHeight(ctx, visited, ref.span, ref.height-1); err != nil {
+		return err
+	}
+	children, err := w.readChildren(ctx, []runRef{ref})
+	for i := 0; i < len(children) && err == nil; i++ {
+		err = w.walkRun(ctx, children[i], visited)
+	}
+	return err
+}
+
+// descendToHeight returns subtrees of refs that overlap bounds and are no higher than height.
+func (w *walker) descendToHeight(ctx context.Context, refs []runRef, bounds span, height uint8) (_ []runRef, err error) {
+	for refs = selectOverlapping(refs, bounds); len(refs) > 0 && refs[0].height > height; refs = selectOverlapping(refs, bounds) {
+		// The limit bounds memory. Omitting a visited subtree only makes the walk repeat its pages.
+		if refs, err = w.readChildren(ctx, refs[:min(len(refs), w.store.geometry.windowLeafCount)]); err != nil {
+			return nil, err
+		}
+	}
+	return refs, nil
+}
