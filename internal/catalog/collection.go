@@ -140,7 +140,7 @@ func (c *Collection[T]) assumeRecord(tx *Transaction, record Record[T]) error {
 	entry := Entry{Key: key, Revision: record.Revision}
 	if record.Revision != 0 {
 		var err error
-		if entry.Value, err = encodeValue(nonce{}, record.Value); err != nil {
+		if entry.Value, err = encodeValue(key, nonce{}, record.Value); err != nil {
 			return err
 		}
 	}

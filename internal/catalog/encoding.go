@@ -1,42 +1,64 @@
 package catalog
 
 import (
-	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
+// A value is a checksum, the format version, a nonce and a CBOR body. The checksum
+// covers the key and the rest of the value in every format version, so that a damaged
+// version byte is not mistaken for a newer format.
 const (
 	formatVersion = 1
-	nonceSize     = 8
-	headerSize    = 1 + nonceSize
+	versionOffset = crc32.Size
+	nonceOffset   = versionOffset + 1
+	bodyOffset    = nonceOffset + len(nonce{})
 )
 
-// nonce identifies the transaction that wrote a value.
-type nonce [nonceSize]byte
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-func encodeValue(writer nonce, value any) ([]byte, error) {
-	buffer := bytes.NewBuffer(append([]byte{formatVersion}, writer[:]...))
-	if err := cbor.MarshalToBuffer(value, buffer); err != nil {
-		return nil, fmt.Errorf("encode catalog record of type %T: %w", value, err)
+// nonce identifies the transaction that wrote a value.
+type nonce [8]byte
+
+func encodeValue(key string, writer nonce, value any) ([]byte, error) {
+	body, err := cbor.Marshal(value)
+	if err != nil {
+		return nil, fmt.Errorf("encode catalog key %q: %w", key, err)
 	}
-	return buffer.Bytes(), nil
+	entry := Entry{Key: key, Value: slices.Concat(make([]byte, crc32.Size), []byte{formatVersion}, writer[:], body)}
+	binary.LittleEndian.PutUint32(entry.Value, entry.computeChecksum())
+	return entry.Value, nil
 }
 
 func decodeValue(entry Entry, target any) error {
-	if len(entry.Value) < headerSize {
-		return fmt.Errorf("catalog key %q: value of %d bytes is shorter than its header", entry.Key, len(entry.Value))
+	if err := entry.VerifyChecksum(); err != nil {
+		return err
 	}
-	if entry.Value[0] != formatVersion {
-		return fmt.Errorf("catalog key %q: %w %d, expected %d", entry.Key, ErrUnknownFormat, entry.Value[0], formatVersion)
+	if version := entry.Value[versionOffset]; version != formatVersion {
+		return fmt.Errorf("catalog key %q: %w %d, expected %d", entry.Key, ErrUnknownFormat, version, formatVersion)
 	}
-	if err := cbor.Unmarshal(entry.Value[headerSize:], target); err != nil {
+	if err := cbor.Unmarshal(entry.Value[bodyOffset:], target); err != nil {
 		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)
 	}
 	return nil
 }
 
+// VerifyChecksum returns ErrCorrupt if the key or the value was damaged.
+func (e Entry) VerifyChecksum() error {
+	if len(e.Value) < bodyOffset || binary.LittleEndian.Uint32(e.Value) != e.computeChecksum() {
+		return fmt.Errorf("catalog key %q: %w", e.Key, ErrCorrupt)
+	}
+	return nil
+}
+
+func (e Entry) computeChecksum() uint32 {
+	return crc32.Update(crc32.Checksum([]byte(e.Key), checksumTable), checksumTable, e.Value[versionOffset:])
+}
+
 func (e Entry) isWrittenBy(writer nonce) bool {
-	return len(e.Value) >= headerSize && nonce(e.Value[1:headerSize]) == writer
+	return len(e.Value) >= bodyOffset && nonce(e.Value[nonceOffset:bodyOffset]) == writer
 }

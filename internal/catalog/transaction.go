@@ -111,7 +111,7 @@ func (tx *Transaction) readEntry(key string) (Entry, error) {
 }
 
 func (tx *Transaction) putValue(key string, value any, lease Lease) error {
-	encoded, err := encodeValue(tx.nonce, value)
+	encoded, err := encodeValue(key, tx.nonce, value)
 	if err != nil {
 		return err
 	}

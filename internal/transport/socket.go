@@ -39,6 +39,9 @@ func wrapSocket(conn net.Conn) net.Conn {
 	return conn
 }
 
+// SyscallConn implements syscall.Conn, so that a service can set socket options.
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
 // DialTLS connects to address and completes the TLS handshake.
 func DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}

@@ -1,0 +1,41 @@
+// Package atomicfile replaces small files so that a crash leaves the old or the new content.
+package atomicfile
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Write durably and atomically replaces the file at path, with mode 0600.
+func Write(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = Rename(file.Name(), path)
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // The file is already gone if only the directory sync failed.
+	}
+	return err
+}
+
+// Rename renames oldPath within its directory and syncs that directory.
+func Rename(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return Sync(filepath.Dir(newPath))
+}
+
+// Sync flushes the file or directory at path to stable storage.
+func Sync(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// renewTimeout is short because a voter keeps waiting for a paused former leader.
+const renewTimeout = time.Second
+
+// Get implements Store.
+func (c *Client) Get(ctx context.Context, key string) (Entry, error) {
+	page, err := c.readRange(ctx, "get", &pb.RangeRequest{Key: []byte(key)})
+	if err != nil || len(page.Entries) == 0 {
+		return Entry{Key: key}, err
+	}
+	return page.Entries[0], nil
+}
+
+// List implements Store.
+func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
+	return c.readRange(ctx, "list", &pb.RangeRequest{
+		Key:      []byte(max(request.Prefix, request.After+"\x00")),
+		RangeEnd: []byte(clientv3.GetPrefixRangeEnd(request.Prefix)),
+		Limit:    int64(request.Limit),
+		Revision: int64(request.Revision),
+	})
+}
+
+func (c *Client) readRange(ctx context.Context, operation string, request *pb.RangeRequest) (page Page, err error) {
+	err = c.callVoter(ctx, operation, func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := pb.NewKVClient(connection).Range(ctx, request)
+		if err != nil {
+			return err
+		}
+		page = Page{Revision: id.Revision(cmp.Or(request.Revision, response.Header.Revision)), HasMore: response.More}
+		for _, pair := range response.Kvs {
+			entry, err := ConvertKeyValue(pair)
+			if err != nil {
+				return err
+			}
+			page.Entries = append(page.Entries, entry)
+		}
+		return nil
+	})
+	return page, err
+}
+
+// Commit implements Store.
+func (c *Client) Commit(ctx context.Context, conditions []Condition, writes []Write) (outcome Outcome, err error) {
+	err = c.callVoter(ctx, "commit", func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := pb.NewKVClient(connection).Txn(ctx, buildTxnRequest(conditions, writes))
+		if err != nil {
+			return err
+		}
+		outcome = Outcome{Committed: response.Succeeded, Revision: id.Revision(response.Header.Revision), Current: map[string]Entry{}}
+		for _, result := range response.Responses {
+			for _, pair := range result.GetResponseRange().GetKvs() {
+				if outcome.Current[string(pair.Key)], err = ConvertKeyValue(pair); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	return outcome, err
+}
+
+func buildTxnRequest(conditions []Condition, writes []Write) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	keys := map[string]struct{}{}
+	for _, condition := range conditions {
+		result, revision := pb.Compare_EQUAL, int64(condition.Revision)
+		if condition.AtMost {
+			result, revision = pb.Compare_LESS, revision+1
+		}
+		request.Compare = append(request.Compare, &pb.Compare{
+			Key: []byte(condition.Key), Result: result, Target: pb.Compare_MOD,
+			TargetUnion: &pb.Compare_ModRevision{ModRevision: revision},
+		})
+		keys[condition.Key] = struct{}{}
+	}
+	for _, write := range writes {
+		operation := &pb.RequestOp{}
+		if key := []byte(write.Key); write.Value == nil {
+			operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}
+		} else {
+			operation.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: write.Value, Lease: int64(write.Lease)}}
+		}
+		request.Success = append(request.Success, operation)
+		keys[write.Key] = struct{}{}
+	}
+	for key := range keys {
+		read := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}
+		request.Failure = append(request.Failure, &pb.RequestOp{Request: read})
+	}
+	return request
+}
+
+// Watch implements Store.
+func (c *Client) Watch(ctx context.Context, prefix string, after id.Revision, deliver func([]Entry) error) error {
+	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: int64(after) + 1,
+	}}}
+	return c.useSession(ctx, func(ctx context.Context, connection *grpc.ClientConn) error {
+		stream, err := pb.NewWatchClient(connection).Watch(ctx)
+		if err == nil {
+			err = stream.Send(request)
+		}
+		if err != nil {
+			return convertError(err)
+		}
+		for {
+			changes, err := receiveChanges(stream)
+			if err != nil {
+				return convertError(err)
+			}
+			if len(changes) == 0 {
+				continue
+			}
+			if err := deliver(changes); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+func receiveChanges(stream pb.Watch_WatchClient) ([]Entry, error) {
+	response, err := stream.Recv()
+	switch {
+	case err != nil:
+		return nil, err
+	case response.CompactRevision != 0:
+		return nil, rpctypes.ErrGRPCCompacted
+	case response.Canceled:
+		return nil, fmt.Errorf("voter canceled the watch: %s", response.CancelReason)
+	}
+	changes := make([]Entry, len(response.Events))
+	for index, event := range response.Events {
+		if event.Type == mvccpb.DELETE {
+			changes[index] = Entry{Key: string(event.Kv.Key), Revision: id.Revision(event.Kv.ModRevision)}
+		} else if changes[index], err = ConvertKeyValue(event.Kv); err != nil {
+			return nil, err
+		}
+	}
+	return changes, nil
+}
+
+// GrantLease implements Store. It rounds timeToLive up to whole seconds.
+func (c *Client) GrantLease(ctx context.Context, timeToLive time.Duration) (lease Lease, err error) {
+	err = c.callVoter(ctx, "grant_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := pb.NewLeaseClient(connection).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(math.Ceil(timeToLive.Seconds()))})
+		lease = Lease(response.GetID())
+		return err
+	})
+	return lease, err
+}
+
+// RenewLease implements Store.
+func (c *Client) RenewLease(ctx context.Context, lease Lease) error {
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	return c.callVoter(ctx, "renew_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
+		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
+		if err != nil {
+			return err
+		}
+		if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease)}); err != nil {
+			return err
+		}
+		response, err := stream.Recv()
+		if err == nil && response.TTL <= 0 {
+			return rpctypes.ErrGRPCLeaseNotFound
+		}
+		return err
+	})
+}
+
+// RevokeLease implements Store.
+func (c *Client) RevokeLease(ctx context.Context, lease Lease) error {
+	err := c.callVoter(ctx, "revoke_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
+		_, err := pb.NewLeaseClient(connection).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease)})
+		return err
+	})
+	if errors.Is(err, ErrLeaseExpired) {
+		return nil
+	}
+	return err
+}
+
+// ConvertKeyValue converts an etcd key-value pair and verifies its checksum.
+func ConvertKeyValue(pair *mvccpb.KeyValue) (Entry, error) {
+	entry := Entry{Key: string(pair.Key), Value: pair.Value, Revision: id.Revision(pair.ModRevision)}
+	return entry, entry.VerifyChecksum()
+}

@@ -1,0 +1,192 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	defaultLivenessTimeout = 3 * time.Second
+	// minSaveInterval limits the rewrites of the cache file while many nodes change.
+	minSaveInterval = time.Second
+	cacheFileName   = "members"
+)
+
+var (
+	// ErrNameInUse means that another process is registered under this node's name.
+	ErrNameInUse = errors.New("node name is in use by another process")
+	// ErrRemoved means that an administrator removed this node or declared it destroyed.
+	ErrRemoved = errors.New("node was removed from the cluster")
+	// ErrForeignCatalog means that the catalog is not the one that this node's data belongs to.
+	ErrForeignCatalog = errors.New("data directory belongs to another catalog")
+)
+
+// AgentConfig configures NewAgent.
+type AgentConfig struct {
+	// Self supplies Name, Address, Zone, Boot and CapacityBytes. The process must
+	// already listen on Address.
+	Self    Node
+	Catalog *catalog.Catalog
+	// Directory holds the last known membership.
+	Directory string
+	// LivenessTimeout is the silence after which this node counts as down. The default is 3 s.
+	LivenessTimeout time.Duration
+	Logger          *slog.Logger
+}
+
+// Agent keeps one node registered and up, and is that node's View.
+type Agent struct {
+	View
+	*Registry
+	config     AgentConfig
+	publisher  *Publisher
+	catalogID  string
+	registered chan struct{}
+}
+
+// cacheFile lets a restarted node name its peers before the catalog is available.
+type cacheFile struct {
+	CatalogID string
+	Nodes     []Node
+}
+
+// NewAgent returns an agent whose view has the last known nodes, all of them down.
+func NewAgent(config AgentConfig) (*Agent, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.LivenessTimeout = cmp.Or(config.LivenessTimeout, defaultLivenessTimeout)
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	var cache cacheFile
+	if err := catalog.LoadCacheFile(filepath.Join(config.Directory, cacheFileName), &cache, config.Logger); err != nil {
+		return nil, err
+	}
+	for index := range cache.Nodes {
+		cache.Nodes[index].Up, cache.Nodes[index].DownSince = false, time.Now()
+	}
+	publisher := NewPublisher(NewSnapshot(cache.Nodes))
+	return &Agent{
+		View: publisher, Registry: NewRegistry(config.Catalog),
+		config: config, publisher: publisher, catalogID: cache.CatalogID, registered: make(chan struct{}),
+	}, nil
+}
+
+// Registered returns a channel that is closed once the view shows this process as up.
+func (a *Agent) Registered() <-chan struct{} { return a.registered }
+
+// Run registers the node and keeps it up. When ctx ends, it marks the node as down and
+// returns nil. After ErrNameInUse, ErrRemoved or ErrForeignCatalog the process must stop.
+func (a *Agent) Run(ctx context.Context) error {
+	err := a.runUntilError(ctx)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (a *Agent) runUntilError(ctx context.Context) error {
+	if err := a.verifyCatalogID(ctx); err != nil {
+		return err
+	}
+	lease, err := a.registerNode(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.maintainLease(ctx, lease) })
+	group.Go(func() error { return a.watchNodes(ctx) })
+	group.Go(func() error { return a.saveChanges(ctx) })
+	return group.Wait()
+}
+
+func (a *Agent) watchNodes(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// Downtime is not counted from the cached view, which may precede a long catalog outage.
+	snapshot, isRegistered := NewSnapshot(nil), false
+	err := a.records.Watch(ctx, "", func(records map[string]catalog.Record[nodeRecord]) {
+		snapshot = buildSnapshot(records, snapshot)
+		a.publisher.PublishSnapshot(snapshot)
+		record, exists := records[nodeKeyPrefix+string(a.config.Self.Name)]
+		if err := a.checkOwnRecord(&record.Value, exists); err != nil {
+			cancel(err)
+		} else if self, _ := snapshot.GetNode(a.config.Self.Name); self.Up && !isRegistered {
+			isRegistered = true
+			close(a.registered)
+		}
+	})
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snapshot) *Snapshot {
+	nodes := make([]Node, 0, len(previous.nodes)+1)
+	for key, record := range records {
+		name, isNode := strings.CutPrefix(key, nodeKeyPrefix)
+		if !isNode {
+			continue
+		}
+		value := record.Value
+		node := Node{
+			Name: id.Node(name), Address: value.Address, Zone: value.Zone, Boot: value.Boot,
+			Voter: value.Voter, State: value.State, CapacityBytes: value.CapacityBytes,
+			Up: records[livenessKeyPrefix+name].Value.Boot == value.Boot && value.State != Destroyed,
+		}
+		if !node.Up {
+			node.DownSince = time.Now()
+			if old, exists := previous.GetNode(node.Name); exists && !old.Up && old.Boot == node.Boot {
+				node.DownSince = old.DownSince
+			}
+		}
+		nodes = append(nodes, node)
+	}
+	return NewSnapshot(nodes)
+}
+
+// checkOwnRecord returns an error unless the node's record still belongs to this process.
+func (a *Agent) checkOwnRecord(record *nodeRecord, exists bool) error {
+	switch {
+	case !exists || record.State == Destroyed:
+		return fmt.Errorf("%s: %w", a.config.Self.Name, ErrRemoved)
+	case record.Boot != a.config.Self.Boot:
+		return a.newNameInUseError(record.Address)
+	}
+	return nil
+}
+
+func (a *Agent) newNameInUseError(address string) error {
+	return fmt.Errorf("%s: %w at %s; stop that process or choose another name", a.config.Self.Name, ErrNameInUse, address)
+}
+
+func (a *Agent) saveChanges(ctx context.Context) error {
+	for {
+		changed := a.Changed()
+		if err := a.saveCache(); err != nil {
+			a.config.Logger.Warn("cannot save the membership cache", "error", err)
+		}
+		if err := retry.Sleep(ctx, minSaveInterval); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (a *Agent) saveCache() error {
+	return catalog.SaveCacheFile(filepath.Join(a.config.Directory, cacheFileName), cacheFile{CatalogID: a.catalogID, Nodes: a.GetSnapshot().nodes})
+}

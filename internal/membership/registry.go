@@ -1,0 +1,91 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// ErrStillVoter means that a node cannot be removed until it has left the voters.
+var ErrStillVoter = errors.New("node is still a voter")
+
+// Both kinds of record share one collection, so that one watch sees them consistently.
+const (
+	nodeKeyPrefix     = "node/"
+	livenessKeyPrefix = "live/"
+)
+
+// nodeRecord is the stored form of a Node. A liveness record, which exists only while
+// the process renews its lease, has only Boot.
+type nodeRecord struct {
+	Boot          id.Boot
+	Address       string `cbor:",omitempty"`
+	Zone          string `cbor:",omitempty"`
+	Voter         bool   `cbor:",omitempty"`
+	State         State  `cbor:",omitempty"`
+	CapacityBytes uint64 `cbor:",omitempty"`
+}
+
+// Registry changes the catalog records of nodes.
+type Registry struct {
+	catalog *catalog.Catalog
+	records *catalog.Collection[nodeRecord]
+}
+
+// NewRegistry returns the registry in a catalog.
+func NewRegistry(metadata *catalog.Catalog) *Registry {
+	return &Registry{catalog: metadata, records: catalog.NewCollection[nodeRecord](metadata, "member")}
+}
+
+// SetState changes the administrative state of a node, or returns catalog.ErrNotFound.
+// A destroyed node stays destroyed until a new process registers under its name.
+func (r *Registry) SetState(ctx context.Context, name id.Node, state State) error {
+	return r.updateNode(ctx, name, func(record *nodeRecord) {
+		if record.State != Destroyed {
+			record.State = state
+		}
+	})
+}
+
+// MarkDestroyed sets the state of member.Node to Destroyed, unless a process other than
+// member.Boot has registered.
+func (r *Registry) MarkDestroyed(ctx context.Context, member catalog.Member) error {
+	return r.updateNode(ctx, member.Node, func(record *nodeRecord) {
+		if record.Boot == member.Boot {
+			record.State = Destroyed
+		}
+	})
+}
+
+// SetVoter records whether a node is a voter. It does not change the set of voters.
+func (r *Registry) SetVoter(ctx context.Context, name id.Node, isVoter bool) error {
+	return r.updateNode(ctx, name, func(record *nodeRecord) { record.Voter = isVoter })
+}
+
+// RemoveNode deletes the records of a node, if they exist, which stops its process.
+// It returns ErrStillVoter until the node has been replaced as a voter.
+func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...catalog.Option) error {
+	requireNonVoter := func(tx *catalog.Transaction) error {
+		record, _, err := r.records.Read(tx, nodeKeyPrefix+string(name))
+		if record.Value.Voter {
+			return fmt.Errorf("remove %s: %w", name, ErrStillVoter)
+		}
+		return err
+	}
+	steps := []catalog.Option{requireNonVoter, r.records.DeleteRecord(livenessKeyPrefix + string(name))}
+	return r.records.Delete(ctx, nodeKeyPrefix+string(name), append(steps, options...)...)
+}
+
+func (r *Registry) updateNode(ctx context.Context, name id.Node, mutate func(*nodeRecord)) error {
+	_, err := r.records.Update(ctx, nodeKeyPrefix+string(name), func(record *nodeRecord, exists bool) error {
+		if !exists {
+			return fmt.Errorf("node %q: %w", name, catalog.ErrNotFound)
+		}
+		mutate(record)
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,96 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// configuration is the membership of the Raft group at one point of its log.
+type configuration struct {
+	// Incarnation is zero for the first catalog, and increases with each restore.
+	Incarnation int64
+	ClusterID   types.ID
+	// Index is a log index through which Members reflects all changes.
+	Index uint64
+	// Members is sorted by address. It is empty until the group has elected a leader.
+	Members []member
+}
+
+type member struct {
+	ID        types.ID
+	Address   string
+	IsLearner bool
+	// Process is the last process that ran the member. Its Boot is zero if none has.
+	Process catalog.Member
+}
+
+func (c configuration) isEstablished() bool { return len(c.Members) > 0 }
+
+func (c configuration) isNewerThan(other configuration) bool {
+	return c.isEstablished() && cmp.Or(cmp.Compare(c.Incarnation, other.Incarnation), cmp.Compare(c.Index, other.Index)) > 0
+}
+
+func (c configuration) findMember(address string) (found member, exists bool) {
+	index := slices.IndexFunc(c.Members, func(m member) bool { return m.Address == address })
+	if index < 0 {
+		return member{}, false
+	}
+	return c.Members[index], true
+}
+
+func (c configuration) listVoters() []member {
+	return slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return m.IsLearner })
+}
+
+func computeQuorum(voterCount int) int { return voterCount/2 + 1 }
+
+func listAddresses(members []member) []string {
+	addresses := make([]string, len(members))
+	for index, m := range members {
+		addresses[index] = m.Address
+	}
+	return addresses
+}
+
+// getLabel returns the member's node name or, if that is unknown, its address.
+func (m member) getLabel() string { return cmp.Or(string(m.Process.Node), m.Address) }
+
+func convertMembers(etcdMembers []*etcdmembership.Member) []member {
+	members := make([]member, len(etcdMembers))
+	for index, m := range etcdMembers {
+		members[index] = member{
+			ID: m.ID, Address: strings.TrimPrefix(m.PeerURLs[0], "https://"), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
+		}
+	}
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.Address, b.Address) })
+	return members
+}
+
+// formatMemberName returns the etcd member name, which etcd commits at each start.
+func formatMemberName(process catalog.Member) string {
+	return fmt.Sprintf("%s/%s", process.Node, process.Boot)
+}
+
+// parseMemberName returns the zero value for a malformed name.
+func parseMemberName(name string) catalog.Member {
+	node, bootText, _ := strings.Cut(name, "/")
+	boot, err := strconv.ParseUint(bootText, 16, 64)
+	if err != nil {
+		return catalog.Member{}
+	}
+	return catalog.Member{Node: id.Node(node), Boot: id.Boot(boot)}
+}
+
+func buildPeerURLs(address string) types.URLs {
+	return types.URLs{url.URL{Scheme: "https", Host: address}}
+}

@@ -1,0 +1,159 @@
+package voter
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// firstElectedTerm is the term of a group's first leader. Term 1 holds only the
+// initial configuration, which each member writes by itself.
+const firstElectedTerm = 2
+
+// databaseSummary describes the last log entry that an etcd database includes.
+type databaseSummary struct {
+	term, index uint64
+	members     []member
+}
+
+// inspectReplica verifies the files of a stopped member without changing them.
+func inspectReplica(directory string, logger *slog.Logger) (position *logPosition, stored configuration, err error) {
+	defer convertPanic(&err)
+	summary, err := inspectDatabase(datadir.ToBackendFileName(directory), func(catalog.Entry) {})
+	if err != nil {
+		return nil, configuration{}, err
+	}
+	var incarnation int64
+	if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
+		return nil, configuration{}, err
+	}
+	position, err = readLogPosition(directory, summary.index)
+	if err != nil || summary.term < firstElectedTerm {
+		return position, configuration{}, err
+	}
+	return position, configuration{Incarnation: incarnation, ClusterID: position.ClusterID, Index: summary.index, Members: summary.members}, nil
+}
+
+func readLogPosition(directory string, appliedIndex uint64) (*logPosition, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
+	if err != nil {
+		return nil, err
+	}
+	if len(snapshots) == 0 {
+		return nil, wal.ErrSnapshotNotFound
+	}
+	snapshot := snapshots[len(snapshots)-1]
+	if appliedIndex < snapshot.GetIndex() {
+		// etcd completes an interrupted installation of a received snapshot.
+		if _, err := snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(snapshot.GetIndex()); err != nil {
+			return nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
+		}
+	}
+	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(directory), snapshot)
+	if err != nil {
+		return nil, err
+	}
+	encodedMetadata, _, entries, err := log.ReadAll()
+	_ = log.Close() // Closing a read-only log always fails, after it has closed the files.
+	var metadata etcdserverpb.Metadata
+	if err := errors.Join(err, proto.Unmarshal(encodedMetadata, &metadata)); err != nil {
+		return nil, err
+	}
+	position := &logPosition{
+		ClusterID: types.ID(metadata.GetClusterID()), MemberID: types.ID(metadata.GetNodeID()),
+		Term: snapshot.GetTerm(), Index: snapshot.GetIndex(),
+	}
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		position.Term, position.Index = last.GetTerm(), last.GetIndex()
+	}
+	return position, nil
+}
+
+// inspectDatabase verifies the page structure and every record's checksum. It calls visit
+// for each stored change in commit order, with a nil Value for a deletion.
+func inspectDatabase(path string, visit func(catalog.Entry)) (summary databaseSummary, err error) {
+	defer convertPanic(&err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // A damaged page number can point outside the mapping.
+	database, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, database.Close()) }()
+	err = database.View(func(tx *bolt.Tx) (err error) {
+		// Check runs on another goroutine, where a fault is fatal, so touch all pages here first.
+		err = tx.ForEach(func(_ []byte, bucket *bolt.Bucket) error {
+			return bucket.ForEach(func(_, _ []byte) error { return nil })
+		})
+		if err := errors.Join(err, visitChanges(tx, visit)); err != nil {
+			return err
+		}
+		summary, err = readDatabaseSummary(tx)
+		for checkErr := range tx.Check() {
+			err = checkErr
+		}
+		return err
+	})
+	return summary, err
+}
+
+func visitChanges(tx *bolt.Tx, visit func(catalog.Entry)) error {
+	return tx.Bucket(schema.Key.Name()).ForEach(func(encodedRevision, encodedPair []byte) error {
+		var pair mvccpb.KeyValue
+		if err := proto.Unmarshal(encodedPair, &pair); err != nil {
+			return err
+		}
+		revision := id.Revision(mvcc.BytesToRev(encodedRevision).Main)
+		if mvcc.IsTombstone(encodedRevision) {
+			visit(catalog.Entry{Key: string(pair.Key), Revision: revision})
+			return nil
+		}
+		entry, err := catalog.ConvertKeyValue(&pair)
+		if err != nil {
+			return err
+		}
+		if entry.Revision != revision {
+			return fmt.Errorf("catalog key %q has revision %d, expected %d", entry.Key, entry.Revision, revision)
+		}
+		visit(entry)
+		return nil
+	})
+}
+
+func readDatabaseSummary(tx *bolt.Tx) (summary databaseSummary, err error) {
+	meta := tx.Bucket(schema.Meta.Name())
+	if term := meta.Get(schema.MetaTermKeyName); term != nil {
+		summary.term, summary.index = binary.BigEndian.Uint64(term), binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+	}
+	var etcdMembers []*etcdmembership.Member
+	err = tx.Bucket(schema.Members.Name()).ForEach(func(_, encoded []byte) error {
+		decoded := &etcdmembership.Member{}
+		etcdMembers = append(etcdMembers, decoded)
+		return json.Unmarshal(encoded, decoded)
+	})
+	if err == nil {
+		summary.members = convertMembers(etcdMembers)
+	}
+	return summary, err
+}

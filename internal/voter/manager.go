@@ -1,0 +1,146 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+const (
+	// manageInterval paces a check that reads only memory unless something has changed.
+	manageInterval = 250 * time.Millisecond
+	manageTimeout  = 5 * time.Second
+)
+
+// manager does the leader's work: it replaces voters, and keeps the catalog's records
+// of the voters and of destroyed nodes current.
+type manager struct {
+	service        *Service
+	members        membership.View
+	registry       *membership.Registry
+	configurations *catalog.Collection[configuration]
+	// published is what this node has stored during its current leadership.
+	published   []member
+	leaderSince time.Time
+}
+
+// manageUntilStopped returns when ctx ends or the member stops, as a removed one does.
+func (m *manager) manageUntilStopped(ctx context.Context, running *server) {
+	m.published, m.leaderSince = nil, time.Now()
+	for isReady := false; ; {
+		membersChanged := m.members.Changed()
+		interval := manageInterval
+		if isReady = isReady || m.confirmReady(ctx, running); !isReady {
+			interval = minPollInterval
+		}
+		m.service.adoptConfiguration(running.getConfiguration())
+		if !isReady || !running.isLeader() {
+			m.published, m.leaderSince = nil, time.Now()
+		} else if err := m.reconcileVoters(ctx, running); err != nil && ctx.Err() == nil && running.isLeader() {
+			m.service.config.Logger.Warn("cannot update the voters; retrying", "error", err)
+		}
+		select {
+		case <-time.After(interval):
+		case <-membersChanged:
+		case <-running.etcd.StoppingNotify():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// confirmReady marks the Service as ready if the member exchanges messages with a leader.
+func (m *manager) confirmReady(ctx context.Context, running *server) bool {
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	if running.etcd.Lead() == 0 || running.etcd.LinearizableReadNotify(ctx) != nil {
+		return false
+	}
+	m.service.adoptConfiguration(running.getConfiguration())
+	m.service.markReady()
+	return true
+}
+
+func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
+	ctx, cancelAtLeaderChange := running.limitToCurrentLeader(ctx)
+	defer cancelAtLeaderChange()
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	input := planInput{
+		current: running.getConfiguration(), nodes: m.members.GetSnapshot(), now: time.Now(), leaderSince: m.leaderSince,
+		targetCount: len(m.service.config.InitialVoters), replacementDelay: m.service.config.ReplacementDelay,
+	}
+	if err := m.publishConfiguration(ctx, input.current); err != nil {
+		return err
+	}
+	if self, _ := input.nodes.GetNode(m.service.config.Self.Name); !self.Up {
+		return nil // The view is still the cached one.
+	}
+	if err := m.updateNodeRecords(ctx, input); err != nil {
+		return err
+	}
+	return m.applyChange(ctx, running, input.planChange())
+}
+
+func (m *manager) publishConfiguration(ctx context.Context, current configuration) error {
+	if slices.Equal(m.published, current.Members) {
+		return nil
+	}
+	_, err := m.configurations.Update(ctx, configurationKey, func(stored *configuration, _ bool) error {
+		if current.isNewerThan(*stored) {
+			*stored = current
+		}
+		return nil
+	})
+	if err == nil {
+		m.published = current.Members
+	}
+	return err
+}
+
+func (m *manager) updateNodeRecords(ctx context.Context, input planInput) error {
+	destroyed := m.service.getState().Destroyed
+	var errs []error
+	for _, node := range input.nodes.ListNodes() {
+		found, isMember := input.current.findMember(node.Address)
+		if isVoter := isMember && !found.IsLearner && found.Process.Node == node.Name; isVoter != node.Voter {
+			errs = append(errs, m.registry.SetVoter(ctx, node.Name, isVoter))
+		}
+		if process := (catalog.Member{Node: node.Name, Boot: node.Boot}); node.State != membership.Destroyed && slices.Contains(destroyed, process) {
+			errs = append(errs, m.registry.MarkDestroyed(ctx, process))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (m *manager) applyChange(ctx context.Context, running *server, next change) (err error) {
+	switch next.kind {
+	case noChange:
+		return nil
+	case addLearner:
+		learner := etcdmembership.NewMemberAsLearner(formatMemberName(next.member.Process), buildPeerURLs(next.member.Address), "", nil)
+		learner.ID = types.ID(rand.Uint64() | 1) // etcd derives the ID from the address, and refuses one that was removed.
+		_, err = running.etcd.AddMember(ctx, *learner)
+	case promoteLearner:
+		_, err = running.etcd.PromoteMember(ctx, uint64(next.member.ID))
+	case removeMember:
+		if next.member.ID == running.etcd.MemberID() {
+			running.transferLeadership()
+			return nil
+		}
+		_, err = running.etcd.RemoveMember(ctx, uint64(next.member.ID))
+	}
+	if err == nil {
+		m.service.config.Logger.Info("changed the voters", "change", next.kind, "member", next.member.getLabel())
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/atomicfile"
+	"github.com/varve-storage/varve/internal/catalog"
+)
+
+const (
+	replicaDirectoryName = "replica"
+	// A new replica is built under the partial name. Its rename to the complete name
+	// commits the replacement, so a crash leaves the old replica or the new one.
+	partialDirectoryName  = "replica.partial"
+	completeDirectoryName = "replica.complete"
+	incarnationFileName   = "incarnation"
+
+	// copyStallTimeout abandons a copy that has not received copyChunkBytes in this time.
+	copyStallTimeout = 3 * time.Second
+	copyChunkBytes   = 64 << 10
+)
+
+// replaceReplica atomically replaces the replica with the one that build writes.
+func replaceReplica(parent string, incarnation int64, build func(directory string) error) error {
+	partial := filepath.Join(parent, partialDirectoryName)
+	if err := errors.Join(os.RemoveAll(partial), os.MkdirAll(datadir.ToSnapDir(partial), 0o700)); err != nil {
+		return err
+	}
+	if err := build(partial); err != nil {
+		return errors.Join(err, os.RemoveAll(partial))
+	}
+	err := errors.Join(
+		atomicfile.Sync(datadir.ToSnapDir(partial)),
+		atomicfile.Sync(datadir.ToMemberDir(partial)),
+		catalog.SaveCacheFile(filepath.Join(partial, incarnationFileName), incarnation))
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Rename(partial, filepath.Join(parent, completeDirectoryName)); err != nil {
+		return err
+	}
+	return completeReplacement(parent)
+}
+
+func completeReplacement(parent string) error {
+	complete, replica := filepath.Join(parent, completeDirectoryName), filepath.Join(parent, replicaDirectoryName)
+	_, err := os.Stat(complete)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil {
+		err = os.RemoveAll(replica)
+	}
+	if err != nil {
+		return err
+	}
+	return atomicfile.Rename(complete, replica)
+}
+
+// copyReplica replaces this member's replica with the leader's state after a barrier.
+func (s *Service) copyReplica(ctx context.Context, leaderAddress string, current configuration, self member) error {
+	return replaceReplica(s.config.Directory, current.Incarnation, func(directory string) error {
+		path := datadir.ToBackendFileName(directory)
+		if err := s.downloadDatabase(ctx, leaderAddress, path); err != nil {
+			return err
+		}
+		summary, err := inspectDatabase(path, func(catalog.Entry) {})
+		if err != nil {
+			return err
+		}
+		// Member IDs differ between incarnations, so this also verifies the cluster ID.
+		if !slices.ContainsFunc(summary.members, func(m member) bool { return m.ID == self.ID }) {
+			return fmt.Errorf("member %s is not in the configuration of the leader at %s", self.ID, leaderAddress)
+		}
+		return createLog(datadir.ToWALDir(directory), current.ClusterID, self.ID, summary)
+	})
+}
+
+func (s *Service) downloadDatabase(ctx context.Context, address, path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(copyStallTimeout, func() { cancel(os.ErrDeadlineExceeded) })
+	defer stallTimer.Stop()
+	err = s.callPeer(ctx, http.MethodPost, address, databasePath, nil, func(body io.Reader) error {
+		for {
+			stallTimer.Reset(copyStallTimeout)
+			if copiedBytes, err := io.Copy(file, io.LimitReader(body, copyChunkBytes)); err != nil || copiedBytes == 0 {
+				return err
+			}
+		}
+	})
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// createLog writes the log of a member that has just installed a Raft snapshot.
+func createLog(directory string, clusterID, memberID types.ID, summary databaseSummary) error {
+	metadata, err := proto.Marshal(&etcdserverpb.Metadata{ClusterID: new(uint64(clusterID)), NodeID: new(uint64(memberID))})
+	if err != nil {
+		return err
+	}
+	confState := &raftpb.ConfState{}
+	for _, m := range summary.members {
+		if m.IsLearner {
+			confState.Learners = append(confState.Learners, uint64(m.ID))
+		} else {
+			confState.Voters = append(confState.Voters, uint64(m.ID))
+		}
+	}
+	log, err := wal.Create(zap.NewNop(), directory, metadata)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		log.SaveSnapshot(&walpb.Snapshot{Index: &summary.index, Term: &summary.term, ConfState: confState}),
+		log.Save(&raftpb.HardState{Term: &summary.term, Commit: &summary.index}, nil),
+		log.Close())
+}
+
+// prepareCreation configures etcdConfig for a new group. A log from an interrupted
+// creation is kept, because it may hold a vote.
+func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation int64, err error) {
+	etcdConfig.InitialPeerURLsMap = types.URLsMap{}
+	for _, address := range s.config.InitialVoters {
+		voter := result.reports[address]
+		etcdConfig.InitialPeerURLsMap[formatMemberName(voter.Process)] = buildPeerURLs(address)
+		incarnation = max(incarnation, voter.State.Configuration.Incarnation)
+	}
+	etcdConfig.NewCluster, etcdConfig.InitialClusterToken = true, fmt.Sprintf("varve-%d", incarnation)
+	own := result.reports[s.config.Self.Address]
+	if own.Log != nil {
+		return incarnation, nil
+	}
+	return incarnation, replaceReplica(s.config.Directory, incarnation, func(directory string) error {
+		return nil
+	})
+}

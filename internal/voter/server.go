@@ -1,0 +1,169 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/pki"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is the shortest silence of a leader that starts an election. Raft
+	// randomizes it up to twice this value.
+	electionTimeout = 500 * time.Millisecond
+	// historyRetention is how long old revisions are kept. The database holds up to twice
+	// this much, and reuses the freed pages, so its size depends on the commit rate only.
+	historyRetention = 30 * time.Second
+	databaseQuota    = 8 << 30
+	// maxRequestBytes admits a whole placement table in one record.
+	maxRequestBytes  = 8 << 20
+	maxTxnOperations = 4096
+)
+
+func init() {
+	// etcd preallocates two segments and keeps old ones. Its 64 MiB default exceeds most catalogs.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
+// server is one run of this node's etcd member.
+type server struct {
+	etcd        *etcdserver.EtcdServer
+	incarnation int64
+	peerHandler http.Handler
+	grpcServer  *grpc.Server
+	clients     *handoffListener
+}
+
+func (s *Service) buildEtcdConfig() config.ServerConfig {
+	logger, urls := newEtcdLogger(s.config.Logger), buildPeerURLs(s.config.Self.Address)
+	return config.ServerConfig{
+		Name:       formatMemberName(s.getProcess()),
+		PeerURLs:   urls,
+		ClientURLs: urls,
+		DataDir:    s.getPath(replicaDirectoryName),
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: s.getPath(credentialFileName), KeyFile: s.getPath(credentialFileName),
+			TrustedCAFile: s.getPath(authorityFileName), ServerName: string(pki.ServiceCatalogPeer),
+		},
+		TickMs:                      uint(heartbeatInterval.Milliseconds()),
+		ElectionTicks:               int(electionTimeout / heartbeatInterval),
+		InitialElectionTickAdvance:  true,
+		PreVote:                     true,
+		AutoCompactionMode:          v3compactor.ModePeriodic,
+		AutoCompactionRetention:     historyRetention,
+		QuotaBackendBytes:           databaseQuota,
+		BackendFreelistType:         bolt.FreelistMapType,
+		MaxSnapFiles:                2,
+		MaxWALFiles:                 2,
+		MaxTxnOps:                   maxTxnOperations,
+		MaxRequestBytes:             maxRequestBytes,
+		MaxConcurrentStreams:        math.MaxUint32,
+		MaxLearners:                 1,
+		WarningApplyDuration:        time.Minute,
+		WarningUnaryRequestDuration: time.Minute,
+		ServerFeatureGate:           features.NewDefaultServerFeatureGate("varve", logger),
+		Logger:                      logger,
+	}
+}
+
+// newEtcdLogger forwards errors only. A fatal error panics, so that startServer can recover.
+func newEtcdLogger(logger *slog.Logger) *zap.Logger {
+	output := slog.NewLogLogger(logger.With("source", "etcd").Handler(), slog.LevelWarn).Writer()
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"})
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(output), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
+}
+
+func startServer(etcdConfig config.ServerConfig, incarnation int64, address net.Addr) (running *server, err error) {
+	defer convertPanic(&err)
+	etcd, err := etcdserver.NewServer(etcdConfig)
+	if err != nil {
+		return nil, err
+	}
+	etcd.Start()
+	running = &server{
+		etcd: etcd, incarnation: incarnation,
+		peerHandler: etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd), clients: newHandoffListener(address),
+	}
+	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: catalog.KeepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: catalog.KeepaliveInterval / 2, PermitWithoutStream: true}))
+	go func() { _ = running.grpcServer.Serve(running.clients) }() // The listener fails only after stop.
+	return running, nil
+}
+
+// convertPanic must be deferred. etcd and bbolt report damaged files by panicking.
+func convertPanic(err *error) {
+	if recovered := recover(); recovered != nil {
+		*err = fmt.Errorf("panic: %v", recovered)
+	}
+}
+
+// cancelAtLeaderChange makes clients retry at once. A proposal that was forwarded to a
+// failed leader is lost, and etcd would wait 6 s for it.
+func (s *server) cancelAtLeaderChange(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx, cancel := s.limitToCurrentLeader(ctx)
+	defer cancel()
+	return handler(ctx, request)
+}
+
+func (s *server) limitToCurrentLeader(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	leaderChanged := s.etcd.LeaderChangedNotify()
+	go func() {
+		select {
+		case <-leaderChanged:
+		case <-s.etcd.StoppingNotify():
+		case <-ctx.Done():
+		}
+		cancel()
+	}()
+	return ctx, cancel
+}
+
+func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+
+func (s *server) getConfiguration() configuration {
+	if s.etcd.Term() < firstElectedTerm {
+		return configuration{}
+	}
+	index := s.etcd.AppliedIndex() // Read before the members, which may then only be newer.
+	return configuration{Incarnation: s.incarnation, ClusterID: s.etcd.Cluster().ID(), Index: index, Members: convertMembers(s.etcd.Cluster().Members())}
+}
+
+// transferLeadership waits no longer than an election would take.
+func (s *server) transferLeadership() {
+	transferred := make(chan error, 1)
+	go func() { transferred <- s.etcd.TryTransferLeadershipOnShutdown() }()
+	select {
+	case <-transferred:
+	case <-time.After(electionTimeout):
+	}
+}
+
+func (s *server) stop() {
+	s.grpcServer.Stop()
+	s.transferLeadership()
+	s.etcd.HardStop()
+}

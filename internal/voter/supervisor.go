@@ -1,0 +1,130 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	minPollInterval = 20 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+	// nonVoterPollFactor slows the polls of non-voters, of which there can be a thousand.
+	nonVoterPollFactor = 8
+	// rediscoveryInterval lets a non-voter find the voters if all were replaced while it was cut off.
+	rediscoveryInterval = 5 * time.Minute
+	// waitLogDelay keeps the waits of an ordinary start out of the log.
+	waitLogDelay = 2 * time.Second
+)
+
+// superviseMember starts this node's member whenever that is due and safe.
+func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
+	for ctx.Err() == nil {
+		if err := s.inspectOwnReplica(); err != nil {
+			return err
+		}
+		running, err := s.waitAndStartMember(ctx)
+		if err != nil {
+			return err
+		}
+		s.running.Store(running)
+		manager.manageUntilStopped(ctx, running)
+		running.stop()
+		s.running.Store(nil)
+	}
+	return ctx.Err()
+}
+
+func (s *Service) inspectOwnReplica() error {
+	if err := completeReplacement(s.config.Directory); err != nil {
+		return err
+	}
+	position, stored, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.config.Logger.Warn("catalog replica is corrupt and counts as empty", "error", err)
+	}
+	s.adoptConfiguration(stored)
+	s.setWaiting(position)
+	return nil
+}
+
+func (s *Service) setWaiting(position *logPosition) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.phase, s.log = PhaseWaiting, position
+}
+
+func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
+	waitStart, loggedMessage := time.Now(), ""
+	for {
+		result := s.pollVoters(ctx, true)
+		self, isMember := result.newest.findMember(s.config.Self.Address)
+		if _, hasLeader := result.findLeader(); hasLeader && !isMember {
+			s.idleAsNonVoter(ctx)
+			waitStart = time.Now()
+		} else if running, err := s.tryStartMember(ctx, result, self); err == nil {
+			return running, nil
+		} else if time.Since(waitStart) > waitLogDelay && err.Error() != loggedMessage && ctx.Err() == nil {
+			loggedMessage = err.Error()
+			s.config.Logger.Warn("waiting for the catalog", "reason", err)
+		}
+		limit := maxPollInterval
+		if !isMember && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
+			limit *= nonVoterPollFactor
+		}
+		if err := retry.Sleep(ctx, min(minPollInterval+time.Since(waitStart)/8, limit)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *Service) idleAsNonVoter(ctx context.Context) {
+	s.markReady()
+	s.setWaiting(nil)
+	if err := os.RemoveAll(s.getPath(replicaDirectoryName)); err != nil {
+		s.config.Logger.Warn("cannot remove the catalog replica of a former voter", "error", err)
+	}
+	select {
+	case <-s.becameMember:
+	case <-time.After(rediscoveryInterval):
+	case <-ctx.Done():
+	}
+}
+
+// tryStartMember returns the running member, or the reason why it cannot start yet.
+func (s *Service) tryStartMember(ctx context.Context, result *survey, self member) (*server, error) {
+	leader, hasLeader := result.findLeader()
+	if !hasLeader {
+		if plan := result.planColdStart(s.config.InitialVoters); !slices.Contains(plan.starters, s.config.Self.Address) {
+			return nil, errors.New(plan.message)
+		}
+	}
+	// From here on, other voters' cold starts count this member as running.
+	s.setPhase(PhaseJoining)
+	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
+	var err error
+	switch {
+	case hasLeader:
+		err = s.copyReplica(ctx, leader.Address, result.newest, self)
+	case !result.newest.isEstablished():
+		incarnation, err = s.prepareCreation(result, &etcdConfig)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("prepare the catalog replica: %w", err), s.inspectOwnReplica())
+	}
+	running, err := startServer(etcdConfig, incarnation, s.config.ClientListener.Addr())
+	if err != nil {
+		// The log position stays in the report: this may be the most complete log, and
+		// the cause, such as a full disk, may be temporary.
+		s.setPhase(PhaseWaiting)
+		return nil, fmt.Errorf("start the catalog member: %w", err)
+	}
+	s.config.Logger.Info("catalog member started", "copied_from_leader", hasLeader)
+	return running, nil
+}
