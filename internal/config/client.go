@@ -29,7 +29,7 @@ type Cluster struct {
 // LoadClient reads and validates a client configuration.
 func LoadClient(path string) (Client, error) {
 	var client Client
-	err := readFile(path, &client)
+	err := ReadFile(path, &client)
 	if err == nil {
 		err = client.normalize()
 	}

@@ -24,8 +24,8 @@ const (
 	maxFileSize = 4 << 20
 )
 
-// readFile decodes the YAML file at path into document, rejecting unknown fields and versions.
-func readFile(path string, document any) error {
+// ReadFile decodes the YAML file at path into document, rejecting unknown fields and versions.
+func ReadFile(path string, document any) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ type Join struct {
 // LoadJoin reads and validates a join file.
 func LoadJoin(path string) (Join, error) {
 	var join Join
-	err := readFile(path, &join)
+	err := ReadFile(path, &join)
 	if err == nil {
 		err = join.normalize()
 	}
@@ -57,11 +57,19 @@ func (j *Join) normalize() (err error) {
 	if len(j.Voters) != VoterCount {
 		return fmt.Errorf("voters has %d addresses, but surviving the loss of two machines takes exactly %d", len(j.Voters), VoterCount)
 	}
-	if j.PartitionCount > maxPartitionCount || j.PartitionCount < 1 || bits.OnesCount(uint(j.PartitionCount)) != 1 {
-		return fmt.Errorf("partition_count %d is not a power of two up to %d", j.PartitionCount, maxPartitionCount)
+	if err := ValidatePartitionCount(j.PartitionCount); err != nil {
+		return err
 	}
 	if _, err := j.Credential.NewServerConfig(); err != nil {
 		return fmt.Errorf("credential: %w", err)
+	}
+	return nil
+}
+
+// ValidatePartitionCount checks the size of a placement table.
+func ValidatePartitionCount(count int) error {
+	if count > maxPartitionCount || count < 1 || bits.OnesCount(uint(count)) != 1 {
+		return fmt.Errorf("partition_count %d is not a power of two up to %d", count, maxPartitionCount)
 	}
 	return nil
 }
