@@ -1,0 +1,17 @@
+# Cluster time
+
+A write is stamped with the clock's upper bound and acknowledged once the lower bound has passed that stamp. The wait
+is the interval's width, so the width must stay below one append (a round trip plus a sync) to cost nothing.
+
+- **Samples are intersected, not replaced.** One probe bounds the offset by its round trip, and under load a round trip
+  can take tens of milliseconds. Intersecting with the previous bounds, widened by drift, keeps the narrowest
+  evidence. In simulation, a minute of 40 ms congestion leaves the bound under 1 ms, where the newest sample alone
+  would give 20 ms. A sample that is disjoint from the previous bounds means a stepped clock, and replaces them.
+- **Drift is assumed to be 15 ppm,** NTP's tolerance. The 200 ppm often quoted for undisciplined oscillators would add
+  800 µs to the width between rounds 2 s apart, more than a whole append. Faster probing would cost the voters of a
+  1,000-node cluster more than the present 1,500 probes/s each. A clock that drifts faster is wrong by the excess for at
+  most one round.
+- **The median is over the voters that answer,** if they are a majority. Keeping a dead voter's last estimate was
+  rejected on arithmetic: if it was the median, its growing bound would add about 2 ms a minute to every write, exactly
+  while machines are failing. The price is a step, no larger than the skew between the middle voters, when the set changes.
+- **An even count uses the lower median.** Spanning both middle clocks would make every write wait for their skew.
