@@ -41,6 +41,9 @@ func (s span) intersect(other span) span {
 	return span{max(s.first, other.first), min(s.end, other.end)}
 }
 
+// isZero tests the first byte separately, because comparing whole hashes is a function call.
+func (e *extent) isZero() bool { return e.hash[0] == 0 && e.hash.IsZero() }
+
 // selectOverlapping returns the subslice of sorted, disjoint items that overlap bounds.
 func selectOverlapping[T interface{ getSpan() span }](items []T, bounds span) []T {
 	if bounds.first >= bounds.end {
@@ -63,13 +66,13 @@ func appendClipped(output, extents []extent, bounds span) []extent {
 	return output
 }
 
-// appendCoalesced appends an extent, or extends the last one if both are zero and adjacent.
-func appendCoalesced(output []extent, bounds span, hash *block.Hash) []extent {
-	if last := len(output) - 1; last >= 0 && output[last].end == bounds.first && hash.IsZero() && output[last].hash.IsZero() {
+// appendCoalesced appends the part bounds of source, or extends the last extent if both are zero and adjacent.
+func appendCoalesced(output []extent, bounds span, source *extent) []extent {
+	if last := len(output) - 1; source.isZero() && last >= 0 && output[last].end == bounds.first && output[last].isZero() {
 		output[last].end = bounds.end
 		return output
 	}
-	return append(output, extent{bounds, *hash})
+	return append(output, extent{bounds, source.hash})
 }
 
 // combineExtents appends the result of applying edits to existing.
@@ -81,10 +84,10 @@ func combineExtents(output, existing, edits []extent, mode editMode) []extent {
 		for len(existing) > 0 && existing[0].first < edit.end {
 			old := &existing[0]
 			if before := old.intersect(span{position, edit.first}); before.first < before.end {
-				output = appendCoalesced(output, before, &old.hash)
+				output = appendCoalesced(output, before, old)
 			}
 			if mode == modeSubtract && old.end > edit.first && old.hash != edit.hash {
-				output = appendCoalesced(output, old.intersect(edit.span), &old.hash)
+				output = appendCoalesced(output, old.intersect(edit.span), old)
 			}
 			if old.end > edit.end {
 				break
@@ -92,14 +95,14 @@ func combineExtents(output, existing, edits []extent, mode editMode) []extent {
 			existing = existing[1:]
 		}
 		position = edit.end
-		if mode == modeOverlay || mode == modeErase && !edit.hash.IsZero() {
-			output = appendCoalesced(output, edit.span, &edit.hash)
+		if mode == modeOverlay || mode == modeErase && !edit.isZero() {
+			output = appendCoalesced(output, edit.span, edit)
 		}
 	}
 	if len(existing) == 0 {
 		return output
 	}
-	output = appendCoalesced(output, existing[0].intersect(span{position, maxBlockIndex}), &existing[0].hash)
+	output = appendCoalesced(output, existing[0].intersect(span{position, maxBlockIndex}), &existing[0])
 	return append(output, existing[1:]...)
 }
 

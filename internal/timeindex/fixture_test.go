@@ -25,7 +25,7 @@ var smallGeometry = geometry{
 	flushInterval:      6,
 	checkpointInterval: 16,
 	topCapacity:        2,
-	longZeroLength:     12,
+	bypassLength:       12,
 	windowLeafCount:    2,
 }
 
@@ -118,8 +118,12 @@ func (f *fixture) collectGarbage(pinned ...block.Hash) hashSet {
 	f.floor++
 	f.blocks.SetGeneration(f.floor)
 	pages, data := hashSet{}, hashSet{}
-	for _, root := range append(pinned, f.index.GetRoot()) {
-		require.NoError(f.t, f.store.Walk(f.ctx, f.blocks, root, pages.addPage, data.addData))
+	walker := f.store.NewWalker(f.blocks, pages.addPage, data.addData)
+	if f.floor%2 == 0 {
+		require.NoError(f.t, walker.WalkLive(f.ctx, f.index.GetRoot())) // It must not change the union of the visits.
+	}
+	for _, root := range append([]block.Hash{f.index.GetRoot()}, pinned...) {
+		require.NoError(f.t, walker.Walk(f.ctx, root))
 	}
 	f.blocks.Sweep(f.floor, func(hash block.Hash) bool { return pages[hash] })
 	require.Len(f.t, f.blocks.ListHashes(), len(pages), "every marked page must exist")

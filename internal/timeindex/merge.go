@@ -111,16 +111,47 @@ func (j *mergeJob) mergeWindow(ctx context.Context) error {
 	if _, err := j.selectLeaves(ctx, j.levels[target], moved, targetLeafFactor*j.leafLimit, &window); err != nil {
 		return err
 	}
-	mode := modeOverlay
-	if target == baseLevel {
-		mode = modeErase
-	}
-	if j.levels[target], err = j.editRun(ctx, j.levels[target], appendClipped(nil, moved, window), mode); err != nil {
+	if err := j.storeExtents(ctx, target, appendClipped(nil, moved, window)); err != nil {
 		return err
 	}
 	j.movedFromTop = overlayExtents(j.movedFromTop, appendClipped(nil, layers[0], window))
 	j.cursors[source] = window.end % maxBlockIndex
 	return j.eraseRanges(ctx, j.levels[:target], []extent{{span: window}})
+}
+
+// storeExtents writes extents to the target level. Long contiguous ranges go to
+// the base instead: they replace whole leaves there, so batching gains nothing.
+func (j *mergeJob) storeExtents(ctx context.Context, target int, extents []extent) (err error) {
+	if target != baseLevel {
+		var scattered, ranges []extent
+		extents, scattered, ranges = splitContiguous(extents, j.store.geometry.bypassLength)
+		if err := j.eraseRanges(ctx, j.levels[target:baseLevel], ranges); err != nil {
+			return err
+		}
+		if j.levels[target], err = j.editRun(ctx, j.levels[target], scattered, modeOverlay); err != nil {
+			return err
+		}
+	}
+	j.levels[baseLevel], err = j.editRun(ctx, j.levels[baseLevel], extents, modeErase)
+	return err
+}
+
+// splitContiguous separates the extents that form gapless ranges of at least
+// minLength blocks from the others, and returns those ranges as zero extents.
+// scattered reuses the memory of extents.
+func splitContiguous(extents []extent, minLength uint64) (contiguous, scattered, ranges []extent) {
+	scattered = extents[:0]
+	for count := 0; len(extents) > 0; extents = extents[count:] {
+		for count = 1; count < len(extents) && extents[count].first == extents[count-1].end; {
+			count++
+		}
+		if bounds := (span{extents[0].first, extents[count-1].end}); bounds.getLength() >= minLength {
+			contiguous, ranges = append(contiguous, extents[:count]...), append(ranges, extent{span: bounds})
+		} else {
+			scattered = append(scattered, extents[:count]...)
+		}
+	}
+	return contiguous, scattered, ranges
 }
 
 // eraseLongZeros removes some of the long zero extents of level 0, and all that

@@ -86,10 +86,10 @@ func TestSweptMergeOutputIsNeverPublished(t *testing.T) {
 }
 
 func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
-	const bytesPerCycle = 300 << 10
+	const bytesPerCycle, blockCount = 300 << 10, 4 * filledBlockCount
 	f := newFilledFixture(t, noCache)
-	f.publishChange(Change{Entries: f.makeRandomWrites(200_000, filledBlockCount)})
-	image := f.readImage(f.index.GetView(), filledBlockCount)
+	f.publishChange(Change{Entries: f.makeRandomWrites(400_000, blockCount)})
+	image := f.readImage(f.index.GetView(), blockCount)
 	putBytes := 0
 	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block) error {
 		for _, page := range blocks {
@@ -109,5 +109,5 @@ func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
 	}
 	require.Greater(t, int(f.floor), 10)
 	f.collectGarbage()
-	requireEqualImages(t, image, f.readImage(f.index.GetView(), filledBlockCount))
+	requireEqualImages(t, image, f.readImage(f.index.GetView(), blockCount))
 }

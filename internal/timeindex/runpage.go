@@ -36,7 +36,7 @@ type runRef struct {
 	slotCount uint16
 	// height is 0 for a leaf.
 	height uint8
-	// hasLongZero is true if the tree has a zero extent of at least geometry.longZeroLength blocks.
+	// hasLongZero is true if the tree has a zero extent of at least geometry.bypassLength blocks.
 	hasLongZero bool
 }
 
@@ -56,8 +56,9 @@ func (p runPage) getBase() block.Index {
 
 // getKey returns twice the slot's distance from the base, plus 1 for a zero
 // extent. Loading 8 bytes is in bounds because the values follow the keys.
-func (p runPage) getKey(slot int) uint64 {
-	width := p.getKeyWidth()
+func (p runPage) getKey(slot int) uint64 { return p.getKeyOfWidth(slot, p.getKeyWidth()) }
+
+func (p runPage) getKeyOfWidth(slot, width int) uint64 {
 	return binary.LittleEndian.Uint64(p[runHeaderSize+slot*width:]) & (1<<(8*width&63) - 1)
 }
 
@@ -69,11 +70,12 @@ func (p runPage) getValue(slot, size int) []byte {
 
 // getSlotSpan reads the value only if the key does not imply a length of one block.
 func (p runPage) getSlotSpan(slot int) span {
-	first := p.getFirst(slot)
+	key := p.getKey(slot)
+	first := p.getBase() + block.Index(key>>1)
 	switch {
 	case p.getHeight() > 0:
 		return span{first, block.Index(binary.LittleEndian.Uint64(p.getValue(slot, childValueSize)[childEndOffset:]))}
-	case p.getKey(slot)&1 == 1:
+	case key&1 == 1:
 		return span{first, block.Index(binary.LittleEndian.Uint64(p.getValue(slot, block.HashSize)))}
 	}
 	return span{first, first + 1}
@@ -112,10 +114,18 @@ func (p runPage) findSlot(target block.Index) int {
 	return slot
 }
 
+// appendExtents decodes a leaf. It is the inner loop of merges, so it reads the header once.
 func (p runPage) appendExtents(output []extent) []extent {
-	output = slices.Grow(output, p.getSlotCount())
-	for slot := range p.getSlotCount() {
-		output = append(output, extent{p.getSlotSpan(slot), p.getLeafHash(slot)})
+	start, count, width, base := len(output), p.getSlotCount(), p.getKeyWidth(), p.getBase()
+	output = slices.Grow(output, count)[:start+count]
+	values := p[runHeaderSize+count*width:]
+	for slot := range count {
+		e, key, value := &output[start+slot], p.getKeyOfWidth(slot, width), values[slot*block.HashSize:][:block.HashSize]
+		if e.first = base + block.Index(key>>1); key&1 == 0 {
+			e.end, e.hash = e.first+1, block.Hash(value)
+		} else {
+			e.end, e.hash = block.Index(binary.LittleEndian.Uint64(value)), block.Hash{}
+		}
 	}
 	return output
 }
@@ -164,45 +174,47 @@ func parseRunPage(content []byte) (runPage, error) {
 	return page, d.finish()
 }
 
-// newRunPage returns a header, with capacity for count slots whose last starts at block last.
-func newRunPage(height uint8, count, valueSize int, base, last block.Index) runPage {
+// newRunPage returns a page with count empty slots, whose last starts at block last, and its values.
+func newRunPage(height uint8, count, valueSize int, base, last block.Index) (page runPage, values []byte) {
 	width := (bits.Len64(uint64(last-base)<<1|1) + 7) / 8
-	page := appendHeader(make([]byte, 0, runHeaderSize+count*(width+valueSize)), pageKindRun)
-	page = binary.LittleEndian.AppendUint16(append(page, height, byte(width)), uint16(count))
-	return binary.LittleEndian.AppendUint64(page, uint64(base))
+	page = make(runPage, runHeaderSize+count*(width+valueSize))
+	header := append(appendHeader(page[:0], pageKindRun), height, byte(width))
+	binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint16(header, uint16(count)), uint64(base))
+	return page, page[runHeaderSize+count*width:]
 }
 
-func (p runPage) appendKey(first block.Index, isZero bool) runPage {
-	return binary.LittleEndian.AppendUint64(p, uint64(first-p.getBase())<<1|encodeBool(isZero))[:len(p)+p.getKeyWidth()]
+// putKey stores 8 bytes, so keys must be put in order and before the values.
+func (p runPage) putKey(slot int, first block.Index, isZero bool) {
+	binary.LittleEndian.PutUint64(p[runHeaderSize+slot*p.getKeyWidth():], uint64(first-p.getBase())<<1|encodeBool(isZero))
 }
 
 func encodeRunLeaf(extents []extent) runPage {
-	page := newRunPage(0, len(extents), block.HashSize, extents[0].first, extents[len(extents)-1].first)
-	for i := range extents {
-		page = page.appendKey(extents[i].first, extents[i].hash.IsZero())
+	page, values := newRunPage(0, len(extents), block.HashSize, extents[0].first, extents[len(extents)-1].first)
+	for slot := range extents {
+		page.putKey(slot, extents[slot].first, extents[slot].isZero())
 	}
-	for i := range extents {
-		value := extents[i].hash
-		if value.IsZero() {
-			binary.LittleEndian.PutUint64(value[:], uint64(extents[i].end))
+	for slot := range extents {
+		if e, value := &extents[slot], values[slot*block.HashSize:]; e.isZero() {
+			binary.LittleEndian.PutUint64(value, uint64(e.end))
+		} else {
+			copy(value, e.hash[:])
 		}
-		page = append(page, value[:]...)
 	}
 	return page
 }
 
 func encodeRunInner(children []runRef) runPage {
-	page := newRunPage(children[0].height+1, len(children), childValueSize, children[0].first, children[len(children)-1].first)
-	for i := range children {
-		page = page.appendKey(children[i].first, false)
+	page, values := newRunPage(children[0].height+1, len(children), childValueSize, children[0].first, children[len(children)-1].first)
+	for slot := range children {
+		page.putKey(slot, children[slot].first, false)
 	}
-	for i := range children {
-		child := &children[i]
-		page = append(page, child.hash[:]...)
-		page = binary.LittleEndian.AppendUint64(page, uint64(child.end))
-		page = binary.LittleEndian.AppendUint64(page, child.extentCount)
-		page = binary.LittleEndian.AppendUint16(page, child.slotCount)
-		page = append(page, byte(encodeBool(child.hasLongZero)))
+	for slot := range children {
+		child, value := &children[slot], values[slot*childValueSize:]
+		copy(value, child.hash[:])
+		binary.LittleEndian.PutUint64(value[childEndOffset:], uint64(child.end))
+		binary.LittleEndian.PutUint64(value[childExtentsOffset:], child.extentCount)
+		binary.LittleEndian.PutUint16(value[childSlotCountOffset:], child.slotCount)
+		value[childLongZeroOffset] = byte(encodeBool(child.hasLongZero))
 	}
 	return page
 }

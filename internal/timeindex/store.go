@@ -42,8 +42,9 @@ type geometry struct {
 	checkpointInterval uint64
 	// topCapacity is the number of extents above which level 0 is merged down.
 	topCapacity uint64
-	// longZeroLength is the length from which a zero extent is erased from all levels at once.
-	longZeroLength uint64
+	// bypassLength is the length from which a zero extent or a range of consecutive
+	// extents skips the intermediate levels and is applied to the base.
+	bypassLength uint64
 	// windowLeafCount limits the leaves of one level that a scan or a merge step holds in memory.
 	windowLeafCount int
 }
@@ -58,8 +59,8 @@ var defaultGeometry = geometry{
 	recentCapacity:     512,
 	flushInterval:      1 << 14,
 	checkpointInterval: 1 << 16,
-	topCapacity:        1 << 16,
-	longZeroLength:     1 << 10,
+	topCapacity:        1 << 17,
+	bypassLength:       1 << 10,
 	windowLeafCount:    128,
 }
 
@@ -95,4 +96,4 @@ func NewStore(config Config) *Store {
 }
 
 // isLongZero classifies an extent by its span alone, because only zero extents are longer than one block.
-func (g *geometry) isLongZero(s span) bool { return s.getLength() >= g.longZeroLength }
+func (g *geometry) isLongZero(s span) bool { return s.getLength() >= g.bypassLength }

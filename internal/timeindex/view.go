@@ -85,7 +85,7 @@ func (v *View) resolveRanges(ctx context.Context, ranges []extent, leafLimit int
 		for ranges[0].end <= e.first {
 			ranges = ranges[1:]
 		}
-		return e.first < ranges[0].first || e.hash.IsZero()
+		return e.first < ranges[0].first || e.isZero()
 	}), window.end, nil
 }
 

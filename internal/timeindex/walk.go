@@ -14,26 +14,26 @@ const walkCacheBytes = 8 << 20
 // it is nil, for exactly the data blocks that some retained instant can read.
 // Both are called serially, and may see a hash more than once.
 //
-// visitPage may return false for a page that an earlier walk has covered. For
-// the root that ends the walk, and for a page of a run it omits the pages below.
-// It never omits data below another page, because what is visible there depends on the root.
+// visitPage may return false for a page that an earlier walk has covered. If that
+// is a page of a run, the pages below it are omitted. The result has no other
+// effect, because which data a page makes visible depends on the root.
 //
 // Walk bypasses the page cache, and reads only the pages that it needs to find
 // other hashes: a leaf that is reported is not always read.
 func (s *Store) Walk(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
-	w := s.newWalker(reader, visitPage, visitData)
-	return w.walkRoot(ctx, root, w.walkHistory)
+	return s.NewWalker(reader, visitPage, visitData).Walk(ctx, root)
 }
 
 // WalkLive is Walk restricted to the pages and data blocks that Open and reads of the newest state need.
 func (s *Store) WalkLive(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
-	w := s.newWalker(reader, visitPage, visitData)
-	return w.walkRoot(ctx, root, w.walkLiveState)
+	return s.NewWalker(reader, visitPage, visitData).WalkLive(ctx, root)
 }
 
-// walker compares each checkpoint with its predecessor instead of keeping a set
-// of visited pages, so its memory is bounded.
-type walker struct {
+// Walker walks several roots, so that the union of its visits covers them all.
+// It compares each state with the previous one instead of keeping a set of
+// visited hashes: its memory is bounded, and similar roots in succession cost
+// only their differences. It is not safe for concurrent use.
+type Walker struct {
 	pageReader
 	visitPage func(block.Hash) bool
 	visitData func(block.Hash)
@@ -43,25 +43,40 @@ type walker struct {
 	visitedImage *View
 }
 
-func (s *Store) newWalker(reader Reader, visitPage func(block.Hash) bool, visitData func(block.Hash)) *walker {
+// NewWalker returns a Walker with the callbacks of Store.Walk.
+func (s *Store) NewWalker(reader Reader, visitPage func(block.Hash) bool, visitData func(block.Hash)) *Walker {
 	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes)}
-	return &walker{pageReader: pages, visitPage: visitPage, visitData: visitData}
+	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData}
 }
 
-func (w *walker) walkRoot(ctx context.Context, hash block.Hash, walk func(context.Context, *rootPage) error) error {
-	if hash.IsZero() || !w.visitPage(hash) {
+// Walk visits what Store.Walk does, except some of what w has visited before.
+func (w *Walker) Walk(ctx context.Context, root block.Hash) error {
+	return w.walkRoot(ctx, root, w.walkHistory)
+}
+
+// WalkLive visits what Store.WalkLive does, except some of what w has visited before.
+func (w *Walker) WalkLive(ctx context.Context, root block.Hash) error {
+	return w.walkRoot(ctx, root, w.walkLiveState)
+}
+
+func (w *Walker) walkRoot(ctx context.Context, hash block.Hash, walk func(context.Context, *rootPage) error) error {
+	if hash.IsZero() {
 		return nil
 	}
+	w.visitPage(hash)
 	root, err := w.readRootPage(ctx, hash)
 	if err != nil {
 		return err
 	}
-	return walk(ctx, root)
+	if err = walk(ctx, root); err != nil {
+		w.visitedImage = nil // It may be only partly visited.
+	}
+	return err
 }
 
 // walkHistory finds the data in three sources: the state at the horizon, the
 // later writes, and the later restores. Other checkpoints only repeat those.
-func (w *walker) walkHistory(ctx context.Context, root *rootPage) error {
+func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 	if err := w.walkCheckpoint(ctx, &root.origin); err != nil {
 		return err
 	}
@@ -85,7 +100,7 @@ func (w *walker) walkHistory(ctx context.Context, root *rootPage) error {
 	return w.walkCheckpoint(ctx, &root.live)
 }
 
-func (w *walker) walkLiveState(ctx context.Context, root *rootPage) error {
+func (w *Walker) walkLiveState(ctx context.Context, root *rootPage) error {
 	if err := w.walkTimeline(ctx, root.timeline, root.getTailStart(), func(*record, uint64) error { return nil }); err != nil {
 		return err
 	}
@@ -100,7 +115,7 @@ func (w *walker) walkLiveState(ctx context.Context, root *rootPage) error {
 }
 
 // walkTimeline visits the pages that hold the records from position start on.
-func (w *walker) walkTimeline(ctx context.Context, timeline timelineNode, start uint64, visitRecord func(*record, uint64) error) error {
+func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start uint64, visitRecord func(*record, uint64) error) error {
 	return w.traverseTimeline(ctx, timeline, timelineVisitor{
 		selectSubtree: func(ref *timelineRef, position uint64) bool {
 			if position+ref.recordCount <= start {
@@ -113,7 +128,7 @@ func (w *walker) walkTimeline(ctx context.Context, timeline timelineNode, start 
 	})
 }
 
-func (w *walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
+func (w *Walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
 	if r.isCheckpoint() {
 		if err := w.walkCheckpoint(ctx, r.checkpoint); err != nil {
 			return err
@@ -130,7 +145,7 @@ func (w *walker) walkRecord(ctx context.Context, r *record, includesData bool) e
 }
 
 // walkImage visits the data blocks of view, except those that visitedImage has at the same index.
-func (w *walker) walkImage(ctx context.Context, view *View) error {
+func (w *Walker) walkImage(ctx context.Context, view *View) error {
 	visitExtents := func(data []extent) bool {
 		for i := range data {
 			w.visitData(data[i].hash)
@@ -144,7 +159,7 @@ func (w *walker) walkImage(ctx context.Context, view *View) error {
 	return compareViews(ctx, previous, view, func(visited, data []extent) bool { return visitExtents(subtractExtents(data, visited)) })
 }
 
-func (w *walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
+func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
 	for level, run := range &c.levels {
 		if run.isEmpty() {
 			continue
@@ -158,7 +173,7 @@ func (w *walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
 }
 
 // walkRun visits the pages of the tree ref, except those that are also in the trees visited.
-func (w *walker) walkRun(ctx context.Context, ref runRef, visited []runRef) error {
+func (w *Walker) walkRun(ctx context.Context, ref runRef, visited []runRef) error {
 	visited, err := w.descendToHeight(ctx, visited, ref.span, ref.height)
 	if err != nil || slices.Contains(visited, ref) || !w.visitPage(ref.hash) || ref.height == 0 {
 		return err
@@ -174,7 +189,7 @@ func (w *walker) walkRun(ctx context.Context, ref runRef, visited []runRef) erro
 }
 
 // descendToHeight returns subtrees of refs that overlap bounds and are no higher than height.
-func (w *walker) descendToHeight(ctx context.Context, refs []runRef, bounds span, height uint8) (_ []runRef, err error) {
+func (w *Walker) descendToHeight(ctx context.Context, refs []runRef, bounds span, height uint8) (_ []runRef, err error) {
 	for refs = selectOverlapping(refs, bounds); len(refs) > 0 && refs[0].height > height; refs = selectOverlapping(refs, bounds) {
 		// The limit bounds memory. Omitting a visited subtree only makes the walk repeat its pages.
 		if refs, err = w.readChildren(ctx, refs[:min(len(refs), w.store.geometry.windowLeafCount)]); err != nil {
