@@ -202,6 +202,6 @@ func (c *Client) RevokeLease(ctx context.Context, lease Lease) error {
 
 // ConvertKeyValue converts an etcd key-value pair and verifies its checksum.
 func ConvertKeyValue(pair *mvccpb.KeyValue) (Entry, error) {
-	entry := Entry{Key: string(pair.Key), Value: pair.Value, Revision: id.Revision(pair.ModRevision)}
+	entry := Entry{Key: string(pair.Key), Value: pair.Value, Revision: id.Revision(pair.ModRevision), Lease: Lease(pair.Lease)}
 	return entry, entry.VerifyChecksum()
 }

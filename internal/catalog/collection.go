@@ -95,7 +95,7 @@ func (c *Collection[T]) DeleteRecord(key string) Option {
 	return func(tx *Transaction) error { return c.Remove(tx, key) }
 }
 
-// Read returns the record of key, with tx's earlier writes applied to its Value.
+// Read returns the record of key as it was before tx, whatever tx has written.
 // tx commits only if the record is unchanged.
 func (c *Collection[T]) Read(tx *Transaction, key string) (record Record[T], exists bool, err error) {
 	entry, err := tx.readEntry(c.prefix + key)
@@ -126,6 +126,7 @@ func (c *Collection[T]) WriteLeased(tx *Transaction, key string, value T, lease 
 func (c *Collection[T]) Remove(tx *Transaction, key string) error {
 	entry, err := tx.readEntry(c.prefix + key)
 	if err != nil || entry.Value == nil {
+		delete(tx.writes, c.prefix+key)
 		return err
 	}
 	return tx.deleteKey(entry.Key)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,11 +22,19 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// These options are constant and valid, so the errors are nil.
+var (
+	// encoder sorts map keys, so that all voters restore a backup to the same bytes.
+	encoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical, Time: cbor.TimeRFC3339Nano}.EncMode()
+	// decoder lifts the default limit on array lengths, which a backup can exceed.
+	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+)
+
 // nonce identifies the transaction that wrote a value.
 type nonce [8]byte
 
 func encodeValue(key string, writer nonce, value any) ([]byte, error) {
-	body, err := cbor.Marshal(value)
+	body, err := encoder.Marshal(value)
 	if err != nil {
 		return nil, fmt.Errorf("encode catalog key %q: %w", key, err)
 	}
@@ -41,7 +50,7 @@ func decodeValue(entry Entry, target any) error {
 	if version := entry.Value[versionOffset]; version != formatVersion {
 		return fmt.Errorf("catalog key %q: %w %d, expected %d", entry.Key, ErrUnknownFormat, version, formatVersion)
 	}
-	if err := cbor.Unmarshal(entry.Value[bodyOffset:], target); err != nil {
+	if err := decoder.Unmarshal(entry.Value[bodyOffset:], target); err != nil {
 		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)
 	}
 	return nil

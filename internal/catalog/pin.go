@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -18,6 +19,7 @@ const (
 	PinSnapshot PinPurpose = "snapshot"
 	PinRead     PinPurpose = "read"
 	PinMove     PinPurpose = "move"
+	PinBackup   PinPurpose = "backup"
 	PinImport   PinPurpose = "import"
 )
 
@@ -30,6 +32,8 @@ type Pin struct {
 	Purpose PinPurpose
 	// Owner is the process that needs the pin. It is zero for a pin that outlives processes.
 	Owner Member
+	// BackupTime identifies the backup that holds a PinBackup.
+	BackupTime clock.Timestamp `cbor:",omitempty"`
 }
 
 // CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that

@@ -36,6 +36,7 @@ type Entry struct {
 	Key      string
 	Value    []byte
 	Revision id.Revision
+	Lease    Lease
 }
 
 // ListRequest selects at most Limit keys that start with Prefix and sort after After.

@@ -104,9 +104,6 @@ func (tx *Transaction) readEntry(key string) (Entry, error) {
 	}
 	tx.reads[key] = entry.Revision
 	entry.Key = key
-	if write, isWritten := tx.writes[key]; isWritten {
-		entry.Value = write.Value
-	}
 	return entry, nil
 }
 

@@ -143,7 +143,8 @@ type testCluster struct {
 	stopObserver func()
 }
 
-func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.Duration) *testCluster {
+// newCluster starts only the observer, which has index nodeCount.
+func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.Duration) *testCluster {
 	authority, err := pki.NewAuthority("test")
 	require.NoError(t, err)
 	credential, err := authority.Issue(pki.RoleNode, "node", time.Hour)
@@ -166,9 +167,14 @@ func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time
 			c.killNodes(index)
 		}
 	})
+	return c
+}
+
+func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.Duration) *testCluster {
+	c := newCluster(t, voterCount, nodeCount, replacementDelay)
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(append(c.listIndexes(), nodeCount)...)
-	require.NoError(t, c.agent.SetState(ctx, c.settings[nodeCount].Name, membership.Draining))
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[nodeCount].Name, membership.Draining))
 	c.waitForVoters(c.listIndexes()[:voterCount]...)
 	return c
 }
@@ -176,6 +182,9 @@ func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time
 // allocateAddresses uses a loopback address of its own, so that no other test or
 // outgoing connection takes a port while its node is down.
 func allocateAddresses(t testing.TB, count int) (addresses []string) {
+	// A process that a parallel test forks would keep the ports open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	host := fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(256))
 	for range count {
 		listener, err := net.Listen("tcp", host)

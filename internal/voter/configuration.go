@@ -12,13 +12,14 @@ import (
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
 // configuration is the membership of the Raft group at one point of its log.
 type configuration struct {
-	// Incarnation is zero for the first catalog, and increases with each restore.
-	Incarnation int64
+	// Incarnation is zero for the first catalog, and otherwise the time of the restore.
+	Incarnation clock.Timestamp
 	ClusterID   types.ID
 	// Index is a log index through which Members reflects all changes.
 	Index uint64

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -44,7 +45,7 @@ func inspectReplica(directory string, logger *slog.Logger) (position *logPositio
 	if err != nil {
 		return nil, configuration{}, err
 	}
-	var incarnation int64
+	var incarnation clock.Timestamp
 	if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
 		return nil, configuration{}, err
 	}

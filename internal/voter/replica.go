@@ -24,6 +24,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 )
 
 const (
@@ -40,7 +41,7 @@ const (
 )
 
 // replaceReplica atomically replaces the replica with the one that build writes.
-func replaceReplica(parent string, incarnation int64, build func(directory string) error) error {
+func replaceReplica(parent string, incarnation clock.Timestamp, build func(directory string) error) error {
 	partial := filepath.Join(parent, partialDirectoryName)
 	if err := errors.Join(os.RemoveAll(partial), os.MkdirAll(datadir.ToSnapDir(partial), 0o700)); err != nil {
 		return err
@@ -141,7 +142,7 @@ func createLog(directory string, clusterID, memberID types.ID, summary databaseS
 
 // prepareCreation configures etcdConfig for a new group. A log from an interrupted
 // creation is kept, because it may hold a vote.
-func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation int64, err error) {
+func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation clock.Timestamp, err error) {
 	etcdConfig.InitialPeerURLsMap = types.URLsMap{}
 	for _, address := range s.config.InitialVoters {
 		voter := result.reports[address]
@@ -154,6 +155,6 @@ func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfi
 		return incarnation, nil
 	}
 	return incarnation, replaceReplica(s.config.Directory, incarnation, func(directory string) error {
-		return nil
+		return s.createDatabase(datadir.ToBackendFileName(directory), own.State.SeedDigest, incarnation)
 	})
 }

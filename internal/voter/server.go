@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pki"
 )
 
@@ -49,7 +50,7 @@ func init() {
 // server is one run of this node's etcd member.
 type server struct {
 	etcd        *etcdserver.EtcdServer
-	incarnation int64
+	incarnation clock.Timestamp
 	peerHandler http.Handler
 	grpcServer  *grpc.Server
 	clients     *handoffListener
@@ -94,7 +95,7 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(output), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
 }
 
-func startServer(etcdConfig config.ServerConfig, incarnation int64, address net.Addr) (running *server, err error) {
+func startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, address net.Addr) (running *server, err error) {
 	defer convertPanic(&err)
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
@@ -154,8 +155,11 @@ func (s *server) getConfiguration() configuration {
 
 // transferLeadership waits no longer than an election would take.
 func (s *server) transferLeadership() {
-	transferred := make(chan error, 1)
-	go func() { transferred <- s.etcd.TryTransferLeadershipOnShutdown() }()
+	transferred := make(chan struct{})
+	go func() {
+		_ = s.etcd.TryTransferLeadershipOnShutdown() // After a failure, the followers hold an election.
+		close(transferred)
+	}()
 	select {
 	case <-transferred:
 	case <-time.After(electionTimeout):

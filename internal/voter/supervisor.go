@@ -15,8 +15,11 @@ import (
 const (
 	minPollInterval = 20 * time.Millisecond
 	maxPollInterval = 250 * time.Millisecond
-	// nonVoterPollFactor slows the polls of non-voters, of which there can be a thousand.
-	nonVoterPollFactor = 8
+	// slowPollInterval paces non-voters, of which there can be a thousand, and repeated copies.
+	slowPollInterval = 2 * time.Second
+	// copyFailuresBeforeReady lets a node whose replica cannot be written, as on a full
+	// disk, serve its blocks while the other voters hold the quorum.
+	copyFailuresBeforeReady = 5
 	// rediscoveryInterval lets a non-voter find the voters if all were replaced while it was cut off.
 	rediscoveryInterval = 5 * time.Minute
 	// waitLogDelay keeps the waits of an ordinary start out of the log.
@@ -61,22 +64,32 @@ func (s *Service) setWaiting(position *logPosition) {
 }
 
 func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
-	waitStart, loggedMessage := time.Now(), ""
+	waitStart, loggedReason, failedCopyCount := time.Now(), "", 0
 	for {
 		result := s.pollVoters(ctx, true)
 		self, isMember := result.newest.findMember(s.config.Self.Address)
 		if _, hasLeader := result.findLeader(); hasLeader && !isMember {
 			s.idleAsNonVoter(ctx)
 			waitStart = time.Now()
-		} else if running, err := s.tryStartMember(ctx, result, self); err == nil {
-			return running, nil
-		} else if time.Since(waitStart) > waitLogDelay && err.Error() != loggedMessage && ctx.Err() == nil {
-			loggedMessage = err.Error()
-			s.config.Logger.Warn("waiting for the catalog", "reason", err)
+		} else if ctx.Err() == nil {
+			running, err := s.tryStartMember(ctx, result, self)
+			if err == nil {
+				return running, nil
+			}
+			if hasLeader {
+				failedCopyCount++
+			}
+			if failedCopyCount >= copyFailuresBeforeReady {
+				s.markReady()
+			}
+			if time.Since(waitStart) > waitLogDelay && err.Error() != loggedReason {
+				loggedReason = err.Error()
+				s.config.Logger.Warn("waiting for the catalog", "reason", err)
+			}
 		}
 		limit := maxPollInterval
-		if !isMember && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
-			limit *= nonVoterPollFactor
+		if failedCopyCount >= copyFailuresBeforeReady || !isMember && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
+			limit = slowPollInterval
 		}
 		if err := retry.Sleep(ctx, min(minPollInterval+time.Since(waitStart)/8, limit)); err != nil {
 			return nil, err

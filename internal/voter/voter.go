@@ -132,7 +132,7 @@ func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members me
 }
 
 // Ready returns a channel that is closed once the catalog has a leader and this node,
-// if it is a voter, takes part in the quorum.
+// if it is a voter, takes part in the quorum or has repeatedly failed to join it.
 func (s *Service) Ready() <-chan struct{} { return s.ready }
 
 // ListAddresses returns the addresses of the newest known voters.

@@ -214,7 +214,7 @@ func (d *database) applyWrites(writes []catalog.Write) {
 	}
 	d.revision++
 	for _, write := range writes {
-		entry := catalog.Entry{Key: write.Key, Value: write.Value, Revision: d.revision}
+		entry := catalog.Entry{Key: write.Key, Value: write.Value, Revision: d.revision, Lease: write.Lease}
 		d.versions[write.Key] = append(d.versions[write.Key], entry)
 		d.changes = append(d.changes, entry)
 		d.keyLeases[write.Key] = write.Lease

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// ListRestoredEntries returns the content of a catalog restored from the backup, sorted
+// by key. The result depends only on the backup and on now.
+//
+// The lost catalog went on counting after the backup, and nodes have stored its epochs
+// and GC stamps. Both counters therefore continue from now in Unix milliseconds, which
+// exceeds any count that it or an earlier restore can have reached.
+func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
+	layout, counter := New(nil), uint64(now.Time().UnixMilli())
+	var entries []Entry
+	var errs []error
+	addRecord := func(key string, value any) {
+		entry, err := newEntry(key, value)
+		entries, errs = append(entries, entry), append(errs, err)
+	}
+	var gcState GCState
+	for _, entry := range b.Entries {
+		switch {
+		case entry.Lease != 0, layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
+			// Leases are gone, and the indexes are rebuilt from the volumes.
+		case layout.gcState.containsKey(entry.Key):
+			errs = append(errs, decodeValue(entry, &gcState))
+		case layout.volumes.containsKey(entry.Key):
+			var volume Volume
+			errs = append(errs, decodeValue(entry, &volume))
+			volume.Epoch = max(volume.Epoch+1, id.Epoch(counter))
+			addRecord(entry.Key, volume)
+			if volume.Name != "" {
+				addRecord(layout.volumeNames.prefix+volume.Name, volume.ID)
+			}
+			if key, attached := layout.getAttachmentEntry(volume); key != "" {
+				addRecord(key, attached)
+			}
+		default:
+			entries = append(entries, entry)
+		}
+	}
+	generation := max(gcState.Generation+1, id.Generation(counter))
+	addRecord(layout.gcState.prefix+gcStateKey, GCState{Generation: generation, Floor: generation})
+	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
+	return entries, errors.Join(errs...)
+}

@@ -1,0 +1,81 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"pgregory.net/rapid"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+func newSurvey(reports ...report) *survey {
+	result := &survey{reports: map[string]report{}}
+	for index, r := range reports {
+		r.Address, r.Process.Node = fmt.Sprint(index), id.Node(fmt.Sprint("n-", index))
+		if r.Phase != PhaseUnreachable {
+			result.addReport(r)
+		}
+	}
+	return result
+}
+
+func TestColdStartFormsMinimalQuorumWithMostCompleteLog(t *testing.T) {
+	var state storedState
+	for index := range 5 {
+		state.Configuration.Members = append(state.Configuration.Members, member{ID: types.ID(index), Address: fmt.Sprint(index)})
+	}
+	state.Configuration.Index = 1
+	phases := append(slices.Repeat([]Phase{PhaseWaiting}, 12), PhaseRunning, PhaseJoining, PhaseStarting, PhaseUnreachable)
+	rapid.Check(t, func(t *rapid.T) {
+		reports, counts := make([]report, 5), map[Phase]int{}
+		for index := range reports {
+			position := &logPosition{MemberID: types.ID(index), Term: rapid.Uint64Max(2).Draw(t, "term"), Index: rapid.Uint64Max(3).Draw(t, "index")}
+			reports[index] = report{Phase: rapid.SampledFrom(phases).Draw(t, "phase"), State: state, Log: position}
+			counts[reports[index].Phase]++
+		}
+		result := newSurvey(reports...)
+		plan := result.planColdStart(nil)
+		if silentCount := counts[PhaseStarting] + counts[PhaseUnreachable]; silentCount > 0 {
+			require.Empty(t, plan.starters)
+			require.Len(t, plan.waitingFor, silentCount)
+			return
+		}
+		require.Len(t, plan.starters, max(0, 3-counts[PhaseRunning]-counts[PhaseJoining]))
+		for address, other := range result.reports {
+			if other.Phase != PhaseWaiting || slices.Contains(plan.starters, address) {
+				continue
+			}
+			for _, starter := range plan.starters {
+				position := result.reports[starter].Log
+				require.GreaterOrEqual(t, cmp.Or(cmp.Compare(position.Term, other.Log.Term), cmp.Compare(position.Index, other.Log.Index)), 0)
+			}
+		}
+	})
+}
+
+func TestCreationRequiresAgreementOfAllInitialVoters(t *testing.T) {
+	voters := []string{"0", "1", "2"}
+	empty, staged := report{Phase: PhaseWaiting}, report{Phase: PhaseWaiting, State: storedState{SeedDigest: "digest"}}
+	require.Equal(t, voters, newSurvey(empty, empty, empty).planColdStart(voters).starters)
+	require.Equal(t, voters, newSurvey(staged, staged, staged).planColdStart(voters).starters)
+	for expected, result := range map[string]*survey{
+		"2":   newSurvey(empty, empty, report{Phase: PhaseUnreachable}),
+		"n-1": newSurvey(staged, empty, staged),
+	} {
+		plan := result.planColdStart(voters)
+		require.Empty(t, plan.starters)
+		require.Equal(t, []string{expected}, plan.waitingFor)
+	}
+}
+
+func TestMemberNameRoundTrip(t *testing.T) {
+	process := catalog.Member{Node: "rack-1.node-7", Boot: 1<<63 + 5}
+	require.Equal(t, process, parseMemberName(formatMemberName(process)))
+	require.Zero(t, parseMemberName("no-boot-id"))
+}

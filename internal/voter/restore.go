@@ -1,0 +1,122 @@
+package voter
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/atomicfile"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+)
+
+const seedFileName = "backup"
+
+// StageRestore prepares the directory of a stopped node to create a new catalog from the
+// content of a backup file. The voters create it once all initial voters have staged the
+// same backup. An existing replica is renamed, not deleted.
+func StageRestore(directory string, content []byte, now clock.Timestamp) (catalog.Backup, error) {
+	backup, err := catalog.DecodeBackup(content)
+	if err == nil {
+		_, err = backup.ListRestoredEntries(now)
+	}
+	if err != nil {
+		return catalog.Backup{}, fmt.Errorf("the file is not a valid catalog backup: %w", err)
+	}
+	statePath, replicaPath := filepath.Join(directory, stateFileName), filepath.Join(directory, replicaDirectoryName)
+	var previous storedState
+	err = errors.Join(
+		os.MkdirAll(directory, 0o700),
+		catalog.LoadCacheFile(statePath, &previous, slog.Default()),
+		completeReplacement(directory),
+		atomicfile.Write(filepath.Join(directory, seedFileName), content))
+	if err != nil {
+		return catalog.Backup{}, err
+	}
+	incarnation := max(now, previous.Configuration.Incarnation+1)
+	if err := os.Rename(replicaPath, fmt.Sprintf("%s.before-%d", replicaPath, incarnation)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return catalog.Backup{}, err
+	}
+	return backup, catalog.SaveCacheFile(statePath, storedState{Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content)})
+}
+
+// SalvageReplica returns the records in the database of a stopped voter, for a cluster
+// that has lost its quorum for good. Write logs and attachments are kept.
+func SalvageReplica(directory string, now clock.Timestamp) (catalog.Backup, error) {
+	if err := completeReplacement(directory); err != nil {
+		return catalog.Backup{}, err
+	}
+	entries := map[string]catalog.Entry{}
+	_, err := inspectDatabase(datadir.ToBackendFileName(filepath.Join(directory, replicaDirectoryName)), func(change catalog.Entry) {
+		if entries[change.Key] = change; change.Value == nil {
+			delete(entries, change.Key)
+		}
+	})
+	if err != nil {
+		return catalog.Backup{}, fmt.Errorf("%s has no valid catalog replica: %w", directory, err)
+	}
+	return catalog.Backup{CreatedAt: now, Entries: slices.Collect(maps.Values(entries))}, nil
+}
+
+func computeDigest(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+func (s *Service) readSeed(digest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
+	if digest == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(s.getPath(seedFileName))
+	if err != nil {
+		return nil, err
+	}
+	if computeDigest(content) != digest {
+		return nil, fmt.Errorf("%s: %w; run `varve cluster restore` again", s.getPath(seedFileName), catalog.ErrCorrupt)
+	}
+	backup, err := catalog.DecodeBackup(content)
+	if err != nil {
+		return nil, err
+	}
+	return backup.ListRestoredEntries(incarnation)
+}
+
+// createDatabase writes the initial state of a new group, identically on every voter.
+func (s *Service) createDatabase(path, seedDigest string, incarnation clock.Timestamp) (err error) {
+	entries, err := s.readSeed(seedDigest, incarnation)
+	if err != nil {
+		return err
+	}
+	defer convertPanic(&err)
+	database := backend.NewDefaultBackend(newEtcdLogger(s.config.Logger), path)
+	defer func() { err = errors.Join(err, database.Close()) }()
+	tx := database.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	for _, bucket := range schema.AllBuckets {
+		tx.UnsafeCreateBucket(bucket)
+	}
+	schema.UnsafeSetStorageVersion(tx, &version.V3_7)
+	// Revisions continue from the Unix time in microseconds, above any of the lost catalog.
+	revision := incarnation.Time().UnixMicro()
+	for _, entry := range entries {
+		revision++
+		pair, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte(entry.Key), Value: entry.Value, CreateRevision: revision, ModRevision: revision, Version: 1})
+		if err != nil {
+			return err
+		}
+		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()), pair)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package voter
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+)
+
+func (c *testCluster) stageRestore(backup catalog.Backup, indexes ...int) {
+	content, err := catalog.EncodeBackup(backup)
+	require.NoError(c.t, err)
+	for _, index := range indexes {
+		_, err := StageRestore(c.settings[index].Directory, content, clock.FromTime(time.Now()))
+		require.NoError(c.t, err)
+	}
+}
+
+func TestRestoreReplacesCatalogOnceAllVotersHaveStagedIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 4, 0)
+	original := c.createVolume("in-backup")
+	backup, err := c.catalog.CreateBackup(c.ctx, clock.FromTime(time.Now()))
+	require.NoError(t, err)
+	later := c.createVolume("after-backup")
+	c.stopObserver()
+	c.killNodes(c.listIndexes()...)
+	c.eraseDisks(0)
+
+	c.stageRestore(backup, 0, 1)
+	c.startNodes(0, 1, 2)
+	c.startObserver()
+	c.waitUntilBlockedBy(0, 1)
+	c.killNodes(2)
+	c.stageRestore(backup, 2)
+	c.startNodes(2)
+	c.waitUntilUp(0, 1, 2)
+	require.False(t, c.getNode(3).Up, "liveness records must not be restored")
+
+	c.requireVolumes("in-backup")
+	restored, err := c.catalog.GetVolumeByName(c.ctx, "in-backup")
+	require.NoError(t, err)
+	require.Equal(t, original.ID, restored.ID)
+	require.Greater(t, restored.Revision, later.Revision)
+
+	c.createVolume("after-restore")
+	c.killNodes(0, 1, 2)
+	c.startNodes(c.listIndexes()...)
+	c.waitUntilUp(c.listIndexes()...)
+	c.requireVolumes("in-backup", "after-restore")
+}
+
+func TestSalvageRecoversFromLossOfQuorum(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 0)
+	c.createVolume("kept")
+	require.NoError(t, c.catalog.RemoveVolume(c.ctx, c.createVolume("removed")))
+	survivor := c.findLeader()
+	lost := c.listIndexes(survivor)
+	c.killNodes(lost...)
+	c.eraseDisks(lost...)
+	c.startNodes(lost...)
+	c.waitUntilBlockedBy(lost...)
+
+	c.stopObserver()
+	c.killNodes(lost...)
+	c.signalNodes(syscall.SIGTERM, survivor)
+	require.Zero(t, c.waitForExit(survivor))
+	_, err := SalvageReplica(c.settings[lost[0]].Directory, 1)
+	require.ErrorIs(t, err, os.ErrNotExist)
+	backup, err := SalvageReplica(c.settings[survivor].Directory, 1)
+	require.NoError(t, err)
+	c.stageRestore(backup, c.listIndexes()...)
+	c.startNodes(c.listIndexes()...)
+	c.startObserver()
+	c.requireVolumes("kept")
+}
+
+func TestStageRestoreRefusesInvalidFileWithoutChanges(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "catalog")
+	_, err := StageRestore(directory, []byte("format_version: 1\nclusters: []\n"), 1)
+	require.ErrorIs(t, err, catalog.ErrCorrupt)
+	require.NoDirExists(t, directory)
+}
