@@ -57,12 +57,13 @@ func (c *contentCache) appendContent(destination []byte, hash block.Hash) (exten
 	if !isCached {
 		return destination, false
 	}
-	extended = append(destination, shard.segments[location.segment].content[location.offset:][:location.length]...)
+	start := len(destination)
+	destination = append(destination, shard.segments[location.segment].content[location.offset:][:location.length]...)
 	// A hit in the older half moves to the front, which approximates LRU.
 	if age := (shard.newest - int(location.segment) + len(shard.segments)) % len(shard.segments); 2*age >= len(shard.segments) {
-		shard.storeContent(hash, extended[len(destination):])
+		shard.storeContent(hash, destination[start:])
 	}
-	return extended, true
+	return destination, true
 }
 
 func (c *contentCache) hasContent(hash block.Hash) bool {

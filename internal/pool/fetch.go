@@ -64,7 +64,7 @@ func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, add
 // advanceFetches asks one more holder for each unfinished fetch, in as few
 // requests as possible.
 func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
-	now := readUptime()
+	now := readMonotonic()
 	requests := map[*peer]*getRequest{}
 	for _, pending := range fetches {
 		shard := c.lockShard(pending.hash)

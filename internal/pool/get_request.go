@@ -58,7 +58,8 @@ func (r *getRequest) send() {
 	for index, requested := range r.fetches {
 		copy(hashes.Bytes[index*block.HashSize:], requested.hash[:])
 	}
-	r.sentAt = readUptime()
+	r.client.metrics.fetchedBlocks.Add(float64(len(r.fetches)))
+	r.sentAt = readMonotonic()
 	r.mutex.Lock()
 	r.timer = time.AfterFunc(r.getHedgePolicy().getDelay()+time.Duration(len(r.fetches))*hedgeDelayPerBlock, r.handleTimeout)
 	r.mutex.Unlock()
@@ -133,7 +134,7 @@ func (r *getRequest) recordAnswer(err error) (wasExpired bool) {
 	r.state = requestAnswered
 	r.timer.Stop()
 	r.mutex.Unlock()
-	latency := readUptime() - r.sentAt
+	latency := readMonotonic() - r.sentAt
 	if err != nil {
 		r.peer.gets.recordFailure()
 	} else {

@@ -36,18 +36,21 @@ const (
 // responsiveness tracks one kind of request to one peer.
 type responsiveness struct {
 	overdueCount           atomic.Int32
-	slowUntil, failedUntil atomic.Int64 // Values of readUptime.
+	slowUntil, failedUntil atomic.Int64 // Values of readMonotonic.
 }
 
-var processStart = time.Now()
+// monotonicOrigin is a century ago, so that a zero deadline has always passed, in simulated time too.
+var monotonicOrigin = time.Now().Add(-100 * 365 * 24 * time.Hour)
 
-func readUptime() time.Duration { return time.Since(processStart) }
+func readMonotonic() time.Duration { return time.Since(monotonicOrigin) }
 
-func (r *responsiveness) recordFailure() { r.failedUntil.Store(int64(readUptime() + failurePenalty)) }
+func (r *responsiveness) recordFailure() {
+	r.failedUntil.Store(int64(readMonotonic() + failurePenalty))
+}
 
 // finishOverdue ends an overdue request and keeps the peer penalized for penalty.
 func (r *responsiveness) finishOverdue(penalty time.Duration) {
-	r.slowUntil.Store(int64(readUptime() + min(penalty, maxSlowPenalty)))
+	r.slowUntil.Store(int64(readMonotonic() + min(penalty, maxSlowPenalty)))
 	r.overdueCount.Add(-1)
 }
 

@@ -85,7 +85,7 @@ func (s copyState) isComplete() bool { return s.synced.countSlots() >= placement
 
 type targetFailure struct {
 	err     error
-	retryAt time.Duration // A value of readUptime.
+	retryAt time.Duration // A value of readMonotonic.
 }
 
 // putAttempt puts blocks under one table. The goroutine of Put owns all fields
@@ -174,7 +174,7 @@ func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err err
 			cancel()
 		}
 		if batch.err != nil {
-			hasFailure, a.failures[batch.target] = true, targetFailure{err: batch.err, retryAt: readUptime() + putRetryDelay}
+			hasFailure, a.failures[batch.target] = true, targetFailure{err: batch.err, retryAt: readMonotonic() + putRetryDelay}
 		}
 		if err := a.updateCopies(batch); err != nil {
 			return true, err

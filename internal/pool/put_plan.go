@@ -8,7 +8,7 @@ import (
 
 // sendMissingCopies queues the copies that selectSlots calls for.
 func (a *putAttempt) sendMissingCopies() {
-	now, spareCount := readUptime(), 0
+	now, spareCount := readMonotonic(), 0
 	batches := map[placement.NodeIndex]*putBatch{}
 	for index := range a.copies {
 		state := &a.copies[index]

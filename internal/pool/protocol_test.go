@@ -1,0 +1,28 @@
+package pool
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+func FuzzDecodePut(f *testing.F) {
+	valid := appendPutBlock(appendPutHeader(nil, putHeader{version: 3, generation: 7, useReserve: true}), block.New([]byte("content")))
+	for length := range len(valid) + 1 {
+		f.Add(valid[:length])
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		header, blocks, err := decodePut(message)
+		if err != nil {
+			require.ErrorIs(t, err, errMalformed)
+			return
+		}
+		encoded := appendPutHeader(nil, header)
+		for _, decoded := range blocks {
+			encoded = appendPutBlock(encoded, decoded)
+		}
+		require.Equal(t, message, encoded)
+	})
+}

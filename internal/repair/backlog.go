@@ -1,0 +1,212 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+// handoffDelay lets puts to a spare accumulate, and a slow owner finish its own copy.
+const handoffDelay = 250 * time.Millisecond
+
+// backlog turns events into the set of partitions that this node must work on.
+// It is not stored: after a start, every partition is in it.
+type backlog struct {
+	self    id.Node
+	tables  *placement.Cache
+	members membership.View
+	// hasWork and hasProgress wake the scheduler and the publisher of releases.
+	hasWork, hasProgress chan struct{}
+
+	mutex        sync.Mutex
+	view         *view // Nil before the first table.
+	items        map[id.Partition]*workItem
+	queue        []id.Partition // Items that can start, most urgent first. Emptied to sort again.
+	runningCount int
+}
+
+type workItem struct {
+	isDegraded bool
+	// isRequested and hasNewLoss are set by events and cleared when a task starts.
+	isRequested, hasNewLoss bool
+	// isAwaited is set by requestAll, and cleared by the end of a task that started later.
+	isAwaited, startedAfterAwait bool
+	cancel                       context.CancelFunc // Non-nil while a task runs.
+	notBefore                    time.Time
+	retryDelay                   time.Duration
+	failure                      error
+	// blockedIn is the view in which a handoff found an owner down.
+	blockedIn *view
+}
+
+func newBacklog(self id.Node, tables *placement.Cache, members membership.View) *backlog {
+	return &backlog{
+		self: self, tables: tables, members: members,
+		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1),
+		items: map[id.Partition]*workItem{},
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// getView returns the newest view, after canceling the tasks that it invalidates.
+func (b *backlog) getView() *view {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	return b.view
+}
+
+// lockAndRefresh locks the mutex and applies the newest table and membership.
+func (b *backlog) lockAndRefresh() {
+	b.mutex.Lock()
+	previous, table, members := b.view, b.tables.GetTable(), b.members.GetSnapshot()
+	if table == nil || (previous != nil && previous.table == table && previous.members == members) {
+		return
+	}
+	b.view, b.queue = newView(table, members), nil
+	sendSignal(b.hasWork)
+	sendSignal(b.hasProgress)
+	if previous != nil && previous.table == table {
+		for _, partition := range table.ListPartitions(b.self) {
+			b.applyChange(previous, partition)
+		}
+		return
+	}
+	for partition := range id.Partition(table.GetPartitionCount()) {
+		b.applyChange(previous, partition)
+	}
+}
+
+func (b *backlog) applyChange(previous *view, partition id.Partition) {
+	holders := b.view.listHolders(partition)
+	// Anything may have happened before the start, or under a table that was skipped.
+	needsWork, isDegraded := true, findHolder(holders, b.self).role == roleOwner
+	if previous != nil && b.view.table.Version <= previous.table.Version+1 {
+		needsWork, isDegraded = classifyChange(previous.listHolders(partition), holders, b.self)
+	}
+	if !needsWork {
+		return
+	}
+	item := b.requestWork(partition, isDegraded, 0)
+	item.notBefore, item.retryDelay = time.Time{}, 0
+	if item.cancel != nil {
+		item.cancel()
+	}
+}
+
+func (b *backlog) requestWork(partition id.Partition, isDegraded bool, delay time.Duration) *workItem {
+	item := b.items[partition]
+	if item == nil {
+		item = &workItem{notBefore: time.Now().Add(delay)}
+		b.items[partition] = item
+		sendSignal(b.hasWork)
+	}
+	if isDegraded && !item.isDegraded {
+		item.isDegraded, b.queue = true, nil
+	}
+	item.isRequested, item.hasNewLoss = true, item.hasNewLoss || isDegraded
+	return item
+}
+
+func (b *backlog) addSparePuts(partitions []id.Partition) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, partition := range partitions {
+		b.requestWork(partition, false, handoffDelay)
+	}
+}
+
+func (b *backlog) addLoss(lost blockstore.HashRange) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.view == nil {
+		return
+	}
+	table := b.view.table
+	for partition := table.GetPrefixPartition(lost.First); partition <= table.GetPrefixPartition(lost.Last); partition++ {
+		b.requestWork(partition, true, 0)
+	}
+}
+
+// requestAll requests work on every partition without marking any as degraded.
+func (b *backlog) requestAll() {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	if b.view == nil {
+		return
+	}
+	for partition := range id.Partition(b.view.table.GetPartitionCount()) {
+		item := b.requestWork(partition, false, 0)
+		item.isAwaited, item.startedAfterAwait = true, false
+	}
+}
+
+// hasAwaitedWork reports whether work of requestAll is possible and was not attempted yet.
+func (b *backlog) hasAwaitedWork() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, item := range b.items {
+		if item.isAwaited && item.blockedIn != b.view {
+			return true
+		}
+	}
+	return false
+}
+
+// progress is the backlog at one instant.
+type progress struct {
+	ViewDigest        uint64
+	Pending, Degraded placement.SortedSet[id.Partition]
+	// Failure is the error of the last attempt on some pending partition.
+	Failure string
+}
+
+func (b *backlog) getProgress() (current progress) {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	if b.view != nil {
+		current.ViewDigest = b.view.digest
+	}
+	current.Pending = slices.Sorted(maps.Keys(b.items))
+	for _, partition := range current.Pending {
+		item := b.items[partition]
+		if item.isDegraded {
+			current.Degraded = append(current.Degraded, partition)
+		}
+		if item.failure != nil && current.Failure == "" {
+			current.Failure = item.failure.Error()
+		}
+	}
+	return current
+}
+
+func (b *backlog) computeRelease() placement.Release {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	if b.view == nil {
+		return placement.Release{}
+	}
+	table := b.view.table
+	release := placement.Release{Version: table.Version, Partitions: map[id.Node]placement.SortedSet[id.Partition]{}}
+	for partition := range id.Partition(table.GetPartitionCount()) {
+		if len(table.GetFormerHolders(partition)) == 0 || b.items[partition] != nil {
+			continue
+		}
+		for _, name := range listReleasable(b.view.listHolders(partition), b.self) {
+			release.Partitions[name] = append(release.Partitions[name], partition)
+		}
+	}
+	return release
+}

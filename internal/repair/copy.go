@@ -1,0 +1,120 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+// entriesPerCopy is the number of entries that are looked up and copied under one lock.
+const entriesPerCopy = 10 * pool.MaxHashesPerGet
+
+// copySource is a holder that has listed entries of a partition under a table.
+type copySource struct {
+	node      id.Node
+	version   id.TableVersion
+	partition id.Partition
+}
+
+// copyEntries durably gives this node each entry, with at least its stamp. It
+// returns the number of blocks that are missing here and that source no longer has.
+func (s *Service) copyEntries(ctx context.Context, source copySource, entries []stampedHash) (unavailableCount int, err error) {
+	for batch := range slices.Chunk(entries, entriesPerCopy) {
+		count, err := s.copyBatch(ctx, source, batch)
+		if err != nil {
+			return 0, fmt.Errorf("copy blocks from node %s to node %s: %w", source.node, s.self, err)
+		}
+		unavailableCount += count
+	}
+	return unavailableCount, nil
+}
+
+func (s *Service) copyBatch(ctx context.Context, source copySource, entries []stampedHash) (unavailableCount int, err error) {
+	if err := s.throttle.waitForBytes(ctx, uint64(len(entries))*lookupCost); err != nil {
+		return 0, err
+	}
+	lock := s.copyLocks[source.partition%copyLockCount]
+	if err := lock.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer lock.Release(1)
+	missing, err := s.raiseStamps(ctx, source, entries)
+	if err != nil || len(missing) == 0 {
+		return 0, err
+	}
+	stamps := make(map[block.Hash]id.Generation, len(entries))
+	for _, entry := range entries {
+		stamps[entry.Hash] = entry.Stamp
+	}
+	for hashes := range slices.Chunk(missing, pool.MaxHashesPerGet) {
+		copiedCount, err := s.copyBlocks(ctx, source, hashes, stamps)
+		if err != nil {
+			return 0, err
+		}
+		unavailableCount += len(hashes) - copiedCount
+	}
+	return unavailableCount, nil
+}
+
+// raiseStamps applies the stamps of the entries that this node has, and returns the others.
+func (s *Service) raiseStamps(ctx context.Context, source copySource, entries []stampedHash) (missing []block.Hash, err error) {
+	var outdated []blockstore.Entry
+	for _, entry := range entries {
+		switch stored, err := s.config.Store.GetEntry(entry.Hash); {
+		case errors.Is(err, blockstore.ErrNotFound):
+			missing = append(missing, entry.Hash)
+		case err != nil:
+			return nil, err
+		case stored.Stamp < entry.Stamp:
+			outdated = append(outdated, entry.toEntry())
+		}
+	}
+	if len(outdated) == 0 {
+		return missing, nil
+	}
+	// The store reads each copy before it raises its stamp.
+	if err := s.throttle.waitForBytes(ctx, uint64(len(outdated))*block.Size); err != nil {
+		return nil, err
+	}
+	err = s.config.Server.RunUnderTable(ctx, source.node, source.version, func(*placement.Table) error {
+		discarded, err := s.config.Store.RaiseStamps(ctx, outdated)
+		missing = append(missing, discarded...)
+		return err
+	})
+	return missing, err
+}
+
+func (s *Service) copyBlocks(
+	ctx context.Context, source copySource, hashes []block.Hash, stamps map[block.Hash]id.Generation,
+) (copiedCount int, err error) {
+	if s.config.Store.GetUsage().Full {
+		return 0, blockstore.ErrFull
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	copies, err := s.config.Client.ReadCopies(ctx, source.node, hashes)
+	if err != nil {
+		return 0, err
+	}
+	stamped, size := make([]blockstore.StampedBlock, len(copies)), uint64(0)
+	for index, received := range copies {
+		stamped[index] = blockstore.StampedBlock{Block: received, Stamp: stamps[received.Hash]}
+		size += uint64(len(received.Encoded))
+	}
+	err = s.config.Server.RunUnderTable(ctx, source.node, source.version, func(*placement.Table) error {
+		return s.config.Store.PutStamped(ctx, stamped, blockstore.PutOptions{})
+	})
+	if err != nil {
+		return 0, err
+	}
+	s.copiedBlockCount.Add(uint64(len(copies)))
+	s.copiedBytes.Add(size)
+	return len(copies), s.throttle.waitForBytes(ctx, size)
+}

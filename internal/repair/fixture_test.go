@@ -1,0 +1,165 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+const testTimeout = 2 * time.Minute
+
+type fixture struct {
+	*pooltest.Cluster
+	t        testing.TB
+	ctx      context.Context
+	services sync.Map // From id.Node to the *Service of its newest run.
+	// scrubInterval applies to the nodes that start later.
+	scrubInterval time.Duration
+}
+
+func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx}
+	options.OnStart = func(node *pooltest.Node) {
+		service := NewService(Config{
+			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
+			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
+			ScrubInterval: f.scrubInterval,
+		})
+		f.services.Store(node.Name, service)
+		node.ObserveLosses(service.ReportLoss)
+		node.RunComponent(service.Run)
+	}
+	f.Cluster = pooltest.NewCluster(t, options)
+	f.waitUntilConverged()
+	return f
+}
+
+// newSinglePartitionFixture also returns the three owners and two spares of all blocks.
+func newSinglePartitionFixture(t *testing.T) (*fixture, []id.Node) {
+	f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1})
+	return f, f.GetNode("n0").ListHolders(block.Hash{})
+}
+
+func (f *fixture) getService(name id.Node) *Service {
+	service, _ := f.services.Load(name)
+	return service.(*Service)
+}
+
+func (f *fixture) getStatus() ClusterStatus {
+	return f.getService(f.ListNodes()[0].Name).GetClusterStatus(f.ctx)
+}
+
+// waitUntilConverged waits until the cluster is healthy and has no work or former holder left.
+func (f *fixture) waitUntilConverged() {
+	f.t.Helper()
+	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+		status, table := f.getStatus(), f.ListNodes()[0].Tables.GetTable()
+		require.True(t, status.Healthy, "%v %v", status.Problems, status.Warnings)
+		require.Equal(t, table.Version, status.TableVersion)
+		require.Zero(t, table.CountFormerHolders())
+		for _, node := range f.ListNodes() {
+			member, _ := f.Members.GetSnapshot().GetNode(node.Name)
+			_, isListed := table.FindNode(node.Name)
+			require.Equal(t, member.State == membership.Active, isListed)
+			require.Empty(t, f.getService(node.Name).backlog.getProgress().Pending)
+		}
+	}, testTimeout, 10*time.Millisecond)
+}
+
+func (f *fixture) waitUntilHealthy() {
+	f.t.Helper()
+	require.Eventually(f.t, func() bool { return f.getStatus().Healthy }, testTimeout, time.Millisecond)
+}
+
+// killNode crashes a node and reports it as down.
+func (f *fixture) killNode(name id.Node) *vfs.MemFS {
+	disk := f.CrashNode(name)
+	f.Members.SetUp(name, false)
+	return disk
+}
+
+func (f *fixture) putBlocks(seed uint64, count int) []block.Block {
+	f.t.Helper()
+	blocks := pooltest.GenerateBlocks(seed, count)
+	_, err := f.ListNodes()[0].Client.Put(f.ctx, blocks)
+	require.NoError(f.t, err)
+	return blocks
+}
+
+// storeBlocks bypasses the pool, so no node learns of the blocks.
+func (f *fixture) storeBlocks(name id.Node, blocks []block.Block, stamp id.Generation) {
+	f.t.Helper()
+	require.NoError(f.t, f.GetNode(name).Store.Put(f.ctx, blocks, stamp, blockstore.PutOptions{}))
+}
+
+// deleteCopy removes a copy without a loss report.
+func (f *fixture) deleteCopy(name id.Node, hash block.Hash) {
+	f.t.Helper()
+	_, err := f.GetNode(name).Store.DropIfStampAtMost([]blockstore.Entry{{Hash: hash}})
+	require.NoError(f.t, err)
+}
+
+// corruptCopy gives a copy wrong content under a valid record checksum.
+func (f *fixture) corruptCopy(name id.Node, hash block.Hash) {
+	f.deleteCopy(name, hash)
+	f.storeBlocks(name, []block.Block{{Hash: hash, Encoded: block.New([]byte("wrong")).Encoded}}, 0)
+}
+
+func (f *fixture) listOwners(hash block.Hash) []id.Node {
+	return slices.Sorted(slices.Values(f.ListNodes()[0].ListHolders(hash)[:placement.OwnerCount]))
+}
+
+func (f *fixture) requireOnlyOnOwners(blocks []block.Block, minimumStamp id.Generation) {
+	f.t.Helper()
+	for _, stored := range blocks {
+		owners := f.listOwners(stored.Hash)
+		require.Equal(f.t, owners, slices.Sorted(slices.Values(f.ListCopies(stored.Hash))))
+		for _, owner := range owners {
+			require.NoError(f.t, f.GetNode(owner).Store.Verify(stored.Hash))
+			entry, err := f.GetNode(owner).Store.GetEntry(stored.Hash)
+			require.NoError(f.t, err)
+			require.GreaterOrEqual(f.t, entry.Stamp, minimumStamp)
+		}
+	}
+}
+
+func (f *fixture) requireThreeCopies(blocks []block.Block) {
+	f.t.Helper()
+	for _, stored := range blocks {
+		require.GreaterOrEqual(f.t, len(f.ListCopies(stored.Hash)), placement.OwnerCount)
+	}
+}
+
+func (f *fixture) countOwned(name id.Node, blocks []block.Block) (count uint64) {
+	for _, stored := range blocks {
+		if slices.Contains(f.listOwners(stored.Hash), name) {
+			count++
+		}
+	}
+	return count
+}
+
+func generateShortBlocks(first, count int) []block.Block {
+	blocks := make([]block.Block, count)
+	for index := range blocks {
+		blocks[index] = block.New(strconv.AppendInt(nil, int64(first+index), 10))
+	}
+	return blocks
+}

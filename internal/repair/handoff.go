@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+var (
+	errOwnerDown = errors.New("an owner is down")
+	errBatchFull = errors.New("batch is full")
+)
+
+// handOffPartition empties a partition that this node does not own. A put behind
+// its cursor requests the work again.
+func (s *Service) handOffPartition(ctx context.Context, current task) error {
+	remaining := current.view.getRange(current.partition)
+	for hasMore := true; hasMore; current.isDegraded = false {
+		latest := s.backlog.getView() // Cancels ctx if this node has become an owner.
+		if err := errors.Join(ctx.Err(), s.requireTable(ctx, s.self, latest.table.Version)); err != nil {
+			return err
+		}
+		offer := offerRequest{Version: latest.table.Version, Partition: current.partition, IsDegraded: current.isDegraded}
+		err := s.config.Store.Scan(remaining, func(entry blockstore.Entry) error {
+			if len(offer.Entries) == entriesPerCopy {
+				remaining.First = blockstore.GetPrefix(entry.Hash)
+				return errBatchFull
+			}
+			offer.Entries = append(offer.Entries, stampedHash{Hash: entry.Hash, Stamp: entry.Stamp})
+			return nil
+		})
+		if hasMore = errors.Is(err, errBatchFull); err != nil && !hasMore {
+			return err
+		}
+		if len(offer.Entries) == 0 && !offer.IsDegraded {
+			return nil
+		}
+		if err := s.sendOffer(ctx, latest.listHolders(current.partition)[:placement.OwnerCount], offer); err != nil {
+			return err
+		}
+		if err := s.dropOffered(ctx, offer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerRequest) error {
+	if defect.IsEnabled(defect.HandOffToOneOwner) {
+		owners = owners[:1]
+	}
+	if slices.ContainsFunc(owners, holder.isDown) {
+		return errOwnerDown
+	}
+	var calls errgroup.Group
+	for _, owner := range owners {
+		calls.Go(func() error {
+			_, err := callPeer[struct{}](ctx, s, owner.name, offerMethod, offer)
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// dropOffered runs under the table of the offer. Under a newer one this node may
+// be an owner, on whose copy another node has relied.
+func (s *Service) dropOffered(ctx context.Context, offer offerRequest) error {
+	limits := make([]blockstore.Entry, len(offer.Entries))
+	for index, entry := range offer.Entries {
+		limits[index] = entry.toEntry()
+		if defect.IsEnabled(defect.DropDespiteNewerStamp) {
+			limits[index].Stamp = math.MaxUint64
+		}
+	}
+	return s.config.Server.RunUnderTable(ctx, s.self, offer.Version, func(*placement.Table) error {
+		dropped, err := s.config.Store.DropIfStampAtMost(limits)
+		s.droppedBlockCount.Add(dropped.BlockCount)
+		return err
+	})
+}
+
+func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequest) (struct{}, error) {
+	// The lookups must follow any drop that this node makes under an older table.
+	if err := s.requireTable(ctx, from, offer.Version); err != nil {
+		return struct{}{}, err
+	}
+	if offer.IsDegraded {
+		s.backlog.addLoss(s.backlog.getView().getRange(offer.Partition))
+	}
+	source := copySource{node: from, version: offer.Version, partition: offer.Partition}
+	unavailableCount, err := s.copyEntries(ctx, source, offer.Entries)
+	if unavailableCount > 0 {
+		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, unavailableCount)
+	}
+	return struct{}{}, err
+}

@@ -1,0 +1,75 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+var (
+	compareMethod   = transport.Method{Code: 0x0301, Lane: transport.LaneBulk, Name: "repair.compare"}
+	offerMethod     = transport.Method{Code: 0x0302, Lane: transport.LaneBulk, Name: "repair.offer"}
+	reportMethod    = transport.Method{Code: 0x0303, Lane: transport.LaneRead, Name: "repair.report"}
+	scrubNodeMethod = transport.Method{Code: 0x0304, Lane: transport.LaneBulk, Name: "repair.scrub_node"}
+	scrubRootMethod = transport.Method{Code: 0x0305, Lane: transport.LaneBulk, Name: "repair.scrub_root"}
+	lookupMethod    = transport.Method{Code: 0x0306, Lane: transport.LaneBulk, Name: "repair.lookup"}
+)
+
+// peerTimeout frees a task from a peer that is connected but whose disk does not answer.
+const peerTimeout = 2 * time.Minute
+
+// stampedHash names one stored block with its GC stamp.
+type stampedHash struct {
+	_     struct{} `cbor:",toarray"`
+	Hash  block.Hash
+	Stamp id.Generation
+}
+
+func (s stampedHash) toEntry() blockstore.Entry {
+	return blockstore.Entry{Hash: s.Hash, Stamp: s.Stamp}
+}
+
+// compareRequest has the requester's summaries of the equal parts of Range.
+type compareRequest struct {
+	Version   id.TableVersion
+	Range     blockstore.HashRange
+	Summaries []blockstore.Summary
+}
+
+// compareResponse describes the non-empty parts whose summary differs, by their
+// entries or, if those are too many, by their size.
+type compareResponse struct {
+	Entries  []stampedHash
+	Unlisted []countedRange
+}
+
+type countedRange struct {
+	Range      blockstore.HashRange
+	BlockCount uint64
+}
+
+// offerRequest succeeds once the owner durably has all Entries.
+type offerRequest struct {
+	Version   id.TableVersion
+	Partition id.Partition
+	Entries   []stampedHash
+	// IsDegraded means that the sender may have lost copies that an owner lacks.
+	IsDegraded bool
+}
+
+func callPeer[Response, Request any](
+	ctx context.Context, s *Service, peer id.Node, method transport.Method, request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	response, err := transport.CallTyped[Request, Response](ctx, s.config.Endpoint, peer, method, request)
+	if err != nil {
+		err = fmt.Errorf("%s on node %s: %w", method.Name, peer, err)
+	}
+	return response, err
+}

@@ -1,0 +1,216 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	hashesPerCheck = 16384
+	// maxVisitedHashes bounds the set that suppresses repeated checks.
+	maxVisitedHashes = 1 << 19
+	hashesPerRepair  = 512
+	readConcurrency  = 16
+	// readAttemptTimeout is how often a waiting read checks whether a holder has gone down.
+	readAttemptTimeout = 5 * time.Second
+)
+
+var (
+	errRemoteBlock      = errors.New("block is not hydrated")
+	errUnavailableBlock = errors.New("block has no copy on a node that is up")
+)
+
+// rootChecker counts and restores the copies of the blocks of one pinned root.
+type rootChecker struct {
+	*Service
+	hasImports bool
+	visited    map[block.Hash]struct{}
+	unchecked  []block.Hash
+	result     rootScrubResult
+}
+
+func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubResult {
+	visitData := func(hash block.Hash) {
+		if _, isVisited := c.visited[hash]; isVisited {
+			return
+		}
+		if len(c.visited) == maxVisitedHashes {
+			clear(c.visited)
+		}
+		c.visited[hash] = struct{}{}
+		if c.unchecked = append(c.unchecked, hash); len(c.unchecked) == hashesPerCheck {
+			c.checkBatch(ctx)
+		}
+	}
+	visitPage := func(hash block.Hash) bool {
+		visitData(hash)
+		return true
+	}
+	err := c.config.Index.Walk(ctx, c, root, visitPage, visitData)
+	if unreadable, isUnreadable := errors.AsType[*unreadablePageError](err); isUnreadable {
+		visitData(unreadable.hash) // The walk may read a page before it visits it.
+	}
+	c.checkBatch(ctx)
+	if errors.Is(err, errRemoteBlock) {
+		c.result.RemoteCount = max(c.result.RemoteCount, 1) // The page may have arrived since.
+	} else if err != nil {
+		c.result.Failure = "the walk is incomplete: " + err.Error()
+	}
+	return c.result
+}
+
+func (c *rootChecker) checkBatch(ctx context.Context) {
+	hashes := c.unchecked
+	c.unchecked, c.result.CheckedCount = nil, c.result.CheckedCount+uint64(len(hashes))
+	var copyCounts map[block.Hash]int
+	if retry.UntilSuccess(ctx, func() (err error) {
+		copyCounts, err = c.countCopies(ctx, hashes)
+		return err
+	}) != nil {
+		return // ctx has ended.
+	}
+	hashes = slices.DeleteFunc(hashes, func(hash block.Hash) bool { return copyCounts[hash] >= placement.OwnerCount })
+	for batch := range slices.Chunk(hashes, hashesPerRepair) {
+		if err := c.repairBlocks(ctx, batch, copyCounts); err != nil {
+			c.result.Failure = "blocks with fewer than three copies were not repaired: " + err.Error()
+		}
+	}
+}
+
+// countCopies asks the holders that are up. A handoff can make a count too low,
+// which costs only a needless put.
+func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map[block.Hash]int, error) {
+	current, hashesByHolder := c.backlog.getView(), map[id.Node][]block.Hash{}
+	for _, hash := range hashes {
+		for _, index := range current.table.GetHolders(current.table.GetPartition(hash)) {
+			if node := current.nodes[index]; node.isUp {
+				hashesByHolder[node.name] = append(hashesByHolder[node.name], hash)
+			}
+		}
+	}
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	copyCounts := make(map[block.Hash]int, len(hashes))
+	for name, requested := range hashesByHolder {
+		calls.Go(func() error {
+			present, err := callPeer[[]block.Hash](ctx, c.Service, name, lookupMethod, requested)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, hash := range present {
+				copyCounts[hash]++
+			}
+			return err
+		})
+	}
+	return copyCounts, calls.Wait()
+}
+
+// handleLookup returns the hashes that are in this node's index.
+func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Hash) ([]block.Hash, error) {
+	if err := s.throttle.waitForBytes(ctx, uint64(len(hashes))*lookupCost); err != nil {
+		return nil, err
+	}
+	// A store that is unavailable has no copy that counts. Only a get can prove a loss.
+	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
+		_, err := s.config.Store.GetEntry(hash)
+		return err != nil
+	}), nil
+}
+
+// repairBlocks puts the readable blocks again, and classifies the others.
+func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, copyCounts map[block.Hash]int) error {
+	blocks := make([]block.Block, len(hashes))
+	failures := c.readBlocks(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) })
+	var readable []block.Block
+	missingCopyCount := 0
+	for index, err := range failures {
+		switch {
+		case err == nil:
+			readable = append(readable, blocks[index])
+			missingCopyCount += placement.OwnerCount - copyCounts[hashes[index]]
+		case errors.Is(err, errRemoteBlock):
+			c.result.RemoteCount++
+		case errors.Is(err, errUnavailableBlock):
+			c.result.UnavailableCount++
+		case !errors.Is(err, pool.ErrNotFound):
+			return err
+		case len(c.result.Lost) < maxLostHashes:
+			c.result.Lost = append(c.result.Lost, hashes[index])
+		}
+	}
+	putContext, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if _, err := c.config.Client.Put(putContext, readable); err != nil {
+		return err
+	}
+	c.result.RepairedCount += uint64(missingCopyCount)
+	return nil
+}
+
+// readBlocks returns an error or nil for each hash. Unlike a get, it does not wait for nodes that are down.
+func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) []error {
+	missing, err := c.config.Client.TryGetMany(ctx, hashes, deliver)
+	failures := slices.Repeat([]error{err}, len(hashes))
+	var reads errgroup.Group
+	reads.SetLimit(readConcurrency)
+	for _, index := range missing {
+		reads.Go(func() error {
+			failures[index] = retry.UntilSuccess(ctx, func() error {
+				return c.readMissingBlock(ctx, hashes[index], func(_ int, content []byte) { deliver(index, content) })
+			})
+			return nil
+		})
+	}
+	_ = reads.Wait() // The goroutines return nil.
+	return failures
+}
+
+func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
+	if c.hasImports {
+		return retry.Permanent(errRemoteBlock)
+	}
+	if current := c.backlog.getView(); slices.ContainsFunc(
+		current.listHolders(current.table.GetPartition(hash)), func(h holder) bool { return h.isDown() && !h.isDestroyed },
+	) {
+		return retry.Permanent(errUnavailableBlock)
+	}
+	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)
+	defer cancel()
+	err := c.config.Client.GetMany(ctx, []block.Hash{hash}, deliver)
+	if errors.Is(err, pool.ErrNotFound) {
+		return retry.Permanent(err)
+	}
+	return err
+}
+
+type unreadablePageError struct {
+	hash  block.Hash
+	cause error
+}
+
+func (e *unreadablePageError) Error() string {
+	return fmt.Sprintf("index page %s: %v", e.hash, e.cause)
+}
+func (e *unreadablePageError) Unwrap() error { return e.cause }
+
+// GetMany implements timeindex.Reader.
+func (c *rootChecker) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+	for index, err := range c.readBlocks(ctx, hashes, deliver) {
+		if err != nil {
+			return &unreadablePageError{hash: hashes[index], cause: err}
+		}
+	}
+	return nil
+}

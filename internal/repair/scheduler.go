@@ -1,0 +1,172 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	maxRunningTasks = 8
+	minRetryDelay   = 50 * time.Millisecond
+	maxRetryDelay   = 5 * time.Second
+	// releaseDelayPerNode times the node count is the time between two releases of
+	// one node, which limits a cluster to 100 catalog writes per second.
+	releaseDelayPerNode = 10 * time.Millisecond
+)
+
+// task is one attempt at a work item. Its context ends when a newer view gives the item new work.
+type task struct {
+	partition  id.Partition
+	view       *view
+	holders    []holder
+	isDegraded bool
+}
+
+func (s *Service) runTasks(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for ctx.Err() == nil {
+		membersChanged, tableChanged := s.config.Members.Changed(), s.config.Tables.Changed()
+		deadline := s.backlog.startTasks(ctx, func(ctx context.Context, started task) {
+			running.Go(func() { s.runTask(ctx, started) })
+		})
+		var timeout <-chan time.Time
+		if !deadline.IsZero() {
+			timeout = time.After(time.Until(deadline))
+		}
+		select {
+		case <-membersChanged:
+		case <-tableChanged:
+		case <-s.backlog.hasWork:
+		case <-timeout:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (s *Service) runTask(ctx context.Context, current task) {
+	run := s.handOffPartition
+	if findHolder(current.holders, s.self).role == roleOwner {
+		run = s.pullPartition
+	}
+	err := run(ctx, current)
+	s.backlog.finishTask(current, cmp.Or(ctx.Err(), err))
+}
+
+// getTaskVersion returns the table version for a task's next step. A task thus
+// outlives the tables that do not change its partition.
+func (s *Service) getTaskVersion(ctx context.Context) (id.TableVersion, error) {
+	version := s.backlog.getView().table.Version
+	return version, ctx.Err()
+}
+
+// startTasks calls start for the most urgent items, up to maxRunningTasks. It
+// returns when the next delayed item is due, or zero.
+func (b *backlog) startTasks(ctx context.Context, start func(context.Context, task)) (deadline time.Time) {
+	b.lockAndRefresh()
+	defer b.mutex.Unlock()
+	for b.view != nil && b.runningCount < maxRunningTasks {
+		if len(b.queue) == 0 {
+			if deadline = b.fillQueue(); len(b.queue) == 0 {
+				break
+			}
+		}
+		partition := b.queue[0]
+		item := b.items[partition]
+		taskContext, cancel := context.WithCancel(ctx)
+		b.queue, b.runningCount = b.queue[1:], b.runningCount+1
+		item.cancel, item.startedAfterAwait = cancel, true
+		item.isRequested, item.hasNewLoss = false, false
+		start(taskContext, task{partition: partition, view: b.view, holders: b.view.listHolders(partition), isDegraded: item.isDegraded})
+	}
+	return deadline
+}
+
+// fillQueue leaves equally urgent items in the map's random order, which spreads
+// the nodes over different sources.
+func (b *backlog) fillQueue() (deadline time.Time) {
+	now, urgencies := time.Now(), map[id.Partition]int{}
+	for partition, item := range b.items {
+		switch {
+		case item.cancel != nil || item.blockedIn == b.view:
+		case !item.notBefore.After(now):
+			b.queue = append(b.queue, partition)
+			urgencies[partition] = computeUrgency(b.view.listHolders(partition), item.isDegraded)
+		case deadline.IsZero() || item.notBefore.Before(deadline):
+			deadline = item.notBefore
+		}
+	}
+	slices.SortFunc(b.queue, func(x, y id.Partition) int { return cmp.Compare(urgencies[y], urgencies[x]) })
+	return deadline
+}
+
+// computeUrgency is higher the fewer complete copies a partition has left.
+func computeUrgency(holders []holder, isDegraded bool) int {
+	if !isDegraded {
+		return 0
+	}
+	urgency := 1
+	for _, candidate := range holders {
+		if candidate.isDown() && candidate.role != roleSpare {
+			urgency++
+		}
+	}
+	return urgency
+}
+
+func (b *backlog) finishTask(finished task, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	item := b.items[finished.partition]
+	item.cancel()
+	item.cancel, item.failure = nil, nil
+	item.isAwaited = item.isAwaited && !item.startedAfterAwait
+	b.runningCount--
+	sendSignal(b.hasWork)
+	switch {
+	case err == nil && !item.isRequested:
+		delete(b.items, finished.partition)
+		sendSignal(b.hasProgress)
+	case err == nil:
+		item.isDegraded, item.notBefore = item.hasNewLoss, time.Now().Add(minRetryDelay)
+	case errors.Is(err, errOwnerDown):
+		item.blockedIn = finished.view
+	case !errors.Is(err, context.Canceled):
+		item.retryDelay = min(max(2*item.retryDelay, minRetryDelay), maxRetryDelay)
+		item.failure, item.notBefore = err, time.Now().Add(item.retryDelay)
+	}
+}
+
+// publishReleases tells the placement controller which former holders it may delist.
+func (s *Service) publishReleases(ctx context.Context) error {
+	var published placement.Release
+	for {
+		select {
+		case <-s.backlog.hasProgress:
+		case <-ctx.Done():
+			return nil
+		}
+		release := s.backlog.computeRelease()
+		if len(release.Partitions) > 0 && !reflect.DeepEqual(release, published) {
+			if err := placement.PublishRelease(ctx, s.config.Catalog, s.self, release); err != nil {
+				return fmt.Errorf("publish release of former holders: %w", err)
+			}
+			published = release
+		}
+		nodeCount := len(s.config.Tables.GetTable().GetNodes())
+		if err := retry.Sleep(ctx, time.Duration(nodeCount)*releaseDelayPerNode); err != nil {
+			return err
+		}
+	}
+}

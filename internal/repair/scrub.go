@@ -1,0 +1,169 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+const (
+	damageKey = "damage"
+	// rootsPerNode is the mean number of roots that one node walks at a time.
+	rootsPerNode = 2
+)
+
+// ScrubReport is the result of ScrubCluster.
+type ScrubReport struct {
+	// CheckedBlockCount counts retained blocks, once for each root that names them.
+	CheckedBlockCount uint64
+	// CorruptCopyCount counts the copies on disk that did not match their hash.
+	CorruptCopyCount uint64
+	// RepairedCopyCount counts the copies that were missing or corrupt and are now restored.
+	RepairedCopyCount uint64
+	// LostBlockCount counts the distinct retained blocks that no holder has, up to
+	// maxLostHashes. Blocks below a lost index page cannot be counted.
+	LostBlockCount uint64
+	// UnavailableBlockCount counts the blocks that only a node that is down can have.
+	UnavailableBlockCount uint64
+	// RemoteBlockCount counts the blocks that a move has not yet brought to this cluster.
+	RemoteBlockCount uint64
+	// Problems names each root with blocks that are lost, unavailable or could not be repaired.
+	Problems []string
+	// Warnings names the nodes and roots that were not completely checked.
+	Warnings []string
+}
+
+// damageRecord is what the last scrub of the cluster leaves in the catalog.
+type damageRecord struct {
+	LostBlockCount int
+}
+
+// clusterScrub coordinates one ScrubCluster.
+type clusterScrub struct {
+	*Service
+	mutex  sync.Mutex
+	report ScrubReport
+	lost   map[block.Hash]bool
+}
+
+// ScrubCluster verifies that every retained block has three intact copies, and
+// repairs those that have fewer. First each node verifies its packs and compares
+// its partitions; then the nodes share the walk of all roots.
+func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
+	table, err := s.config.Tables.WaitForVersion(ctx, 1)
+	if err != nil {
+		return ScrubReport{}, err
+	}
+	scrub := &clusterScrub{Service: s, lost: map[block.Hash]bool{}}
+	var nodeScrubs sync.WaitGroup
+	for _, node := range table.GetNodes() {
+		nodeScrubs.Go(func() { scrub.scrubNode(ctx, node.Name) })
+	}
+	nodeScrubs.Wait()
+	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
+		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
+	}
+	record := damageRecord{LostBlockCount: len(scrub.lost)}
+	if scrub.report.UnavailableBlockCount > 0 { // An earlier loss is not disproved.
+		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
+	}
+	if _, err := s.config.Catalog.Transact(ctx, s.openDamageCollection().PutRecord(damageKey, record)); err != nil {
+		return ScrubReport{}, fmt.Errorf("record scrub result: %w", err)
+	}
+	scrub.report.LostBlockCount = uint64(len(scrub.lost))
+	slices.Sort(scrub.report.Problems)
+	slices.Sort(scrub.report.Warnings)
+	return scrub.report, nil
+}
+
+func (c *clusterScrub) scrubNode(ctx context.Context, name id.Node) {
+	var result nodeScrubResult
+	err := errNodeDown
+	if member, _ := c.config.Members.GetSnapshot().GetNode(name); member.Up {
+		result, err = transport.CallTyped[struct{}, nodeScrubResult](ctx, c.config.Endpoint, name, scrubNodeMethod, struct{}{})
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err != nil {
+		c.report.Warnings = append(c.report.Warnings, fmt.Sprintf("the disks of node %s were not verified: %v", name, err))
+	}
+	c.report.CorruptCopyCount += result.CorruptCopyCount
+	c.report.RepairedCopyCount += result.CopiedBlockCount
+}
+
+var errNodeDown = errors.New("node is down")
+
+func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
+	roots, err := c.config.Catalog.ListRoots(ctx)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for index, root := range listRootReferences(roots) {
+		group.Go(func() error {
+			return retry.UntilSuccess(ctx, func() error { return c.scrubRoot(ctx, uint64(index), root) })
+		})
+	}
+	return group.Wait()
+}
+
+func (c *clusterScrub) scrubRoot(ctx context.Context, shard uint64, root rootReference) error {
+	worker := cmp.Or(c.config.Members.GetSnapshot().SelectOwner(shard), c.self)
+	result, err := transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
+	if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) {
+		return err // The worker has failed or is starting.
+	}
+	if err != nil {
+		return retry.Permanent(fmt.Errorf("%s on node %s: %w", root.Description, worker, err))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, hash := range result.Lost[:min(len(result.Lost), maxLostHashes-len(c.lost))] {
+		c.lost[hash] = true
+	}
+	c.report.addRoot(root.Description, result)
+	return nil
+}
+
+func (r *ScrubReport) addRoot(description string, result rootScrubResult) {
+	r.CheckedBlockCount += result.CheckedCount
+	r.RepairedCopyCount += result.RepairedCount
+	r.UnavailableBlockCount += result.UnavailableCount
+	r.RemoteBlockCount += result.RemoteCount
+	if len(result.Lost) > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: %d blocks are lost, such as %s", description, len(result.Lost), result.Lost[0]))
+	}
+	if result.UnavailableCount > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: %d blocks have no copy on a node that is up", description, result.UnavailableCount))
+	}
+	if result.Failure != "" {
+		r.Problems = append(r.Problems, fmt.Sprintf("%s: %s", description, result.Failure))
+	}
+	if result.RemoteCount > 0 {
+		r.Warnings = append(r.Warnings, description+" is not hydrated, so it was checked only in part")
+	}
+}
+
+func (s *Service) openDamageCollection() *catalog.Collection[damageRecord] {
+	return catalog.NewCollection[damageRecord](s.config.Catalog, "scrub")
+}
+
+func (s *Service) watchDamage(ctx context.Context) error {
+	return s.openDamageCollection().Watch(ctx, damageKey, func(records map[string]catalog.Record[damageRecord]) {
+		s.damage.Store(new(records[damageKey].Value))
+	})
+}
+
+func (s *Service) getDamage() damageRecord { return *cmp.Or(s.damage.Load(), &damageRecord{}) }

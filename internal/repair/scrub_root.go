@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+const pinScrub catalog.PinPurpose = "scrub"
+
+// maxLostHashes bounds the memory of a scrub and the size of its messages.
+const maxLostHashes = 100_000
+
+// rootReference names a snapshot, a pin or, with neither, the current root of a volume.
+type rootReference struct {
+	Description string
+	Volume      id.Volume
+	Snapshot    *catalog.Snapshot
+	Pin         *catalog.Pin
+}
+
+type rootScrubResult struct {
+	CheckedCount, RepairedCount, UnavailableCount, RemoteCount uint64
+	Lost                                                       []block.Hash
+	// Failure says why the walk or a repair did not complete.
+	Failure string
+}
+
+func listRootReferences(roots catalog.Roots) []rootReference {
+	var references []rootReference
+	names := map[id.Volume]string{}
+	for _, volume := range roots.Volumes {
+		names[volume.ID] = volume.Name
+		if !volume.Root.IsZero() {
+			references = append(references, rootReference{Description: "volume " + volume.Name, Volume: volume.ID})
+		}
+	}
+	for _, snapshot := range roots.Snapshots {
+		description := fmt.Sprintf("snapshot %s of volume %s", snapshot.Name, cmp.Or(names[snapshot.Volume], snapshot.Volume.String()))
+		references = append(references, rootReference{Description: description, Volume: snapshot.Volume, Snapshot: &snapshot})
+	}
+	for _, pin := range roots.Pins {
+		if pin.Purpose != pinScrub {
+			description := fmt.Sprintf("%s pin of volume %s", pin.Purpose, cmp.Or(names[pin.Volume], pin.Volume.String()))
+			references = append(references, rootReference{Description: description, Volume: pin.Volume, Pin: &pin})
+		}
+	}
+	return references
+}
+
+// handleScrubRoot pins the root for the duration of its walk, so that a block that
+// the collector frees is never taken for a lost one.
+func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootReference) (rootScrubResult, error) {
+	if _, err := s.config.Tables.WaitForVersion(ctx, 1); err != nil {
+		return rootScrubResult{}, err
+	}
+	pinID := id.NewRandom[id.Pin]()
+	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
+	pin, err := s.pinRoot(ctx, pinID, root)
+	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, catalog.ErrRootChanged) || errors.Is(err, catalog.ErrPinMissing) {
+		return rootScrubResult{}, nil // The root is no longer retained.
+	}
+	if err != nil {
+		return rootScrubResult{}, err
+	}
+	checker := &rootChecker{Service: s, hasImports: len(pin.Imports) > 0, visited: map[block.Hash]struct{}{}}
+	return checker.checkRoot(pool.WithBackground(ctx), pin.Root), ctx.Err()
+}
+
+func (s *Service) pinRoot(ctx context.Context, pinID id.Pin, root rootReference) (catalog.Pin, error) {
+	pin := catalog.Pin{ID: pinID, Volume: root.Volume, Purpose: pinScrub, Owner: catalog.Member{Node: s.self, Boot: s.config.Boot}}
+	switch {
+	case root.Snapshot != nil:
+		pin.Root, pin.Imports = root.Snapshot.Root, root.Snapshot.Imports
+		return s.config.Catalog.CreatePin(ctx, pin, catalog.RequireSnapshot(*root.Snapshot))
+	case root.Pin != nil:
+		pin.Root, pin.Imports = root.Pin.Root, root.Pin.Imports
+		return s.config.Catalog.CreatePin(ctx, pin, catalog.RequirePin(root.Pin.ID))
+	default:
+		pin, _, err := s.config.Catalog.PinVolume(ctx, pin)
+		return pin, err
+	}
+}
+
+// removePin waits for the catalog until the service stops. The collector removes
+// the pins of a process that has ended.
+func (s *Service) removePin(pinID id.Pin) {
+	if err := s.config.Catalog.RemovePin(s.lifetime, pinID); err != nil {
+		s.config.Logger.Warn("could not remove the pin of a scrub", "pin", pinID, "error", err)
+	}
+}

@@ -1,0 +1,150 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// createVolume writes 50 blocks to 10 offsets, so most are retained only by the history.
+func (f *fixture) createVolume(imports ...id.Move) (catalog.Volume, []block.Block) {
+	f.t.Helper()
+	blocks := f.putBlocks(1, 50)
+	change := timeindex.Change{SizeBytes: 1 << 20}
+	for index, written := range blocks {
+		change.Entries = append(change.Entries, timeindex.Entry{
+			Sequence: id.Sequence(index + 1), Time: clock.Timestamp(index + 1), Block: block.Index(index % 10), Hash: written.Hash,
+		})
+	}
+	index, err := timeindex.NewStore(timeindex.Config{}).Open(f.ctx, f.ListNodes()[0].Client, block.Hash{})
+	require.NoError(f.t, err)
+	defer index.Close()
+	update, err := index.Prepare(f.ctx, change)
+	require.NoError(f.t, err)
+	volume, err := f.Catalog.CreateVolume(f.ctx, catalog.Volume{Name: "data", Root: update.Root, Imports: imports})
+	require.NoError(f.t, err)
+	f.waitUntilConverged()
+	return volume, blocks
+}
+
+func (f *fixture) scrubCluster() ScrubReport {
+	f.t.Helper()
+	report, err := f.getService(f.ListNodes()[0].Name).ScrubCluster(f.ctx)
+	require.NoError(f.t, err)
+	pins, err := f.Catalog.ListPins(f.ctx)
+	require.NoError(f.t, err)
+	require.Empty(f.t, pins)
+	return report
+}
+
+func (f *fixture) deleteAllCopies(hash block.Hash) {
+	for _, name := range f.ListCopies(hash) {
+		f.deleteCopy(name, hash)
+	}
+}
+
+func TestScrubRepairsCorruptAndMissingCopies(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	volume, blocks := f.createVolume()
+	clean := f.scrubCluster()
+	require.Greater(t, int(clean.CheckedBlockCount), len(blocks))
+	require.Equal(t, ScrubReport{CheckedBlockCount: clean.CheckedBlockCount}, clean)
+
+	f.corruptCopy(holders[0], blocks[0].Hash)
+	f.corruptCopy(holders[1], volume.Root)
+	f.deleteCopy(holders[1], blocks[1].Hash)
+	f.deleteCopy(holders[2], blocks[1].Hash)
+	require.Equal(t, ScrubReport{CheckedBlockCount: clean.CheckedBlockCount, CorruptCopyCount: 2, RepairedCopyCount: 4}, f.scrubCluster())
+	f.requireOnlyOnOwners(append(blocks, block.Block{Hash: volume.Root}), 0)
+}
+
+func TestScrubReportsLostBlocksUntilTheyAreNotRetained(t *testing.T) {
+	f := newFixture(t, pooltest.ClusterOptions{})
+	volume, blocks := f.createVolume()
+	require.NoError(t, f.Catalog.CreateSnapshot(f.ctx, catalog.Snapshot{Volume: volume.ID, Name: "kept", Root: volume.Root}))
+	f.deleteAllCopies(blocks[0].Hash)
+	for _, owner := range f.listOwners(blocks[49].Hash) {
+		f.corruptCopy(owner, blocks[49].Hash)
+	}
+	report := f.scrubCluster()
+	require.EqualValues(t, 2, report.LostBlockCount)
+	require.Len(t, report.Problems, 2)
+	require.Eventually(t, func() bool { return f.getService("n0").getDamage().LostBlockCount == 2 }, testTimeout, time.Millisecond)
+	require.False(t, f.getStatus().Healthy)
+
+	f.deleteAllCopies(volume.Root)
+	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, volume))
+	require.EqualValues(t, 1, f.scrubCluster().LostBlockCount)
+	require.NoError(t, f.Catalog.RemoveSnapshot(f.ctx, volume.ID, "kept"))
+	require.Equal(t, ScrubReport{}, f.scrubCluster())
+	f.waitUntilHealthy()
+}
+
+func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	_, blocks := f.createVolume()
+	f.killNode(holders[0])
+	f.deleteAllCopies(blocks[0].Hash)
+	report := f.scrubCluster()
+	require.Zero(t, report.LostBlockCount)
+	require.EqualValues(t, 1, report.UnavailableBlockCount)
+	require.Len(t, report.Warnings, 1)
+	f.requireThreeCopies(blocks[1:])
+}
+
+func TestScrubDoesNotReportUnhydratedBlocksAsLost(t *testing.T) {
+	f := newFixture(t, pooltest.ClusterOptions{})
+	volume, blocks := f.createVolume(7)
+	for _, remote := range []block.Hash{blocks[3].Hash, volume.Root} {
+		f.deleteAllCopies(remote)
+		report := f.scrubCluster()
+		require.Empty(t, report.Problems)
+		require.Zero(t, report.LostBlockCount)
+		require.EqualValues(t, 1, report.RemoteBlockCount)
+	}
+}
+
+func TestScrubPinsRootWhileItWalks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		volume, _ := f.createVolume()
+		f.Network.Isolate("n0")
+		results := make(chan rootScrubResult)
+		go func() {
+			result, _ := f.getService("n0").handleScrubRoot(f.ctx, "n0", rootReference{Volume: volume.ID})
+			results <- result
+		}()
+		synctest.Wait()
+		require.NoError(t, f.Catalog.RemoveVolume(f.ctx, volume))
+		roots, err := f.Catalog.ListRoots(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, roots.Pins, 1)
+		require.Equal(t, volume.Root, roots.Pins[0].Root)
+		f.Network.Heal()
+		require.NotZero(t, (<-results).CheckedCount)
+
+		result, err := f.getService("n0").handleScrubRoot(f.ctx, "n0", rootReference{Volume: volume.ID})
+		require.NoError(t, err)
+		require.Zero(t, result, "a root that is no longer retained is skipped")
+	})
+}
+
+func TestBackgroundScrubRepairsUnreadCopy(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	blocks := f.putBlocks(1, 1)
+	f.scrubInterval = 20 * time.Millisecond
+	f.StartNode(holders[0], f.CrashNode(holders[0]))
+	f.waitUntilConverged()
+	f.corruptCopy(holders[0], blocks[0].Hash)
+	require.Eventually(t, func() bool { return f.getService(holders[0]).copiedBlockCount.Load() == 1 }, testTimeout, time.Millisecond)
+	f.requireOnlyOnOwners(blocks, 0)
+}

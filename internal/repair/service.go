@@ -1,0 +1,129 @@
+// Package repair keeps every block of the pool on its three owners.
+//
+// Handoff, repair and rebalancing share one mechanism. An owner compares range
+// summaries with the other holders of a partition and copies what it lacks. Any
+// other node offers what it has to the owners, and then drops it. The stores'
+// contents are the only state, so the work resumes after any interruption.
+//
+// Invariants:
+//   - A node drops a copy only after all three owners have confirmed a durable
+//     copy with at least its GC stamp, under the table that is still the node's
+//     own during the drop, and only if the stamp has not risen since.
+//   - A former holder releases itself only after it has installed a table that
+//     sends it no puts, and then found the partition empty.
+//   - An owner releases an unreachable former holder only after it has copied
+//     from all reachable holders under such a table, and only if at most two
+//     holders are unreachable or all unreachable ones are destroyed.
+//   - A partition is degraded from any event that may have cost a copy until
+//     a comparison that started after that event has completed.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// Defaults of Config.
+const (
+	DefaultBytesPerSecond = 48 << 20
+	DefaultScrubInterval  = 7 * 24 * time.Hour
+)
+
+const copyLockCount = 64
+
+// Config configures a Service.
+type Config struct {
+	Boot     id.Boot
+	Endpoint *transport.Endpoint
+	Catalog  *catalog.Catalog
+	Members  membership.View
+	Tables   *placement.Cache
+	Store    *blockstore.Store
+	Server   *pool.Server
+	Client   *pool.Client
+	Index    *timeindex.Store
+	// BytesPerSecond limits what this node copies while it serves foreground
+	// requests. An idle node copies idleRateFactor times as fast.
+	BytesPerSecond int
+	// ScrubInterval is the mean time between background scrubs of this node's disks.
+	ScrubInterval time.Duration
+	// IsSweeping reports whether this node has deleted garbage that other nodes
+	// still have. It is optional, and postpones periodic comparisons.
+	IsSweeping func() bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service is one node's part of repair, scrub and cluster status.
+type Service struct {
+	config   Config
+	self     id.Node
+	lifetime context.Context // Ends with Run.
+	stop     context.CancelFunc
+	backlog  *backlog
+	throttle *throttle
+	// copyLocks keep a comparison and an offer from copying the same block twice.
+	copyLocks [copyLockCount]*semaphore.Weighted
+	damage    atomic.Pointer[damageRecord]
+
+	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
+}
+
+// NewService registers the repair methods on config.Endpoint.
+func NewService(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
+	s := &Service{
+		config:   config,
+		self:     config.Endpoint.GetSelf(),
+		backlog:  newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
+		throttle: newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.Server.CountForegroundRequests),
+	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	for index := range s.copyLocks {
+		s.copyLocks[index] = semaphore.NewWeighted(1)
+	}
+	s.registerMetrics()
+	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
+	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
+	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)
+	transport.HandleTyped(config.Endpoint, reportMethod, s.handleReport)
+	transport.HandleTyped(config.Endpoint, scrubNodeMethod, s.handleScrubNode)
+	transport.HandleTyped(config.Endpoint, scrubRootMethod, s.handleScrubRoot)
+	transport.HandleTyped(config.Endpoint, lookupMethod, s.handleLookup)
+	return s
+}
+
+// Run repairs in the background. It returns nil when ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.stop()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{
+		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
+	} {
+		group.Go(func() error { return run(groupContext) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// ReportLoss schedules the repair of copies that the store has discarded. It does not block.
+func (s *Service) ReportLoss(loss blockstore.Loss) { s.backlog.addLoss(loss.Range) }

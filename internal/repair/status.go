@@ -1,0 +1,186 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	reportTimeout = time.Second
+	// A change takes a moment to reach all nodes, so differing views are asked again.
+	maxReportAttempts = 3
+	reportRetryDelay  = 30 * time.Millisecond
+)
+
+// ClusterStatus is the state of the pool.
+type ClusterStatus struct {
+	// Healthy means that every block is known to have three copies. Problems says why not.
+	Healthy  bool
+	Problems []string
+	// Warnings need attention but do not reduce the number of copies.
+	Warnings     []string
+	TableVersion id.TableVersion
+	// UniqueBytes is the uncompressed size of the distinct blocks. It is exact when
+	// some reachable holder of each partition has all its blocks, and otherwise less.
+	UniqueBytes uint64
+	// PhysicalBytes is the size of the pool files of the reachable nodes.
+	PhysicalBytes uint64
+	// PendingPartitionCount counts the partitions with repair, handoff or rebalancing
+	// left, and DegradedPartitionCount those of them that may lack a copy.
+	PendingPartitionCount, DegradedPartitionCount int
+	// Nodes has the nodes of the placement table.
+	Nodes []NodeStatus
+}
+
+// NodeStatus is the state of one node's part of the pool.
+type NodeStatus struct {
+	Name id.Node
+	// Reachable is false if the node did not answer. The other fields are then zero.
+	Reachable             bool
+	Usage                 blockstore.Usage
+	PendingPartitionCount int
+	// CopiedBytes is what repair has copied to the node since it started.
+	CopiedBytes uint64
+}
+
+type nodeReport struct {
+	Boot        id.Boot
+	Progress    progress
+	Usage       blockstore.Usage
+	CopiedBytes uint64
+	// ContentBytes has the non-empty partitions that the node is a holder of.
+	ContentBytes map[id.Partition]uint64
+}
+
+// GetClusterStatus asks every node of the table. It does not need the catalog, and
+// waits one second for a node that does not answer.
+func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
+	for attempt := 1; ; attempt++ {
+		current := s.backlog.getView()
+		if current == nil || s.damage.Load() == nil {
+			return ClusterStatus{Problems: []string{"the block pool has no placement table yet: it needs the catalog and three nodes"}}
+		}
+		reports := s.collectReports(ctx, current)
+		isChanging := !slices.Contains(reports, nil) &&
+			slices.ContainsFunc(reports, func(report *nodeReport) bool { return report.Progress.ViewDigest != current.digest })
+		if !isChanging || attempt == maxReportAttempts || retry.Sleep(ctx, reportRetryDelay) != nil {
+			return combineReports(current, reports, s.getDamage())
+		}
+	}
+}
+
+// collectReports returns the report of each node of the view, or nil for it.
+func (s *Service) collectReports(ctx context.Context, current *view) []*nodeReport {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	reports := make([]*nodeReport, len(current.nodes))
+	var calls sync.WaitGroup
+	for index, node := range current.nodes {
+		if node.isDown() {
+			continue
+		}
+		calls.Go(func() {
+			if report, err := callPeer[nodeReport](ctx, s, node.name, reportMethod, struct{}{}); err == nil {
+				reports[index] = &report
+			}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
+	report := nodeReport{
+		Boot: s.config.Boot, Usage: s.config.Store.GetUsage(), CopiedBytes: s.copiedBytes.Load(),
+		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{},
+	}
+	current := s.backlog.getView()
+	if current == nil || report.Usage.Failure != "" {
+		return report, nil
+	}
+	for _, partition := range current.table.ListPartitions(s.self) {
+		summary, err := s.config.Store.Summarize(current.getRange(partition))
+		if err != nil || ctx.Err() != nil {
+			return report, cmp.Or(err, ctx.Err())
+		}
+		if summary.Count > 0 {
+			report.ContentBytes[partition] = summary.ContentBytes
+		}
+	}
+	return report, nil
+}
+
+func combineReports(current *view, reports []*nodeReport, damage damageRecord) ClusterStatus {
+	status := ClusterStatus{TableVersion: current.table.Version}
+	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
+	outdatedCount := 0
+	for index, report := range reports {
+		node := current.nodes[index]
+		status.addNode(node, report)
+		if report == nil {
+			continue
+		}
+		if report.Boot != node.boot || report.Progress.ViewDigest != current.digest {
+			outdatedCount++
+		}
+		for _, partition := range report.Progress.Pending {
+			pending[partition] = true
+		}
+		for _, partition := range report.Progress.Degraded {
+			degraded[partition] = true
+		}
+		for partition, size := range report.ContentBytes {
+			contentBytes[partition] = max(contentBytes[partition], size)
+		}
+	}
+	for partition := range id.Partition(current.table.GetPartitionCount()) {
+		status.UniqueBytes += contentBytes[partition]
+		for _, owner := range current.table.GetOwners(partition) {
+			if reports[owner] == nil {
+				pending[partition], degraded[partition] = true, true
+			}
+		}
+	}
+	status.PendingPartitionCount, status.DegradedPartitionCount = len(pending), len(degraded)
+	if outdatedCount > 0 {
+		status.addProblem("%d nodes have not yet applied the latest restart, failure or placement change", outdatedCount)
+	}
+	if len(degraded) > 0 {
+		status.addProblem("%d of %d partitions may have fewer than three copies", len(degraded), current.table.GetPartitionCount())
+	}
+	if damage.LostBlockCount > 0 {
+		status.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)
+	}
+	status.Healthy = len(status.Problems) == 0
+	return status
+}
+
+func (c *ClusterStatus) addProblem(format string, arguments ...any) {
+	c.Problems = append(c.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (c *ClusterStatus) addNode(node holder, report *nodeReport) {
+	switch {
+	case node.isDestroyed:
+		c.addProblem("the copies of destroyed node %s are not replaced yet", node.name)
+	case report == nil:
+		c.addProblem("node %s holds blocks and does not answer", node.name)
+	case report.Usage.Failure != "":
+		c.addProblem("the block store of node %s is unavailable: %s", node.name, report.Usage.Failure)
+	case report.Progress.Failure != "":
+		c.Warnings = append(c.Warnings, fmt.Sprintf("repair on node %s is retrying: %s", node.name, report.Progress.Failure))
+	}
+	added := NodeStatus{Name: node.name, Reachable: report != nil}
+	if added.Reachable {
+		added.Usage, added.CopiedBytes, added.PendingPartitionCount = report.Usage, report.CopiedBytes, len(report.Progress.Pending)
+	}
+	c.Nodes, c.PhysicalBytes = append(c.Nodes, added), c.PhysicalBytes+added.Usage.FileBytes
+}
