@@ -1,16 +1,21 @@
 package blockstore
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/block"
 )
@@ -80,4 +85,43 @@ func BenchmarkGet(b *testing.B) {
 		}
 	})
 	require.NoError(b, err)
+}
+
+// BenchmarkLogSyncBesidePuts measures a 4 KiB overwrite with fdatasync, as the write log does it,
+// while the store takes 30,000 blocks per second in batches of 4 MiB on the same disk.
+func BenchmarkLogSyncBesidePuts(b *testing.B) {
+	const batchCount = 1024
+	for _, blocksPerSecond := range []rate.Limit{0, 30_000} {
+		b.Run(fmt.Sprintf("puts=%v", blocksPerSecond), func(b *testing.B) {
+			store := openStore(b, Config{Directories: []string{b.TempDir()}})
+			logFile, err := vfs.Default.Create(b.TempDir()+"/log", vfs.WriteCategoryUnspecified)
+			require.NoError(b, err)
+			ctx, cancel := context.WithCancel(b.Context())
+			var writer errgroup.Group
+			writer.Go(func() (err error) {
+				limiter, payload := rate.NewLimiter(blocksPerSecond, batchCount), makeBlock(0).Encoded
+				for batch := make([]block.Block, batchCount); err == nil && limiter.WaitN(ctx, batchCount) == nil; {
+					for i := range batch {
+						batch[i] = block.Block{Hash: makeHash(rand.Uint64()), Encoded: payload}
+					}
+					err = store.Put(b.Context(), batch, 1, PutOptions{})
+				}
+				return err
+			})
+			var latencies []time.Duration
+			page := make([]byte, block.Size)
+			for b.Loop() {
+				start := time.Now()
+				_, err := logFile.WriteAt(page, 0)
+				require.NoError(b, errors.Join(err, logFile.SyncData()))
+				latencies = append(latencies, time.Since(start))
+			}
+			cancel()
+			require.NoError(b, errors.Join(writer.Wait(), logFile.Close()))
+			slices.Sort(latencies)
+			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
+			b.ReportMetric(float64(latencies[len(latencies)*999/1000].Microseconds()), "p99.9-µs")
+			b.ReportMetric(float64(store.GetUsage().BlockCount)/b.Elapsed().Seconds(), "puts/s")
+		})
+	}
 }

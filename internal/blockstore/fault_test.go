@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -233,7 +234,7 @@ func TestOneFailedDiskOfSeveral(t *testing.T) {
 			for i, status := range store.GetUsage().Disks {
 				require.Equal(t, i == failedIndex, status.Failure != "", status)
 			}
-			repaired := append(missing[:20:20], makeBlocks(1000, 100)...)
+			repaired := slices.Concat(missing[:20], makeBlocks(1000, 100))
 			putBlocks(t, store, repaired, 2)
 			require.NoError(t, store.Compact(t.Context()))
 			requireConsistentCounters(t, store)

@@ -41,7 +41,7 @@ func TestRealFilesRoundTrip(t *testing.T) {
 
 func TestPutRefusesMalformedEncoding(t *testing.T) {
 	store := openStore(t, makeConfig(vfs.NewMem()))
-	oversized := append(makeBlock(1).Encoded, make([]byte, maxPayloadSize)...)
+	oversized := slices.Concat(makeBlock(1).Encoded, make([]byte, maxPayloadSize))
 	for _, encoded := range []block.Encoded{nil, {0xff, 1}, oversized} {
 		err := store.Put(t.Context(), []block.Block{makeBlock(0), {Hash: block.Hash{1}, Encoded: encoded}}, 1, PutOptions{})
 		require.ErrorIs(t, err, block.ErrCorrupt)

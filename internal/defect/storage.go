@@ -10,3 +10,15 @@ const (
 	SkipRelocatedRead          Name = "skip-relocated-read"
 	RemovePackBeforeCheckpoint Name = "remove-pack-before-checkpoint"
 )
+
+// Defects of the garbage collector.
+const (
+	SkipFloorRaise           Name = "skip-floor-raise"
+	ReadRootsBeforeFloor     Name = "read-roots-before-floor"
+	IgnorePins               Name = "ignore-pins"
+	IgnoreUnreadablePage     Name = "ignore-unreadable-page"
+	SweepCurrentGeneration   Name = "sweep-current-generation"
+	SweepWithIncompleteMarks Name = "sweep-with-incomplete-marks"
+	SweepAfterRestart        Name = "sweep-after-restart"
+	SweepNewPartitions       Name = "sweep-new-partitions"
+)

@@ -1,0 +1,136 @@
+// Package gc deletes the blocks that no volume, snapshot or pin retains, by
+// distributed mark and sweep. docs/garbage-collection.md describes the protocol.
+//
+// Invariants:
+//   - Safety depends on no timeout or clock, and not on having one coordinator.
+//   - The cycle of generation g reads its roots after it has raised the floor to g.
+//     A later root therefore names only blocks that are marked or stamped at least g.
+//   - No node sweeps unless every root was walked completely.
+//   - A node sweeps only the partitions that it holds in the cycle's placement
+//     table, and only in the session that acknowledged all their marks.
+//   - Memory use does not depend on the number of blocks.
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// DefaultInterval is the default of Config.Interval.
+const DefaultInterval = 10 * time.Minute
+
+// coordinatorKey selects the coordinator among the nodes that are up.
+const coordinatorKey = 0x6763
+
+// Config configures a Collector.
+type Config struct {
+	Self     id.Node
+	Endpoint *transport.Endpoint
+	Catalog  *catalog.Catalog
+	Members  membership.View
+	Tables   *placement.Cache
+	Store    *blockstore.Store
+	Index    *timeindex.Store
+	Pool     pool.Reader
+	// OpenReader returns the reader for roots whose pages may still be in other clusters. If it is nil, Pool is used.
+	OpenReader func(imports []id.Move) pool.Reader
+	// ApplyRetention trims the history of all volumes. Collect calls it first, unless it is nil.
+	ApplyRetention func(context.Context) error
+
+	// FS defaults to vfs.Default.
+	FS vfs.FS
+	// SpoolDirectory holds the marks of the running cycle. NewCollector empties it.
+	SpoolDirectory string
+	// Interval is the least time between automatic cycles. A negative value disables them.
+	Interval time.Duration
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Collector is one node's part of the garbage collector.
+type Collector struct {
+	config      *Config
+	participant *participant
+	coordinator *coordinator
+}
+
+// NewCollector registers the collector's methods on config.Endpoint.
+func NewCollector(config Config) (*Collector, error) {
+	if config.SpoolDirectory == "" {
+		return nil, errors.New("create garbage collector: Config.SpoolDirectory is empty")
+	}
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Interval = cmp.Or(config.Interval, DefaultInterval)
+	if err := config.FS.RemoveAll(config.SpoolDirectory); err != nil {
+		return nil, fmt.Errorf("remove the marks of an interrupted GC cycle: %w", err)
+	}
+	counters := newMetrics(config.Registerer)
+	return &Collector{
+		config:      &config,
+		participant: newParticipant(&config, counters),
+		coordinator: newCoordinator(&config, counters),
+	}, nil
+}
+
+// Run starts automatic cycles whenever this node is the coordinator. When ctx
+// ends, it stops this node's part in any cycle and returns nil.
+func (c *Collector) Run(ctx context.Context) error {
+	if c.config.Interval > 0 {
+		c.coordinator.runAutomaticCycles(ctx)
+	}
+	<-ctx.Done()
+	if s := c.participant.getCurrentSession(); s != nil {
+		c.participant.closeSession(s)
+	}
+	return nil
+}
+
+// Collect applies retention, runs a cycle that starts after the call, and waits
+// until the reachable nodes have compacted their packs. It starts again when the coordinator is lost.
+func (c *Collector) Collect(ctx context.Context) (report Report, err error) {
+	if c.config.ApplyRetention != nil {
+		if err := c.config.ApplyRetention(ctx); err != nil && !errors.Is(err, pool.ErrFull) {
+			return Report{}, fmt.Errorf("apply retention: %w", err)
+		} else if err != nil {
+			// The cycle may free the space that trimming lacks.
+			defer func() { report.Problems = append(report.Problems, "retention was not applied: "+err.Error()) }()
+		}
+	}
+	err = retry.UntilSuccess(ctx, func() error {
+		coordinator := c.config.Members.GetSnapshot().SelectOwner(coordinatorKey)
+		report, err = callWhileUp[Report](ctx, c.config, coordinator, collectMethod, struct{}{})
+		if isTransient(err) {
+			return err
+		}
+		return retry.Permanent(err)
+	})
+	return report, err
+}
+
+// IsSweeping reports whether this node has begun a sweep that other nodes may not have
+// finished. Holders then differ by garbage, which repair should not copy back.
+func (c *Collector) IsSweeping() bool {
+	s := c.participant.getCurrentSession()
+	return s != nil && s.hasSwept.Load()
+}

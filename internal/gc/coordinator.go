@@ -1,0 +1,151 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+const (
+	// The floor delay lets publishers finish what they put under the previous
+	// generation. A publisher that is slower puts its blocks again.
+	requestedFloorDelay    = 200 * time.Millisecond
+	maxAutomaticFloorDelay = 30 * time.Second
+
+	// checksPerInterval is also the factor by which a nearly full store shortens the interval.
+	checksPerInterval = 10
+	// idleRatio limits automatic cycles to a quarter of the time.
+	idleRatio = 3
+)
+
+var errPreempted = errors.New("a requested cycle replaces the automatic one")
+
+// coordinator runs this node's cycles, one at a time.
+type coordinator struct {
+	config  *Config
+	metrics *metrics
+
+	// cycleLock guards the fields up to mutex.
+	cycleLock *semaphore.Weighted
+	// lastReport answers all requests up to number servedRequestCount.
+	lastReport         Report
+	servedRequestCount uint64
+
+	mutex           sync.Mutex
+	requestCount    uint64
+	cancelAutomatic context.CancelCauseFunc
+}
+
+func newCoordinator(config *Config, counters *metrics) *coordinator {
+	c := &coordinator{config: config, metrics: counters, cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
+	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, _ struct{}) (Report, error) {
+		report, err := c.runRequestedCycle(ctx)
+		if err != nil && ctx.Err() != nil {
+			err = fmt.Errorf("%w: %w", errInterrupted, err)
+		}
+		return report, err
+	})
+	return c
+}
+
+// runRequestedCycle returns the report of a cycle that started after the call. Concurrent callers share one.
+func (c *coordinator) runRequestedCycle(ctx context.Context) (Report, error) {
+	requestNumber := c.countRequest()
+	if err := c.cycleLock.Acquire(ctx, 1); err != nil {
+		return Report{}, err
+	}
+	defer c.cycleLock.Release(1)
+	if c.servedRequestCount < requestNumber {
+		lastRequestNumber := c.countRequest()
+		report, err := c.runCycle(ctx, &cycle{config: c.config, floorDelay: requestedFloorDelay, isFullCompaction: true})
+		if err != nil {
+			return Report{}, err
+		}
+		c.lastReport, c.servedRequestCount = report, lastRequestNumber
+	}
+	return c.lastReport, nil
+}
+
+// countRequest stops the automatic cycle, whose roots are too old for a request, and returns the next request number.
+func (c *coordinator) countRequest() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cancelAutomatic(errPreempted)
+	c.requestCount++
+	return c.requestCount
+}
+
+func (c *coordinator) runAutomaticCycles(ctx context.Context) {
+	for delay := c.config.Interval / checksPerInterval; retry.Sleep(ctx, delay) == nil; {
+		delay = c.config.Interval / checksPerInterval
+		if c.config.Members.GetSnapshot().SelectOwner(coordinatorKey) != c.config.Self {
+			continue
+		}
+		start := time.Now()
+		if err := c.runCycleIfDue(ctx); err != nil {
+			c.config.Logger.Warn("automatic garbage collection failed", "error", err)
+			if !isTransient(err) {
+				delay = max(c.config.Interval, idleRatio*time.Since(start))
+			}
+		}
+	}
+}
+
+func (c *coordinator) runCycleIfDue(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.mutex.Lock()
+	c.cancelAutomatic = cancel
+	c.mutex.Unlock()
+	isDue, err := c.isCycleDue(ctx)
+	if isDue && c.cycleLock.TryAcquire(1) {
+		defer c.cycleLock.Release(1)
+		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: min(c.config.Interval/2, maxAutomaticFloorDelay)})
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// isCycleDue reports whether the interval has passed and a cycle could find garbage.
+func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
+	last, err := GetLastReport(ctx, c.config.Catalog)
+	if err != nil {
+		return false, err
+	}
+	interval := max(c.config.Interval, idleRatio*last.Duration)
+	if c.config.Store.GetUsage().NearlyFull { // Placement fills all nodes evenly.
+		interval /= checksPerInterval
+	}
+	if elapsed := time.Since(last.EndTime.Time()); elapsed.Abs() < interval {
+		return false, nil
+	}
+	if len(last.Problems) > 0 || last.Failure != "" || last.Recent.BlockCount > 0 {
+		return true, nil
+	}
+	roots, err := c.config.Catalog.ListRoots(ctx)
+	return err == nil && computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest, err
+}
+
+func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error) {
+	report, err := next.run(ctx)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.metrics.failedCycles.Inc()
+		}
+		return Report{}, err
+	}
+	c.metrics.cycleSeconds.Observe(report.Duration.Seconds())
+	c.config.Logger.Info("garbage collection finished", "generation", report.Generation, "duration", report.Duration,
+		"deleted_copies", report.Deleted.BlockCount, "freed_bytes", report.FreedBytes, "problems", report.Problems)
+	return report, nil
+}

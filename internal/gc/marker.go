@@ -1,0 +1,137 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+const (
+	// markBatchCount marks are sorted and sent together. One holder's share fits in a message.
+	markBatchCount = 1 << 18
+	// maxMarksPerSecond limits the CPU and the index reads of a worker.
+	maxMarksPerSecond = 2_000_000
+	maxParallelSends  = 16
+)
+
+// marker walks one shard and sends each mark to the holders of its partition.
+type marker struct {
+	*participant
+	ctx      context.Context
+	table    *placement.Table
+	sessions map[id.Node]sessionID
+
+	isLive bool
+	batch  []mark
+
+	failedHoldersMutex sync.Mutex
+	failedHolders      map[id.Node]string
+}
+
+func (p *participant) handleMark(ctx context.Context, _ id.Node, request markRequest) (markResponse, error) {
+	s, err := p.findSession(request.Sessions[p.config.Self])
+	if err != nil {
+		return markResponse{}, err
+	}
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	m := &marker{participant: p, ctx: pool.WithBackground(ctx), table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
+	if err = m.walkRoots(request.Roots); err == nil {
+		m.sendBatch()
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return markResponse{FailedHolders: m.failedHolders}, err
+}
+
+func (m *marker) walkRoots(roots []root) error {
+	var walker *timeindex.Walker
+	for i, r := range roots {
+		if i == 0 || r.Volume != roots[i-1].Volume || !slices.Equal(r.Imports, roots[i-1].Imports) {
+			walker = m.newWalker(r.Imports)
+		} else if r.Hash == roots[i-1].Hash {
+			continue
+		}
+		var err error
+		if m.isLive = r.IsLive; m.isLive {
+			err = walker.WalkLive(m.ctx, r.Hash)
+		}
+		if m.isLive = false; err == nil {
+			err = walker.Walk(m.ctx, r.Hash)
+		}
+		if err != nil && !defect.IsEnabled(defect.IgnoreUnreadablePage) {
+			return fmt.Errorf("%w: volume %s, root %s: %w", ErrUnreadableIndex, r.Volume, r.Hash, err)
+		}
+	}
+	return nil
+}
+
+func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
+	reader := m.config.Pool
+	if len(imports) > 0 && m.config.OpenReader != nil {
+		reader = m.config.OpenReader(imports)
+	}
+	return m.config.Index.NewWalker(reader, func(page block.Hash) bool { m.addMark(page); return true }, m.addMark)
+}
+
+func (m *marker) addMark(hash block.Hash) {
+	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == markBatchCount {
+		m.sendBatch()
+	}
+}
+
+// sendBatch returns when each holder has acknowledged its marks or is in failedHolders, or when ctx has ended.
+func (m *marker) sendBatch() {
+	batch := m.batch
+	m.batch = m.batch[:0]
+	m.metrics.marks.Add(float64(len(batch)))
+	if retry.Sleep(m.ctx, m.markLimiter.ReserveN(time.Now(), len(batch)).Delay()) != nil {
+		return
+	}
+	nodes := m.table.GetNodes()
+	encoders := make([]markEncoder, len(nodes))
+	for _, next := range sortMarks(batch) {
+		for _, holder := range m.table.GetHolders(m.table.GetPrefixPartition(uint64(next))) {
+			encoders[holder].addMark(next)
+		}
+	}
+	var sends errgroup.Group
+	sends.SetLimit(maxParallelSends)
+	// The random order keeps all workers from sending to the same holder at once.
+	for _, i := range rand.Perm(len(nodes)) {
+		holder := nodes[i].Name
+		session, isParticipant := m.sessions[holder]
+		if !isParticipant || len(encoders[i].encoded) == 0 {
+			continue
+		}
+		sends.Go(func() error {
+			request := addMarksRequest{Session: session, Marks: encoders[i].encoded}
+			_, err := callWhileUp[struct{}](m.ctx, m.config, holder, addMarksMethod, request)
+			if err != nil {
+				m.failedHoldersMutex.Lock()
+				defer m.failedHoldersMutex.Unlock()
+				m.failedHolders[holder] = err.Error()
+			}
+			return err
+		})
+	}
+	if sends.Wait() != nil {
+		for holder := range m.failedHolders {
+			delete(m.sessions, holder)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+var (
+	collectMethod  = transport.Method{Code: 0x0401, Lane: transport.LaneBulk, Name: "gc.collect"}
+	beginMethod    = transport.Method{Code: 0x0402, Lane: transport.LaneBulk, Name: "gc.begin"}
+	markMethod     = transport.Method{Code: 0x0403, Lane: transport.LaneBulk, Name: "gc.mark"}
+	addMarksMethod = transport.Method{Code: 0x0404, Lane: transport.LaneBulk, Name: "gc.add_marks"}
+	sweepMethod    = transport.Method{Code: 0x0405, Lane: transport.LaneBulk, Name: "gc.sweep"}
+	endMethod      = transport.Method{Code: 0x0406, Lane: transport.LaneBulk, Name: "gc.end"}
+	compactMethod  = transport.Method{Code: 0x0407, Lane: transport.LaneBulk, Name: "gc.compact"}
+)
+
+var (
+	// ErrUnreadableIndex reports a cycle that deleted nothing because it could not read an index page.
+	ErrUnreadableIndex = transport.NewError(0x0401, "an index page is unreadable, so no block was deleted")
+	// errInterrupted reports a failure that a new cycle is expected to avoid.
+	errInterrupted = transport.NewError(0x0402, "GC cycle was interrupted")
+)
+
+func isTransient(err error) bool {
+	return errors.Is(err, errInterrupted) || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod)
+}
+
+// sessionID is random for each begin request. A restarted node, or a second
+// process with the same name, cannot pass for the session that has the marks.
+type sessionID uint64
+
+type beginRequest struct {
+	Generation   id.Generation
+	TableVersion id.TableVersion
+}
+
+type markRequest struct {
+	// Sessions has the worker and every node that is to receive marks.
+	Sessions map[id.Node]sessionID
+	Roots    []root
+}
+
+type markResponse struct {
+	// FailedHolders has the error of each node that did not acknowledge all its marks.
+	FailedHolders map[id.Node]string
+}
+
+type addMarksRequest struct {
+	Session sessionID
+	Marks   []byte
+}
+
+type compactRequest struct {
+	// IsFull selects every pack that has garbage, rather than the emptiest ones.
+	IsFull bool
+}
+
+type compactResponse struct {
+	FreedBytes, GarbageBytes uint64
+}
+
+// callWhileUp is a call without a deadline that ends early if the node is declared down.
+func callWhileUp[Response, Request any](ctx context.Context, config *Config, to id.Node, method transport.Method, request Request) (Response, error) {
+	ctx, cancel := bindToNode(ctx, config, to)
+	defer cancel(nil)
+	response, err := transport.CallTyped[Request, Response](ctx, config.Endpoint, to, method, request)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return response, err
+}
+
+// bindToNode returns a context that ends with errInterrupted when name is declared down or restarts.
+func bindToNode(ctx context.Context, config *Config, name id.Node) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	initial, _ := config.Members.GetSnapshot().GetNode(name)
+	go func() {
+		for ctx.Err() == nil {
+			changed := config.Members.Changed()
+			if node, _ := config.Members.GetSnapshot().GetNode(name); !node.Up || node.Boot != initial.Boot {
+				cancel(fmt.Errorf("%w: node %q is down or has restarted", errInterrupted, name))
+			}
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,59 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// handleSweep deletes this node's garbage. The coordinator names the session
+// only if it has acknowledged the marks of every shard.
+func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (census Census, err error) {
+	s, err := p.findSession(identifier)
+	if err != nil {
+		return Census{}, err
+	}
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	s.hasSwept.Store(true)
+
+	table, below := s.table, s.generation
+	if defect.IsEnabled(defect.SweepNewPartitions) {
+		table = p.config.Tables.GetTable()
+	}
+	if defect.IsEnabled(defect.SweepCurrentGeneration) {
+		below++
+	}
+	hasMarks := make([]bool, table.GetPartitionCount())
+	for _, partition := range table.ListPartitions(p.config.Self) {
+		hasMarks[partition] = true
+	}
+	err = s.marks.readAll(func(marks *markCursor) (err error) {
+		census.Deleted, err = p.config.Store.Sweep(ctx, blockstore.AllHashes, below, func(entry blockstore.Entry) (bool, error) {
+			found, isMarked, err := marks.findMark(entry.Hash)
+			switch {
+			case isMarked && found.isLive():
+				census.Live.AddEntry(entry)
+			case isMarked:
+				census.History.AddEntry(entry)
+			case entry.Stamp >= below || !hasMarks[table.GetPartition(entry.Hash)]:
+				census.Recent.AddEntry(entry)
+			default:
+				return false, err
+			}
+			return true, err
+		})
+		return err
+	})
+	p.metrics.deletedBlocks.Add(float64(census.Deleted.BlockCount))
+	if err != nil {
+		return Census{}, fmt.Errorf("sweep: %w", err)
+	}
+	p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
+	p.metrics.historyBytes.Set(float64(census.History.StoredBytes))
+	p.metrics.lastSweepTime.SetToCurrentTime()
+	return census, nil
+}
