@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,22 +26,29 @@ func (app *application) setClientAction(command *cobra.Command, timeoutDefault s
 	var timeout time.Duration
 	addDurationFlag(command, &timeout, "timeout", timeoutDefault, "fail after this long; 0 waits without limit")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		selected, err := app.loadCluster()
-		if err != nil {
-			return err
-		}
-		cluster, err := client.New(selected)
-		if err != nil {
-			return err
-		}
-		ctx := command.Context()
-		if timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, timeout)
-			defer cancel()
-		}
-		return errors.Join(action(ctx, cluster, arguments), cluster.Close())
+		return app.runClientAction(command.Context(), timeout, arguments, action)
 	}
+}
+
+func (app *application) runClientAction(ctx context.Context, timeout time.Duration, arguments []string, action clientAction) error {
+	selected, err := app.loadCluster()
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(selected)
+	if err != nil {
+		return err
+	}
+	if identity, err := selected.Credential.GetIdentity(); err == nil && identity.ExpiresSoon(time.Now()) {
+		fmt.Fprintf(app.stderr, "Warning: the credential in %s expires at %s; an administrator renews it with `varve credential rotate`\n",
+			app.configPath, identity.NotAfter.Format(time.RFC3339))
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	return errors.Join(action(ctx, cluster, arguments), cluster.Close())
 }
 
 // loadCluster returns the cluster that --config and --cluster select.

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"google.golang.org/protobuf/proto"
@@ -86,4 +88,18 @@ func convertValue(value protoreflect.Value) any {
 
 func formatTime(timestamp *timestamppb.Timestamp) string {
 	return clock.FromTime(timestamp.AsTime()).String()
+}
+
+func formatBoolean(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}
+
+// printList prints items under a heading, or nothing if there are none.
+func printList(w io.Writer, heading string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintf(w, "\n%s:\n  %s\n", heading, strings.Join(items, "\n  "))
+	}
 }

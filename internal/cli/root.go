@@ -71,6 +71,12 @@ func newRootCommand(app *application) *cobra.Command {
 		"`NAME` of a cluster in the configuration (or VARVE_CLUSTER; the first if unset)")
 	flags.BoolVar(&app.jsonOutput, "json", false, "print one JSON value on standard output")
 	root.AddCommand(
+		newVolumeCommand(app),
+		newSnapshotCommand(app),
+		newBlockCommand(app),
+		newClusterCommand(app),
+		newNodeCommand(app),
+		newCredentialCommand(app),
 		newVersionCommand(app),
 	)
 	return root

@@ -45,6 +45,7 @@ type Client struct {
 	varvev1.SnapshotServiceClient
 	varvev1.BlockServiceClient
 	varvev1.ClusterServiceClient
+	varvev1.SecurityServiceClient
 
 	cluster   string
 	endpoints []*grpc.ClientConn
@@ -56,6 +57,9 @@ type Client struct {
 func New(cluster config.Cluster) (*Client, error) {
 	tlsConfig, err := cluster.Credential.NewClientConfig(pki.ServiceAPI)
 	if err != nil {
+		return nil, err
+	}
+	if err := cluster.Credential.CheckExpiry(); err != nil {
 		return nil, err
 	}
 	if len(cluster.Endpoints) == 0 {
@@ -78,6 +82,7 @@ func New(cluster config.Cluster) (*Client, error) {
 	c.SnapshotServiceClient = varvev1.NewSnapshotServiceClient(c)
 	c.BlockServiceClient = varvev1.NewBlockServiceClient(c)
 	c.ClusterServiceClient = varvev1.NewClusterServiceClient(c)
+	c.SecurityServiceClient = varvev1.NewSecurityServiceClient(c)
 	return c, nil
 }
 

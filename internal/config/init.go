@@ -86,7 +86,7 @@ func InitCluster(directory string, join Join, cluster Cluster) error {
 		}
 	}
 	if joinErr == nil {
-		if existingJoin.PartitionCount != join.PartitionCount || existingJoin.Credential.Authority != cluster.Credential.Authority {
+		if existingJoin.PartitionCount != join.PartitionCount || !cluster.hasIssued(existingJoin.Credential) {
 			return errConflict
 		}
 		return nil

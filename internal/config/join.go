@@ -2,10 +2,10 @@ package config
 
 import (
 	"fmt"
-	"math/bits"
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/placement"
 )
 
 const (
@@ -13,8 +13,6 @@ const (
 	VoterCount = 5
 	// DefaultPartitionCount suits clusters of up to 1,000 nodes.
 	DefaultPartitionCount = 16384
-
-	maxPartitionCount = 1 << 16
 )
 
 // Join is the content of join.yaml: what a node needs to become a member of a cluster.
@@ -57,19 +55,11 @@ func (j *Join) normalize() (err error) {
 	if len(j.Voters) != VoterCount {
 		return fmt.Errorf("voters has %d addresses, but surviving the loss of two machines takes exactly %d", len(j.Voters), VoterCount)
 	}
-	if err := ValidatePartitionCount(j.PartitionCount); err != nil {
+	if err := placement.ValidatePartitionCount(j.PartitionCount); err != nil {
 		return err
 	}
 	if _, err := j.Credential.NewServerConfig(); err != nil {
 		return fmt.Errorf("credential: %w", err)
-	}
-	return nil
-}
-
-// ValidatePartitionCount checks the size of a placement table.
-func ValidatePartitionCount(count int) error {
-	if count > maxPartitionCount || count < 1 || bits.OnesCount(uint(count)) != 1 {
-		return fmt.Errorf("partition_count %d is not a power of two up to %d", count, maxPartitionCount)
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
 )
 
 const (
@@ -83,7 +84,7 @@ func (o Options) Validate() error {
 		return fmt.Errorf("node count %d is not between %d (the number of voters) and %d", o.NodeCount, config.VoterCount, limit)
 	}
 	if o.PartitionCount != 0 {
-		return config.ValidatePartitionCount(o.PartitionCount)
+		return placement.ValidatePartitionCount(o.PartitionCount)
 	}
 	return nil
 }

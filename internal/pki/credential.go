@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Credential is a certificate, its key and the authority that it trusts, in PEM.
@@ -43,6 +44,30 @@ func (c Credential) GetIdentity() (Identity, error) {
 		return Identity{}, err
 	}
 	return parseIdentity(config.Certificates[0].Leaf)
+}
+
+// CheckExpiry returns an error if peers would refuse the credential as expired.
+func (c Credential) CheckExpiry() error {
+	identity, err := c.GetIdentity()
+	if err == nil && time.Now().After(identity.NotAfter) {
+		return fmt.Errorf("credential %q expired at %s; an administrator renews it with `varve credential rotate`",
+			identity.Name, identity.NotAfter.Format(time.RFC3339))
+	}
+	return err
+}
+
+// IsSignedBy reports whether the authority with the given PEM certificate issued
+// the credential, which may have expired since.
+func (c Credential) IsSignedBy(authorityCertificate string) bool {
+	c.Authority = authorityCertificate
+	config, err := c.newConfig()
+	if err != nil {
+		return false
+	}
+	_, err = config.Certificates[0].Leaf.Verify(x509.VerifyOptions{
+		Roots: config.RootCAs, CurrentTime: notBefore, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err == nil
 }
 
 func (c Credential) newConfig() (*tls.Config, error) {

@@ -11,6 +11,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 )
 
@@ -26,6 +28,16 @@ const (
 	RoleNode          Role = "node"
 	RolePeer          Role = "peer"
 )
+
+// ParseClientRole parses, in any letter case, a role that users of the API can have.
+func ParseClientRole(text string) (Role, error) {
+	switch role := Role(strings.ToLower(text)); role {
+	case RoleAdministrator, RoleOperator, RoleCSI, RoleReadOnly:
+		return role, nil
+	default:
+		return "", fmt.Errorf("role %q is not administrator, operator, csi or read-only", text)
+	}
+}
 
 // Service is the TLS server name of one of the protocols on a node's port.
 // Certificates name services instead of hosts, so one join file serves all machines.
@@ -45,11 +57,18 @@ const (
 // Identity is what a certificate states about its holder.
 type Identity struct {
 	Cluster  string
+	Issuer   string // The authority's name, which has a random part.
 	Role     Role
 	Name     string
 	Serial   string // Lower-case hexadecimal.
 	NotAfter time.Time
 }
+
+// expiryWarningPeriod is how long before its expiry a credential causes warnings.
+const expiryWarningPeriod = 30 * 24 * time.Hour
+
+// ExpiresSoon reports whether the credential should be rotated at now.
+func (i Identity) ExpiresSoon(now time.Time) bool { return i.NotAfter.Sub(now) < expiryWarningPeriod }
 
 // GetIdentity returns the identity of the verified peer of a connection.
 func GetIdentity(state tls.ConnectionState) (Identity, error) {
@@ -66,9 +85,23 @@ func parseIdentity(certificate *x509.Certificate) (Identity, error) {
 	}
 	return Identity{
 		Cluster:  subject.Organization[0],
+		Issuer:   certificate.Issuer.CommonName,
 		Role:     Role(subject.OrganizationalUnit[0]),
 		Name:     subject.CommonName,
 		Serial:   certificate.SerialNumber.Text(16),
 		NotAfter: certificate.NotAfter,
 	}, nil
+}
+
+// A serial number has 159 random bits, so one of fewer than 30 digits is an abbreviation.
+var serialPattern = regexp.MustCompile(`^[0-9a-f]{30,40}$`)
+
+// ParseSerial converts a hexadecimal serial number, in any letter case and with
+// or without colons, to the form of Identity.Serial.
+func ParseSerial(text string) (string, error) {
+	serial := strings.TrimLeft(strings.ReplaceAll(strings.ToLower(text), ":", ""), "0")
+	if !serialPattern.MatchString(serial) {
+		return "", fmt.Errorf("serial %.100q is not a complete hexadecimal serial number, as `varve credential show` prints it", text)
+	}
+	return serial, nil
 }

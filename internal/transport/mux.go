@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/pki"
@@ -24,12 +25,14 @@ const (
 // Mux serves several protocols on one port. It terminates mutual TLS and routes
 // each connection by its server name, if the client's role may use that service.
 type Mux struct {
-	listener net.Listener
-	config   *tls.Config
-	logger   *slog.Logger
-	lifetime context.Context
-	cancel   context.CancelFunc
-	services sync.Map // From pki.Service to *serviceListener.
+	listener  net.Listener
+	config    *tls.Config
+	logger    *slog.Logger
+	lifetime  context.Context
+	cancel    context.CancelFunc
+	services  sync.Map // From pki.Service to *serviceListener.
+	accepted  sync.Map // From weak.Pointer[tls.Conn] to pki.Identity.
+	isRevoked atomic.Pointer[func(pki.Identity) bool]
 }
 
 // NewMux starts accepting connections. Those for a service with no listener are closed.
@@ -122,6 +125,9 @@ func (m *Mux) routeConnection(conn *tls.Conn) error {
 	listener := registered.(*serviceListener)
 	if len(listener.allowedRoles) > 0 && !slices.Contains(listener.allowedRoles, identity.Role) {
 		return fmt.Errorf("role %q may not use service %q", identity.Role, state.ServerName)
+	}
+	if err := m.admitConnection(conn, identity, pki.Service(state.ServerName)); err != nil {
+		return err
 	}
 	select {
 	case listener.connections <- conn:

@@ -304,7 +304,7 @@ type NodeStatus struct {
 	// User and system time of the node process since it started.
 	CpuSeconds    float64 `protobuf:"fixed64,10,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	ResidentBytes uint64  `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	// Open TCP connections, inbound and outbound.
+	// Open data connections to and from other nodes.
 	ConnectionCount      uint64                 `protobuf:"varint,12,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	CredentialExpiryTime *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=credential_expiry_time,json=credentialExpiryTime,proto3" json:"credential_expiry_time,omitempty"`
 	unknownFields        protoimpl.UnknownFields

@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -310,7 +311,7 @@ func (x *Precondition) GetEpoch() uint64 {
 type CreateVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A multiple of 4,096.
+	// Rounded up to a multiple of 4,096.
 	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Seven days if unset.
 	Retention     *durationpb.Duration `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
@@ -539,8 +540,8 @@ func (x *ListVolumesResponse) GetNextPageToken() string {
 type AttachVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// If empty: the node that has the volume attached, else a node on the
-	// caller's machine, else the node that serves the request.
+	// If empty: a node on the caller's machine, else the node that has the
+	// volume attached, else the node that serves the request.
 	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Fence the present writer.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
@@ -870,8 +871,10 @@ func (x *RestoreVolumeRequest) GetPrecondition() *Precondition {
 }
 
 type RestoreVolumeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RestoredTo    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
+	// Restoring to this instant undoes the restore. Unset in a dry run.
+	UndoTime      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=undo_time,json=undoTime,proto3" json:"undo_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +916,13 @@ func (x *RestoreVolumeResponse) GetRestoredTo() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *RestoreVolumeResponse) GetUndoTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.UndoTime
+	}
+	return nil
+}
+
 type CloneVolumeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Source string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
@@ -920,7 +930,9 @@ type CloneVolumeRequest struct {
 	At     *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	Labels map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The retention of source if unset.
-	Retention     *durationpb.Duration `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	Retention *durationpb.Duration `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The size of source at the instant if zero.
+	SizeBytes     uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1002,13 @@ func (x *CloneVolumeRequest) GetRetention() *durationpb.Duration {
 	return nil
 }
 
+func (x *CloneVolumeRequest) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type ResizeVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1043,9 +1062,11 @@ func (x *ResizeVolumeRequest) GetSizeBytes() uint64 {
 }
 
 type DeleteVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Precondition  *Precondition          `protobuf:"bytes,2,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Precondition *Precondition          `protobuf:"bytes,2,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// Fence the present writer.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,6 +1115,13 @@ func (x *DeleteVolumeRequest) GetPrecondition() *Precondition {
 	return nil
 }
 
+func (x *DeleteVolumeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type UndeleteVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1138,6 +1166,50 @@ func (x *UndeleteVolumeRequest) GetName() string {
 	return ""
 }
 
+type PurgeVolumeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeVolumeRequest) Reset() {
+	*x = PurgeVolumeRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeVolumeRequest) ProtoMessage() {}
+
+func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeVolumeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PurgeVolumeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1148,7 +1220,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1232,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1245,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1200,7 +1272,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1284,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1297,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1236,6 +1308,50 @@ func (x *SetHoldRequest) GetName() string {
 }
 
 func (x *SetHoldRequest) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+type SetClusterHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hold          bool                   `protobuf:"varint,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetClusterHoldRequest) Reset() {
+	*x = SetClusterHoldRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetClusterHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetClusterHoldRequest) ProtoMessage() {}
+
+func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
+func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetClusterHoldRequest) GetHold() bool {
 	if x != nil {
 		return x.Hold
 	}
@@ -1253,7 +1369,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1381,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1394,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1313,7 +1429,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1441,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1454,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1365,14 +1481,16 @@ func (x *MapOffsetRequest) GetAt() *Instant {
 type MapOffsetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lower-case hexadecimal. 64 zeros stand for the all-zero block.
-	Hash          string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash string `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The instant that was read.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1502,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1515,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1405,6 +1523,13 @@ func (x *MapOffsetResponse) GetHash() string {
 		return x.Hash
 	}
 	return ""
+}
+
+func (x *MapOffsetResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type GetHistoryRequest struct {
@@ -1422,7 +1547,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1559,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1572,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -1491,7 +1616,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1628,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1641,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -1561,15 +1686,16 @@ type HistoryBucket struct {
 	WrittenBytes uint64                 `protobuf:"varint,3,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
 	// The size of the written blocks after compression.
 	StoredBytes uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// The part of written_bytes that replaced earlier data.
-	OverwrittenBytes uint64 `protobuf:"varint,5,opt,name=overwritten_bytes,json=overwrittenBytes,proto3" json:"overwritten_bytes,omitempty"`
+	ZeroedBytes uint64 `protobuf:"varint,5,opt,name=zeroed_bytes,json=zeroedBytes,proto3" json:"zeroed_bytes,omitempty"`
+	// The share of the written blocks that replaced earlier data, from 0 to 1.
+	OverwrittenShare float64 `protobuf:"fixed64,6,opt,name=overwritten_share,json=overwrittenShare,proto3" json:"overwritten_share,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1707,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1720,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -1625,9 +1751,16 @@ func (x *HistoryBucket) GetStoredBytes() uint64 {
 	return 0
 }
 
-func (x *HistoryBucket) GetOverwrittenBytes() uint64 {
+func (x *HistoryBucket) GetZeroedBytes() uint64 {
 	if x != nil {
-		return x.OverwrittenBytes
+		return x.ZeroedBytes
+	}
+	return 0
+}
+
+func (x *HistoryBucket) GetOverwrittenShare() float64 {
+	if x != nil {
+		return x.OverwrittenShare
 	}
 	return 0
 }
@@ -1643,7 +1776,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1788,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1801,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -1705,7 +1838,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1850,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1863,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -1772,7 +1905,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1917,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1930,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -1824,7 +1957,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1969,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1982,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -1870,7 +2003,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x04\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x04\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -1946,34 +2079,42 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12:\n" +
-	"\fprecondition\x18\x05 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\"T\n" +
+	"\fprecondition\x18\x05 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\"\x8d\x01\n" +
 	"\x15RestoreVolumeResponse\x12;\n" +
 	"\vrestored_to\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"restoredTo\"\x99\x02\n" +
+	"restoredTo\x127\n" +
+	"\tundo_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bundoTime\"\xb8\x02\n" +
 	"\x12CloneVolumeRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12@\n" +
 	"\x06labels\x18\x04 \x03(\v2(.varve.v1.CloneVolumeRequest.LabelsEntryR\x06labels\x127\n" +
-	"\tretention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tretention\x1a9\n" +
+	"\tretention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +
 	"\x13ResizeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"e\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\"{\n" +
 	"\x13DeleteVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
-	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\"+\n" +
+	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"+\n" +
 	"\x15UndeleteVolumeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"(\n" +
+	"\x12PurgeVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"b\n" +
 	"\x13SetRetentionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\"8\n" +
 	"\x0eSetHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04hold\x18\x02 \x01(\bR\x04hold\"\xb3\x01\n" +
+	"\x04hold\x18\x02 \x01(\bR\x04hold\"+\n" +
+	"\x15SetClusterHoldRequest\x12\x12\n" +
+	"\x04hold\x18\x01 \x01(\bR\x04hold\"\xb3\x01\n" +
 	"\x13UpdateLabelsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x03set\x18\x02 \x03(\v2&.varve.v1.UpdateLabelsRequest.SetEntryR\x03set\x12\x16\n" +
@@ -1984,9 +2125,10 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x10MapOffsetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
-	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"'\n" +
+	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"W\n" +
 	"\x11MapOffsetResponse\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\tR\x04hash\"\xb2\x01\n" +
+	"\x04hash\x18\x01 \x01(\tR\x04hash\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xb2\x01\n" +
 	"\x11GetHistoryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
@@ -1997,15 +2139,16 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12-\n" +
 	"\x04step\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04step\x121\n" +
 	"\abuckets\x18\x04 \x03(\v2\x17.varve.v1.HistoryBucketR\abuckets\x12.\n" +
-	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\"\xe0\x01\n" +
+	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\"\x83\x02\n" +
 	"\rHistoryBucket\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1f\n" +
 	"\vwrite_count\x18\x02 \x01(\x04R\n" +
 	"writeCount\x12#\n" +
 	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12!\n" +
-	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12+\n" +
-	"\x11overwritten_bytes\x18\x05 \x01(\x04R\x10overwrittenBytes\"j\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12!\n" +
+	"\fzeroed_bytes\x18\x05 \x01(\x04R\vzeroedBytes\x12+\n" +
+	"\x11overwritten_share\x18\x06 \x01(\x01R\x10overwrittenShare\"j\n" +
 	"\fHistoryEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +
@@ -2022,7 +2165,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xbb\b\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xcb\t\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -2033,9 +2176,11 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\vCloneVolume\x12\x1c.varve.v1.CloneVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fResizeVolume\x12\x1d.varve.v1.ResizeVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fDeleteVolume\x12\x1d.varve.v1.DeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
-	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
+	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
+	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x125\n" +
-	"\aSetHold\x12\x18.varve.v1.SetHoldRequest\x1a\x10.varve.v1.Volume\x12?\n" +
+	"\aSetHold\x12\x18.varve.v1.SetHoldRequest\x1a\x10.varve.v1.Volume\x12I\n" +
+	"\x0eSetClusterHold\x12\x1f.varve.v1.SetClusterHoldRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\fUpdateLabels\x12\x1d.varve.v1.UpdateLabelsRequest\x1a\x10.varve.v1.Volume\x12D\n" +
 	"\tMapOffset\x12\x1a.varve.v1.MapOffsetRequest\x1a\x1b.varve.v1.MapOffsetResponse\x12<\n" +
 	"\n" +
@@ -2055,7 +2200,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2073,99 +2218,108 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*ResizeVolumeRequest)(nil),   // 13: varve.v1.ResizeVolumeRequest
 	(*DeleteVolumeRequest)(nil),   // 14: varve.v1.DeleteVolumeRequest
 	(*UndeleteVolumeRequest)(nil), // 15: varve.v1.UndeleteVolumeRequest
-	(*SetRetentionRequest)(nil),   // 16: varve.v1.SetRetentionRequest
-	(*SetHoldRequest)(nil),        // 17: varve.v1.SetHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 18: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 19: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 20: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 21: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 22: varve.v1.History
-	(*HistoryBucket)(nil),         // 23: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 24: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 25: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 26: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 27: varve.v1.ByteRange
-	nil,                           // 28: varve.v1.Volume.LabelsEntry
-	nil,                           // 29: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 30: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 31: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*PurgeVolumeRequest)(nil),    // 16: varve.v1.PurgeVolumeRequest
+	(*SetRetentionRequest)(nil),   // 17: varve.v1.SetRetentionRequest
+	(*SetHoldRequest)(nil),        // 18: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 19: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 20: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 21: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 22: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 23: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 24: varve.v1.History
+	(*HistoryBucket)(nil),         // 25: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 26: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 27: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 28: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 29: varve.v1.ByteRange
+	nil,                           // 30: varve.v1.Volume.LabelsEntry
+	nil,                           // 31: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 32: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 33: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 36: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	32, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	28, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	33, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	33, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	33, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	33, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	32, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	29, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	34, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	30, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	35, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	35, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	35, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	35, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	34, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	31, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	33, // 11: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	35, // 11: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	2,  // 12: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
 	1,  // 13: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
 	2,  // 14: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	33, // 15: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	1,  // 16: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	30, // 17: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	32, // 18: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
-	2,  // 19: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	32, // 20: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	31, // 21: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 22: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	33, // 23: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	33, // 24: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	32, // 25: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	33, // 26: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	33, // 27: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	32, // 28: varve.v1.History.step:type_name -> google.protobuf.Duration
-	23, // 29: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	24, // 30: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	33, // 31: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	33, // 32: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 33: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 34: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	27, // 35: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 36: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 37: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 38: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 39: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 40: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 41: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	12, // 42: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	13, // 43: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	14, // 44: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	15, // 45: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	16, // 46: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	17, // 47: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	18, // 48: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	19, // 49: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	21, // 50: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	25, // 51: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 52: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 53: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 54: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 55: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 56: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 57: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 58: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 59: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 60: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 61: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	0,  // 62: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 63: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	0,  // 64: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	20, // 65: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	22, // 66: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	26, // 67: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	52, // [52:68] is the sub-list for method output_type
-	36, // [36:52] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	35, // 15: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	35, // 16: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	1,  // 17: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
+	32, // 18: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	34, // 19: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	2,  // 20: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	34, // 21: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	33, // 22: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	1,  // 23: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	35, // 24: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	35, // 25: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	35, // 26: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	34, // 27: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	35, // 28: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	35, // 29: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	34, // 30: varve.v1.History.step:type_name -> google.protobuf.Duration
+	25, // 31: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	26, // 32: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	35, // 33: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	35, // 34: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	1,  // 35: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	1,  // 36: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	29, // 37: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	3,  // 38: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	4,  // 39: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	5,  // 40: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	7,  // 41: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	9,  // 42: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	10, // 43: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	12, // 44: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	13, // 45: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	14, // 46: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	15, // 47: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	16, // 48: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	17, // 49: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	18, // 50: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	19, // 51: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	20, // 52: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	21, // 53: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	23, // 54: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	27, // 55: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 56: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 57: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 58: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 59: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 60: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 61: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 62: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 63: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 64: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 65: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	36, // 66: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
+	0,  // 67: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 68: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	36, // 69: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 70: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	22, // 71: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	24, // 72: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	28, // 73: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	56, // [56:74] is the sub-list for method output_type
+	38, // [38:56] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -2178,14 +2332,14 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[26].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,6 +11,7 @@ import (
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
+	emptypb "google.golang.org/protobuf/types/known/emptypb"
 )
 
 // This is a compile-time assertion to ensure that this generated file
@@ -29,8 +30,10 @@ const (
 	VolumeService_ResizeVolume_FullMethodName   = "/varve.v1.VolumeService/ResizeVolume"
 	VolumeService_DeleteVolume_FullMethodName   = "/varve.v1.VolumeService/DeleteVolume"
 	VolumeService_UndeleteVolume_FullMethodName = "/varve.v1.VolumeService/UndeleteVolume"
+	VolumeService_PurgeVolume_FullMethodName    = "/varve.v1.VolumeService/PurgeVolume"
 	VolumeService_SetRetention_FullMethodName   = "/varve.v1.VolumeService/SetRetention"
 	VolumeService_SetHold_FullMethodName        = "/varve.v1.VolumeService/SetHold"
+	VolumeService_SetClusterHold_FullMethodName = "/varve.v1.VolumeService/SetClusterHold"
 	VolumeService_UpdateLabels_FullMethodName   = "/varve.v1.VolumeService/UpdateLabels"
 	VolumeService_MapOffset_FullMethodName      = "/varve.v1.VolumeService/MapOffset"
 	VolumeService_GetHistory_FullMethodName     = "/varve.v1.VolumeService/GetHistory"
@@ -60,10 +63,14 @@ type VolumeServiceClient interface {
 	// DeleteVolume hides a volume, which stays recoverable for its retention.
 	DeleteVolume(ctx context.Context, in *DeleteVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	UndeleteVolume(ctx context.Context, in *UndeleteVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
+	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
+	PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
 	SetHold(ctx context.Context, in *SetHoldRequest, opts ...grpc.CallOption) (*Volume, error)
+	// SetClusterHold is SetHold for all present and future volumes.
+	SetClusterHold(ctx context.Context, in *SetClusterHoldRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	UpdateLabels(ctx context.Context, in *UpdateLabelsRequest, opts ...grpc.CallOption) (*Volume, error)
 	// MapOffset returns the hash of the block at an offset.
 	MapOffset(ctx context.Context, in *MapOffsetRequest, opts ...grpc.CallOption) (*MapOffsetResponse, error)
@@ -181,6 +188,16 @@ func (c *volumeServiceClient) UndeleteVolume(ctx context.Context, in *UndeleteVo
 	return out, nil
 }
 
+func (c *volumeServiceClient) PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, VolumeService_PurgeVolume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeServiceClient) SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*Volume, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
@@ -195,6 +212,16 @@ func (c *volumeServiceClient) SetHold(ctx context.Context, in *SetHoldRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
 	err := c.cc.Invoke(ctx, VolumeService_SetHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) SetClusterHold(ctx context.Context, in *SetClusterHoldRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, VolumeService_SetClusterHold_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -264,10 +291,14 @@ type VolumeServiceServer interface {
 	// DeleteVolume hides a volume, which stays recoverable for its retention.
 	DeleteVolume(context.Context, *DeleteVolumeRequest) (*Volume, error)
 	UndeleteVolume(context.Context, *UndeleteVolumeRequest) (*Volume, error)
+	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
+	PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(context.Context, *SetRetentionRequest) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
 	SetHold(context.Context, *SetHoldRequest) (*Volume, error)
+	// SetClusterHold is SetHold for all present and future volumes.
+	SetClusterHold(context.Context, *SetClusterHoldRequest) (*emptypb.Empty, error)
 	UpdateLabels(context.Context, *UpdateLabelsRequest) (*Volume, error)
 	// MapOffset returns the hash of the block at an offset.
 	MapOffset(context.Context, *MapOffsetRequest) (*MapOffsetResponse, error)
@@ -315,11 +346,17 @@ func (UnimplementedVolumeServiceServer) DeleteVolume(context.Context, *DeleteVol
 func (UnimplementedVolumeServiceServer) UndeleteVolume(context.Context, *UndeleteVolumeRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndeleteVolume not implemented")
 }
+func (UnimplementedVolumeServiceServer) PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PurgeVolume not implemented")
+}
 func (UnimplementedVolumeServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
 }
 func (UnimplementedVolumeServiceServer) SetHold(context.Context, *SetHoldRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetHold not implemented")
+}
+func (UnimplementedVolumeServiceServer) SetClusterHold(context.Context, *SetClusterHoldRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetClusterHold not implemented")
 }
 func (UnimplementedVolumeServiceServer) UpdateLabels(context.Context, *UpdateLabelsRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateLabels not implemented")
@@ -534,6 +571,24 @@ func _VolumeService_UndeleteVolume_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VolumeService_PurgeVolume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeVolumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).PurgeVolume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_PurgeVolume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).PurgeVolume(ctx, req.(*PurgeVolumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _VolumeService_SetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetRetentionRequest)
 	if err := dec(in); err != nil {
@@ -566,6 +621,24 @@ func _VolumeService_SetHold_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServiceServer).SetHold(ctx, req.(*SetHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_SetClusterHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetClusterHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).SetClusterHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_SetClusterHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).SetClusterHold(ctx, req.(*SetClusterHoldRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -690,12 +763,20 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _VolumeService_UndeleteVolume_Handler,
 		},
 		{
+			MethodName: "PurgeVolume",
+			Handler:    _VolumeService_PurgeVolume_Handler,
+		},
+		{
 			MethodName: "SetRetention",
 			Handler:    _VolumeService_SetRetention_Handler,
 		},
 		{
 			MethodName: "SetHold",
 			Handler:    _VolumeService_SetHold_Handler,
+		},
+		{
+			MethodName: "SetClusterHold",
+			Handler:    _VolumeService_SetClusterHold_Handler,
 		},
 		{
 			MethodName: "UpdateLabels",

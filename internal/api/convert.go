@@ -1,0 +1,96 @@
+package api
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+const pageSize = 2000
+
+// FormatTimestamp converts a timestamp for a response. Zero becomes an unset field.
+func FormatTimestamp(timestamp clock.Timestamp) *timestamppb.Timestamp {
+	if timestamp == 0 {
+		return nil
+	}
+	return timestamppb.New(timestamp.Time())
+}
+
+// FormatNodes converts node names for a response.
+func FormatNodes(nodes []id.Node) []string {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = string(node)
+	}
+	return names
+}
+
+// parseTimestamp returns zero, which means the present, only for an unset field.
+// It saturates, so a time that a clock.Timestamp cannot hold is out of every range.
+func parseTimestamp(timestamp *timestamppb.Timestamp) clock.Timestamp {
+	if timestamp == nil {
+		return 0
+	}
+	return max(clock.Timestamp(timestamp.AsTime().Sub(time.Unix(0, 0))), 1)
+}
+
+func parseInstant(instant *varvev1.Instant) volume.Instant {
+	return volume.Instant{Time: parseTimestamp(instant.GetTime()), Snapshot: instant.GetSnapshot()}
+}
+
+// parseRetention returns zero, which means the default, only for an unset field.
+func parseRetention(retention *durationpb.Duration) (time.Duration, error) {
+	if retention != nil && retention.AsDuration() <= 0 {
+		return 0, fmt.Errorf("%w: retention %s is not positive", volume.ErrInvalidArgument, retention.AsDuration())
+	}
+	return retention.AsDuration(), nil
+}
+
+func parsePrecondition(precondition *varvev1.Precondition) (volume.Precondition, error) {
+	if precondition == nil {
+		return volume.Precondition{}, nil
+	}
+	volumeID, err := strconv.ParseUint(precondition.VolumeId, 16, 64)
+	if err != nil || volumeID == 0 {
+		return volume.Precondition{}, fmt.Errorf("%w: volume_id %.40q is not the id of a volume", volume.ErrInvalidArgument, precondition.VolumeId)
+	}
+	return volume.Precondition{Volume: id.Volume(volumeID), Epoch: id.Epoch(precondition.Epoch)}, nil
+}
+
+func formatVolume(info volume.Info) *varvev1.Volume {
+	return &varvev1.Volume{
+		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes,
+		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
+		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
+		CreatedTime:  FormatTimestamp(info.CreatedAt),
+		EarliestTime: FormatTimestamp(info.EarliestTime),
+		DeletedTime:  FormatTimestamp(info.DeletedAt),
+	}
+}
+
+func formatVolumeResult(info volume.Info, err error) (*varvev1.Volume, error) {
+	if err != nil {
+		return nil, err
+	}
+	return formatVolume(info), nil
+}
+
+// selectPage sorts items by key and returns the page that follows token, and the token after that page.
+func selectPage[Item any](items []Item, getKey func(Item) string, token string) (page []Item, nextToken string) {
+	items = slices.DeleteFunc(items, func(item Item) bool { return getKey(item) <= token })
+	slices.SortFunc(items, func(a, b Item) int { return strings.Compare(getKey(a), getKey(b)) })
+	if len(items) <= pageSize {
+		return items, ""
+	}
+	return items[:pageSize], getKey(items[pageSize-1])
+}

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// errorCodes maps errors to status codes. The first match counts.
+var errorCodes = []struct {
+	code    codes.Code
+	targets []error
+}{
+	{codes.InvalidArgument, []error{volume.ErrInvalidArgument, id.ErrInvalidName, labels.ErrInvalid}},
+	{codes.NotFound, []error{volume.ErrNotFound, volume.ErrDeleted, catalog.ErrNotFound}},
+	{codes.AlreadyExists, []error{volume.ErrExists, catalog.ErrExists}},
+	{codes.OutOfRange, []error{volume.ErrTimeOutOfRange}},
+	{codes.Aborted, []error{volume.ErrPreconditionFailed}},
+	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
+	{codes.FailedPrecondition, []error{
+		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,
+	}},
+	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
+	{codes.DataLoss, []error{pool.ErrNotFound}},
+	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
+}
+
+// convertError gives the error of a handler its status code.
+func convertError(ctx context.Context, err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	if ctx.Err() != nil {
+		return status.Error(status.FromContextError(ctx.Err()).Code(), err.Error())
+	}
+	for _, mapping := range errorCodes {
+		for _, target := range mapping.targets {
+			if errors.Is(err, target) {
+				return status.Error(mapping.code, err.Error())
+			}
+		}
+	}
+	return status.Error(codes.Internal, err.Error())
+}
+
+// NewUnknownNodeError returns the status for a request that names no member of the cluster.
+func NewUnknownNodeError(name id.Node) error {
+	return status.Errorf(codes.NotFound, "the cluster has no node %q; `varve cluster status` lists the nodes", name)
+}

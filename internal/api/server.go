@@ -1,0 +1,130 @@
+// Package api serves the public gRPC API of one node.
+//
+// Invariants:
+//   - A method that is not in the policy table is denied to every role.
+//   - Only an administrator can make a retained instant unrestorable; the CSI
+//     driver's own snapshots are the one exception.
+//   - UNAVAILABLE means that the request may be sent to another node.
+package api
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/revocation"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+const (
+	maxRequestSize           = 1 << 20
+	maxRequestsPerConnection = 1024
+)
+
+// Node is what the API needs from the node process itself.
+type Node interface {
+	varvev1.ClusterServiceServer
+	// IsStarted reports whether the node has joined the cluster and runs all its components.
+	IsStarted() bool
+	// ListCredentialHolders returns the reachable nodes that use the certificate with serial.
+	ListCredentialHolders(ctx context.Context, serial string) []id.Node
+}
+
+// Config configures a Server.
+type Config struct {
+	Node        Node
+	Volumes     *volume.Manager
+	Pool        pool.Reader
+	Members     membership.View
+	Endpoint    *transport.Endpoint
+	Clock       clock.Cluster
+	Revocations *revocation.List
+	Audit       *audit.Log
+	Registerer  prometheus.Registerer
+}
+
+// Server is a gRPC server that authorizes and audits every request. Its
+// listener must yield *tls.Conn values whose handshake is complete.
+type Server struct {
+	*grpc.Server
+	config       Config
+	requestCount *prometheus.CounterVec
+}
+
+// NewServer returns a server with all services registered.
+func NewServer(config Config) *Server {
+	s := &Server{config: config}
+	s.requestCount = promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "varve_api_requests_total", Help: "Finished API requests.",
+	}, []string{"method", "code"})
+	s.Server = grpc.NewServer(
+		grpc.Creds(newCompletedHandshake()),
+		grpc.MaxRecvMsgSize(maxRequestSize),
+		grpc.MaxConcurrentStreams(maxRequestsPerConnection),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.StreamInterceptor(s.interceptStream),
+	)
+	varvev1.RegisterClusterServiceServer(s, config.Node)
+	varvev1.RegisterVolumeServiceServer(s, &volumeService{Config: config})
+	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
+	varvev1.RegisterBlockServiceServer(s, newBlockService(config))
+	varvev1.RegisterSecurityServiceServer(s, newSecurityService(config))
+	return s
+}
+
+// Run serves listener until ctx ends, and then cancels the requests in progress.
+func (s *Server) Run(ctx context.Context, listener net.Listener) error {
+	defer s.Stop()
+	defer context.AfterFunc(ctx, s.Stop)()
+	if err := s.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	err = s.serveRequest(ctx, info.FullMethod, request, func() (err error) {
+		response, err = handler(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	return s.serveRequest(stream.Context(), info.FullMethod, nil, func() error { return handler(service, stream) })
+}
+
+func (s *Server) serveRequest(ctx context.Context, method string, request any, handle func() error) (err error) {
+	defer func() { s.requestCount.WithLabelValues(path.Base(method), status.Code(err).String()).Inc() }()
+	rule, requester := policy[method], getCaller(ctx)
+	err = s.authorizeCaller(requester, method)
+	if err != nil || rule.isAudited {
+		finish := s.config.Audit.StartRequest(s.newAuditRecord(requester, method, request))
+		defer func() { finish(status.Code(err).String()) }()
+	}
+	if err != nil {
+		return err
+	}
+	if !rule.worksWhileStarting && !s.config.Node.IsStarted() {
+		return status.Errorf(codes.Unavailable, "node %s is starting", s.config.Endpoint.GetSelf())
+	}
+	return convertError(ctx, handle())
+}

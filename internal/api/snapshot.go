@@ -1,0 +1,79 @@
+package api
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// csiSnapshotPrefix marks the snapshots whose lifetime belongs to Kubernetes.
+const csiSnapshotPrefix = "csi-"
+
+type snapshotService struct {
+	varvev1.UnimplementedSnapshotServiceServer
+	Config
+}
+
+func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.CreateSnapshotRequest) (*varvev1.Snapshot, error) {
+	snapshot, err := s.Volumes.CreateSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
+	if err != nil {
+		return nil, err
+	}
+	return formatSnapshot(snapshot), nil
+}
+
+func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.ListSnapshotsRequest) (*varvev1.ListSnapshotsResponse, error) {
+	snapshots, err := s.Volumes.ListSnapshots(ctx, request.Volume)
+	if err != nil {
+		return nil, err
+	}
+	page, nextToken := selectPage(snapshots, func(snapshot volume.Snapshot) string {
+		return snapshot.Volume + " " + snapshot.Time.String() + " " + snapshot.Name
+	}, request.PageToken)
+	response := &varvev1.ListSnapshotsResponse{NextPageToken: nextToken}
+	for _, snapshot := range page {
+		response.Snapshots = append(response.Snapshots, formatSnapshot(snapshot))
+	}
+	return response, nil
+}
+
+func (s *snapshotService) DeleteSnapshot(ctx context.Context, request *varvev1.DeleteSnapshotRequest) (*emptypb.Empty, error) {
+	if err := s.authorizeDeletion(ctx, request); err != nil {
+		return nil, err
+	}
+	return &emptypb.Empty{}, s.Volumes.DeleteSnapshot(ctx, request.Volume, request.Name)
+}
+
+// authorizeDeletion limits the CSI driver to its own snapshots, and operators to
+// those whose instant the volume's history still holds.
+func (s *snapshotService) authorizeDeletion(ctx context.Context, request *varvev1.DeleteSnapshotRequest) error {
+	switch role := getCaller(ctx).Role; {
+	case role == pki.RoleAdministrator, role == pki.RoleCSI && strings.HasPrefix(request.Name, csiSnapshotPrefix):
+		return nil
+	case role == pki.RoleCSI:
+		return status.Errorf(codes.PermissionDenied, "role %q may delete only snapshots whose name starts with %q", role, csiSnapshotPrefix)
+	}
+	info, err := s.Volumes.Get(ctx, request.Volume)
+	if err != nil {
+		return err
+	}
+	snapshots, err := s.Volumes.ListSnapshots(ctx, request.Volume)
+	for _, snapshot := range snapshots {
+		if snapshot.Name == request.Name && snapshot.Time < info.EarliestTime {
+			return status.Errorf(codes.PermissionDenied,
+				"snapshot %q is older than the retention, so deleting it destroys that instant; ask an administrator", request.Name)
+		}
+	}
+	return err
+}
+
+func formatSnapshot(snapshot volume.Snapshot) *varvev1.Snapshot {
+	return &varvev1.Snapshot{Volume: snapshot.Volume, Name: snapshot.Name, Time: FormatTimestamp(snapshot.Time), SizeBytes: snapshot.SizeBytes}
+}

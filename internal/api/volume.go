@@ -1,0 +1,126 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+var errReleaseDenied = status.Error(codes.PermissionDenied, "releasing a hold lets history expire; ask an administrator")
+
+type volumeService struct {
+	varvev1.UnimplementedVolumeServiceServer
+	Config
+}
+
+func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.CreateVolumeRequest) (*varvev1.Volume, error) {
+	retention, err := parseRetention(request.Retention)
+	if err != nil {
+		return nil, err
+	}
+	return formatVolumeResult(s.Volumes.Create(ctx, volume.CreateRequest{
+		Name: request.Name, SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels,
+	}))
+}
+
+func (s *volumeService) GetVolume(ctx context.Context, request *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.Get(ctx, request.Name))
+}
+
+func (s *volumeService) ListVolumes(ctx context.Context, request *varvev1.ListVolumesRequest) (*varvev1.ListVolumesResponse, error) {
+	selector, err := labels.ParseSelector(request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	volumes, err := s.Volumes.List(ctx, volume.ListRequest{IncludeDeleted: request.IncludeDeleted})
+	if err != nil {
+		return nil, err
+	}
+	volumes = slices.DeleteFunc(volumes, func(info volume.Info) bool { return !selector.Matches(info.Labels) })
+	page, nextToken := selectPage(volumes, func(info volume.Info) string { return info.Name }, request.PageToken)
+	response := &varvev1.ListVolumesResponse{NextPageToken: nextToken}
+	for _, info := range page {
+		response.Volumes = append(response.Volumes, formatVolume(info))
+	}
+	return response, nil
+}
+
+func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolumeRequest) (*varvev1.RestoreVolumeResponse, error) {
+	precondition, err := parsePrecondition(request.Precondition)
+	if err != nil {
+		return nil, err
+	}
+	results, err := s.Volumes.Restore(ctx, volume.RestoreRequest{
+		Names: []string{request.Name}, To: parseInstant(request.To), Force: request.Force, DryRun: request.DryRun,
+		Preconditions: map[string]volume.Precondition{request.Name: precondition},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &varvev1.RestoreVolumeResponse{
+		RestoredTo: FormatTimestamp(results[0].RestoredTo), UndoTime: FormatTimestamp(results[0].UndoTime),
+	}, nil
+}
+
+func (s *volumeService) CloneVolume(ctx context.Context, request *varvev1.CloneVolumeRequest) (*varvev1.Volume, error) {
+	retention, err := parseRetention(request.Retention)
+	if err != nil {
+		return nil, err
+	}
+	return formatVolumeResult(s.Volumes.Clone(ctx, volume.CloneRequest{
+		Source: request.Source, Name: request.Name, At: parseInstant(request.At),
+		SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels,
+	}))
+}
+
+func (s *volumeService) ResizeVolume(ctx context.Context, request *varvev1.ResizeVolumeRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.Resize(ctx, request.Name, request.SizeBytes))
+}
+
+func (s *volumeService) DeleteVolume(ctx context.Context, request *varvev1.DeleteVolumeRequest) (*varvev1.Volume, error) {
+	precondition, err := parsePrecondition(request.Precondition)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Volumes.Delete(ctx, volume.DeleteRequest{Name: request.Name, Force: request.Force, Precondition: precondition}); err != nil {
+		return nil, err
+	}
+	return formatVolumeResult(s.Volumes.Get(ctx, request.Name))
+}
+
+func (s *volumeService) UndeleteVolume(ctx context.Context, request *varvev1.UndeleteVolumeRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.Undelete(ctx, request.Name))
+}
+
+func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeVolumeRequest) (*emptypb.Empty, error) {
+	return &emptypb.Empty{}, s.Volumes.Purge(ctx, request.Name)
+}
+
+func (s *volumeService) SetRetention(ctx context.Context, request *varvev1.SetRetentionRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.SetRetention(ctx, request.Name, request.Retention.AsDuration(), isAdministrator(ctx)))
+}
+
+func (s *volumeService) SetHold(ctx context.Context, request *varvev1.SetHoldRequest) (*varvev1.Volume, error) {
+	if !request.Hold && !isAdministrator(ctx) {
+		return nil, errReleaseDenied
+	}
+	return formatVolumeResult(s.Volumes.SetHold(ctx, request.Name, request.Hold))
+}
+
+func (s *volumeService) SetClusterHold(ctx context.Context, request *varvev1.SetClusterHoldRequest) (*emptypb.Empty, error) {
+	if !request.Hold && !isAdministrator(ctx) {
+		return nil, errReleaseDenied
+	}
+	return &emptypb.Empty{}, s.Volumes.SetClusterHold(ctx, request.Hold)
+}
+
+func (s *volumeService) UpdateLabels(ctx context.Context, request *varvev1.UpdateLabelsRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.SetLabels(ctx, request.Name, request.Set, request.Remove))
+}

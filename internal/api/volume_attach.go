@@ -1,0 +1,105 @@
+package api
+
+import (
+	"context"
+	"net"
+	"strings"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.AttachVolumeRequest) (*varvev1.Attachment, error) {
+	precondition, err := parsePrecondition(request.Precondition)
+	if err != nil {
+		return nil, err
+	}
+	node, err := s.selectNode(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	var attachment volume.Attachment
+	if request.At != nil {
+		attachment, err = s.Volumes.AttachAt(ctx, volume.AttachAtRequest{
+			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At),
+		})
+	} else {
+		attachment, err = s.Volumes.Attach(ctx, volume.AttachRequest{
+			Name: request.Name, Node: node, Device: request.Device, Force: request.Force, Precondition: precondition,
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &varvev1.Attachment{
+		NbdUri: attachment.URI, Node: string(attachment.Node), Epoch: uint64(attachment.Epoch),
+		Id: attachment.ID.String(), ViewTime: FormatTimestamp(attachment.Time),
+	}
+	if attachment.Device != "" {
+		response.Device = &attachment.Device
+	}
+	return response, nil
+}
+
+// selectNode prefers a node on the caller's machine, because only there is the
+// Unix socket of any use. The empty name leaves the choice to the volume manager.
+func (s *volumeService) selectNode(ctx context.Context, request *varvev1.AttachVolumeRequest) (id.Node, error) {
+	if request.Node != "" {
+		return id.Node(request.Node), nil
+	}
+	info, err := s.Volumes.Get(ctx, request.Name)
+	if err != nil {
+		return "", err
+	}
+	callerIP := getHost(getCaller(ctx).address)
+	var selected id.Node
+	for _, node := range s.Members.GetSnapshot().ListNodes() {
+		host := getHost(node.Address)
+		if !node.Up || node.State != membership.Active || host != callerIP && !strings.EqualFold(host, request.ClientHost) {
+			continue
+		}
+		if node.Name == info.AttachedNode && !request.Force && request.At == nil {
+			return node.Name, nil
+		}
+		if selected == "" || node.Name == s.Endpoint.GetSelf() {
+			selected = node.Name
+		}
+	}
+	return selected, nil
+}
+
+func getHost(address string) string {
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return address
+}
+
+func (s *volumeService) DetachVolume(ctx context.Context, request *varvev1.DetachVolumeRequest) (*varvev1.Volume, error) {
+	precondition, err := parsePrecondition(request.Precondition)
+	if err != nil {
+		return nil, err
+	}
+	if request.Views {
+		err = s.detachViews(ctx, request.Name, id.Node(request.Node))
+	} else {
+		err = s.Volumes.Detach(ctx, volume.DetachRequest{Name: request.Name, Node: id.Node(request.Node), Precondition: precondition})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return formatVolumeResult(s.Volumes.Get(ctx, request.Name))
+}
+
+// detachViews ends the read-only views of a volume on node or, if that is empty, on all nodes.
+func (s *volumeService) detachViews(ctx context.Context, name string, node id.Node) error {
+	views, err := s.Volumes.ListViews(ctx, name)
+	for _, view := range views {
+		if err == nil && (node == "" || view.Node == node) {
+			err = s.Volumes.DetachView(ctx, name, view.ID)
+		}
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/units"
+)
+
+const timeHelp = `TIME is RFC 3339 with "T" or a space (local time if it has no zone), "@" and Unix
+seconds, an age such as "15m ago", or the name of a snapshot.`
+
+// resolveInstant converts a TIME argument for the API, or returns nil if none
+// was given. It fixes an age here, so that a repeated request means the same instant.
+func resolveInstant(ctx context.Context, cluster *client.Client, instant units.Instant) (*varvev1.Instant, error) {
+	switch instant.Kind {
+	case units.InstantSnapshot:
+		return &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: instant.Snapshot}}, nil
+	case units.InstantAbsolute:
+		return newTimeInstant(timestamppb.New(instant.Time)), nil
+	case units.InstantRelative:
+		now, err := readClusterTime(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+		return newTimeInstant(timestamppb.New(now.AsTime().Add(-instant.Age))), nil
+	default:
+		return nil, nil
+	}
+}
+
+// resolveAndReportInstant is resolveInstant for commands whose result does not state the instant.
+func (app *application) resolveAndReportInstant(ctx context.Context, cluster *client.Client, instant units.Instant) (*varvev1.Instant, error) {
+	resolved, err := resolveInstant(ctx, cluster, instant)
+	if resolved.GetTime() != nil {
+		fmt.Fprintln(app.stderr, "Using the instant", formatTime(resolved.GetTime()))
+	}
+	return resolved, err
+}
+
+// resolveTime is resolveInstant with a snapshot of volume replaced by its time.
+func resolveTime(ctx context.Context, cluster *client.Client, volume string, instant units.Instant) (*timestamppb.Timestamp, error) {
+	if instant.Kind == units.InstantSnapshot {
+		time, _, err := findSnapshotTime(ctx, cluster, []string{volume}, instant.Snapshot)
+		return time, err
+	}
+	resolved, err := resolveInstant(ctx, cluster, instant)
+	return resolved.GetTime(), err
+}
+
+// findSnapshotTime returns the one instant that name stands for among the
+// snapshots of volumes, and the set of volumes that have such a snapshot.
+func findSnapshotTime(ctx context.Context, cluster *client.Client, volumes []string, name string) (*timestamppb.Timestamp, map[string]bool, error) {
+	var first *varvev1.Snapshot
+	owners := map[string]bool{}
+	for _, volume := range volumes {
+		snapshots, err := cluster.ListAllSnapshots(ctx, volume)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, snapshot := range snapshots {
+			if snapshot.Name != name {
+				continue
+			}
+			if first != nil && !proto.Equal(first.Time, snapshot.Time) {
+				return nil, nil, fmt.Errorf("snapshot %q is ambiguous: it is %s on volume %q and %s on volume %q; give one of the times",
+					name, formatTime(first.Time), first.Volume, formatTime(snapshot.Time), volume)
+			}
+			first, owners[volume] = snapshot, true
+		}
+	}
+	if first == nil {
+		return nil, nil, fmt.Errorf("%q is neither a time such as 2026-01-01T12:00:00Z nor a snapshot of %.200s; see `varve snapshot list`",
+			name, strings.Join(volumes, ", "))
+	}
+	return first.Time, owners, nil
+}
+
+func readClusterTime(ctx context.Context, cluster *client.Client) (now *timestamppb.Timestamp, err error) {
+	err = retry.UntilSuccess(ctx, func() error {
+		response, err := cluster.Ping(ctx, &varvev1.PingRequest{})
+		if now = response.GetTime(); err == nil && now == nil {
+			return errors.New("cluster time is unknown until a majority of the voters runs; see `varve cluster status`")
+		}
+		return retry.Permanent(err)
+	})
+	return now, err
+}
+
+func newTimeInstant(time *timestamppb.Timestamp) *varvev1.Instant {
+	return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: time}}
+}

@@ -1,0 +1,106 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/node"
+)
+
+func newNodeCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "node", Short: "Run and remove nodes"}
+	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app))
+	return command
+}
+
+func newNodeRunCommand(app *application) *cobra.Command {
+	var options node.Options
+	var level slog.Level
+	command := &cobra.Command{
+		Use:   "run --join FILE --data-dir DIR --advertise HOST:PORT",
+		Short: "Run one node in the foreground",
+		Long: `Run one node in the foreground. The command is the same on every machine. SIGTERM stops
+the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
+		Example: `  varve node run --join join.yaml --data-dir /var/lib/varve --advertise n1:7400
+  varve node run --join join.yaml --data-dir /nvme0/varve --extra-disk /nvme1/varve \
+    --advertise n6:7400 --zone rack-2 --metrics-address 127.0.0.1:9740`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.Normalize(); err != nil {
+				return usageError{err}
+			}
+			// etcd would otherwise send its peer traffic to the proxy in HTTPS_PROXY.
+			if err := os.Setenv("NO_PROXY", "*"); err != nil {
+				return err
+			}
+			reload := make(chan os.Signal, 1)
+			signal.Notify(reload, syscall.SIGHUP)
+			defer signal.Stop(reload)
+			options.Reload, options.Logger = reload, app.newLogger(level)
+			return node.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.JoinPath, "join", "", "join `FILE` from \"cluster init\"")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for this node's data")
+	flags.StringArrayVar(&options.ExtraDisks, "extra-disk", nil, "`DIR` on a further disk for the block pool; may be repeated")
+	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
+	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")
+	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to bind (default: the advertised port)")
+	flags.StringVar((*string)(&options.Name), "name", "", "`NAME` of this node (default: from the advertised address)")
+	flags.StringVar(&options.Zone, "zone", "", "`ZONE` of this machine; copies are spread over zones")
+	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` for /metrics, /healthz and /readyz over HTTP; on loopback also /debug/pprof/")
+	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
+	requireFlags(command, "join", "data-dir", "advertise")
+	return command
+}
+
+func (app *application) newLogger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if app.jsonOutput {
+		return slog.New(slog.NewJSONHandler(app.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(app.stderr, options))
+}
+
+func newNodeRemoveCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node and remove it, or declare its disk destroyed",
+		Long: `Move a node's data to the others and remove it; its process then exits.
+
+--destroyed declares that the node's disk is gone for good. That releases every recovery
+that waits for it, also while the catalog is down. Never start that disk again.`,
+		Example: "  varve node remove n6\n  varve node remove n3 --destroyed",
+		Args:    acceptNames(cobra.ExactArgs(1)),
+	}
+	request := &varvev1.RemoveNodeRequest{}
+	command.Flags().BoolVar(&request.Destroyed, "destroyed", false, "the node's disk is gone for good")
+	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		request.Node = arguments[0]
+		before, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
+		// A node that removes itself exits before it replies, so the repeated request finds no such node.
+		wasMember := slices.ContainsFunc(before.Nodes, func(member *varvev1.NodeStatus) bool { return member.Name == request.Node })
+		if _, err := cluster.RemoveNode(ctx, request); err != nil && (status.Code(err) != codes.NotFound || !wasMember) {
+			return err
+		}
+		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Removed node %s.\n", request.Node) })
+	})
+	return command
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/units"
+)
+
+func newSnapshotCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "snapshot", Short: "Name instants and keep them beyond the retention"}
+	command.AddCommand(newSnapshotCreateCommand(app), newSnapshotListCommand(app), newSnapshotDeleteCommand(app))
+	for _, child := range command.Commands() {
+		child.ValidArgsFunction = app.completeVolumeName
+	}
+	return command
+}
+
+func newSnapshotCreateCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create VOLUME NAME",
+		Short:   "Name an instant and keep it beyond the retention",
+		Long:    "Name an instant and keep it beyond the retention.\n\n" + timeHelp,
+		Example: "  varve snapshot create orders before-upgrade\n  varve snapshot create orders noon --at \"2026-01-01 12:00:00\"",
+		Args:    acceptNames(cobra.ExactArgs(2)),
+	}
+	var at units.Instant
+	addInstantFlag(command, &at, "at", "instant to keep (default: the present)")
+	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		instant, err := resolveInstant(ctx, cluster, at)
+		if err != nil {
+			return err
+		}
+		snapshot, err := cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: arguments[0], Name: arguments[1], At: instant})
+		if err != nil {
+			return err
+		}
+		return app.printResult(snapshot, func(w io.Writer) { printSnapshots(w, snapshot) })
+	})
+	return command
+}
+
+func newSnapshotListCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "list [VOLUME]",
+		Short:   "List the snapshots of one volume or of all",
+		Example: "  varve snapshot list orders",
+		Args:    acceptNames(cobra.MaximumNArgs(1)),
+	}
+	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, optionalVolume []string) error {
+		snapshots, err := cluster.ListAllSnapshots(ctx, strings.Join(optionalVolume, ""))
+		if err != nil {
+			return err
+		}
+		return app.printResult(convertMessages(snapshots), func(w io.Writer) { printSnapshots(w, snapshots...) })
+	})
+	return command
+}
+
+func newSnapshotDeleteCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "delete VOLUME NAME",
+		Short:   "Delete a snapshot; beyond the retention, only an administrator can",
+		Example: "  varve snapshot delete orders before-upgrade",
+		Args:    acceptNames(cobra.ExactArgs(2)),
+	}
+	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		request := &varvev1.DeleteSnapshotRequest{Volume: arguments[0], Name: arguments[1]}
+		if _, err := cluster.DeleteSnapshot(ctx, request); err != nil {
+			return err
+		}
+		return app.printResult(request, func(w io.Writer) {
+			fmt.Fprintf(w, "Deleted snapshot %s of volume %s.\n", request.Name, request.Volume)
+		})
+	})
+	return command
+}
+
+func printSnapshots(w io.Writer, snapshots ...*varvev1.Snapshot) {
+	fmt.Fprintln(w, "VOLUME\tNAME\tTIME\tSIZE")
+	for _, snapshot := range snapshots {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", snapshot.Volume, snapshot.Name, formatTime(snapshot.Time), units.FormatBytes(snapshot.SizeBytes))
+	}
+}

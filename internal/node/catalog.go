@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/clocksync"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/revocation"
+	"github.com/varve-storage/varve/internal/voter"
+)
+
+func (p *process) openCatalog() (err error) {
+	p.voters, err = voter.Open(voter.Config{
+		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath("catalog"), Credential: p.join.Credential,
+		PeerListener:   p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
+		ClientListener: p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
+		Logger:         p.logger, Registerer: p.registry,
+	})
+	if err != nil {
+		return err
+	}
+	client := catalog.Connect(catalog.ClientConfig{
+		ListVoters: p.voters.ListAddresses,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return p.dialService(ctx, address, pki.ServiceCatalogClient)
+		},
+		Logger: p.logger, Registerer: p.registry,
+	})
+	p.addInfallibleCleanup(client.Close)
+	p.catalog = catalog.New(client)
+
+	clocksync.RegisterServer(p.endpoint, clock.System{})
+	p.clock = clocksync.NewTracker(clocksync.Config{
+		Endpoint: p.endpoint, Local: clock.System{}, Logger: p.logger,
+		ListVoters: func() []id.Node { return p.members.GetSnapshot().ListVoters() },
+	})
+	if p.revocations, err = revocation.Open(p.catalog, p.getDataPath("revocations"), p.logger); err != nil {
+		return err
+	}
+	p.members, err = membership.NewAgent(membership.AgentConfig{
+		Self: p.self, Catalog: p.catalog, Directory: p.getDataPath("membership"), Logger: p.logger,
+	})
+	return err
+}
+
+// joinCluster returns once the node is registered and knows cluster time.
+func (p *process) joinCluster(ctx context.Context) error {
+	p.startTask("catalog voter", func(ctx context.Context) error { return p.voters.Run(ctx, p.catalog, p.members) })
+	if err := waitUntilClosed(ctx, p.voters.Ready()); err != nil {
+		return err
+	}
+	if err := waitUntilClosed(ctx, p.followRevocations()); err != nil {
+		return err
+	}
+	p.startTask("membership", p.members.Run)
+	if err := waitUntilClosed(ctx, p.members.Registered()); err != nil {
+		return err
+	}
+	p.startTask("cluster clock", func(ctx context.Context) error {
+		p.clock.Run(ctx)
+		return nil
+	})
+	return p.clock.WaitUntilSynchronized(ctx)
+}
+
+// followRevocations returns a channel that is closed once the list has been read from the catalog.
+func (p *process) followRevocations() <-chan struct{} {
+	loaded := make(chan struct{})
+	markLoaded := sync.OnceFunc(func() { close(loaded) })
+	p.startTask("revocation list", func(ctx context.Context) error {
+		return p.revocations.Run(ctx, func() {
+			p.mux.RefuseRevoked(p.revocations.IsRevoked)
+			markLoaded()
+		})
+	})
+	return loaded
+}

@@ -1,0 +1,183 @@
+// Package node assembles all components into one node process with one TCP port.
+//
+// Invariants:
+//   - One process at a time uses a data directory, and only under the cluster and
+//     node name that first used it.
+//   - The API answers from the moment the port is open, with or without a catalog quorum.
+//   - No volume runs before the node is registered, its clock is synchronized
+//     and it has the placement table and the revocation list.
+//   - Components stop in the reverse order of their start, except that the API stops first.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clocksync"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/revocation"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/voter"
+)
+
+// Options configures a node. JoinPath, DataDirectory and AdvertiseAddress are required.
+type Options struct {
+	JoinPath string
+	// DataDirectory holds the write log, the catalog replica and a share of the block pool.
+	DataDirectory string
+	// ExtraDisks are directories on further disks, for the block pool alone.
+	ExtraDisks []string
+	// CapacityBytes limits the block pool. With zero, only the file systems do.
+	CapacityBytes    uint64
+	AdvertiseAddress string
+	// ListenAddress defaults to the advertised port: on all interfaces, unless the advertised host is loopback.
+	ListenAddress string
+	// Name defaults to config.DeriveNodeName.
+	Name id.Node
+	Zone string
+	// MetricsAddress serves metrics and health over plain HTTP, and pprof if it is loopback. Empty serves none.
+	MetricsAddress string
+	// RuntimeDirectory holds the NBD sockets. It defaults to /tmp/varve-UID.
+	RuntimeDirectory string
+	// Reload makes the node read its credential from JoinPath again.
+	Reload <-chan os.Signal
+	Logger *slog.Logger
+}
+
+// process is one run of a node.
+type process struct {
+	lifecycle
+	options   Options
+	join      config.Join
+	self      membership.Node
+	logger    *slog.Logger
+	registry  *prometheus.Registry
+	isStarted atomic.Bool
+
+	credential atomic.Pointer[loadedCredential]
+	mux        *transport.Mux
+	endpoint   *transport.Endpoint
+
+	voters      *voter.Service
+	catalog     *catalog.Catalog
+	members     *membership.Agent
+	clock       *clocksync.Tracker
+	revocations *revocation.List
+
+	blocks     *blockstore.Store
+	tables     *placement.Cache
+	poolServer *pool.Server
+	pool       *pool.Client
+	index      *timeindex.Store
+	exporter   *exporter
+	volumes    *volume.Manager
+}
+
+// Run runs a node until ctx ends, the node is removed from the cluster, or a
+// component fails. Only the last is an error.
+func Run(ctx context.Context, options Options) error {
+	p, err := newProcess(options)
+	if err != nil {
+		return err
+	}
+	runCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	p.fail = fail
+	if err := p.openComponents(); err != nil {
+		return errors.Join(err, p.runCleanups())
+	}
+	stopAPI := p.startAPI()
+	if err := p.startComponents(runCtx); err != nil {
+		fail(err)
+	}
+	<-runCtx.Done()
+
+	cause := context.Cause(runCtx)
+	p.logger.Info("node is stopping", "cause", cause)
+	if errors.Is(cause, context.Cause(ctx)) || errors.Is(cause, membership.ErrRemoved) {
+		cause = nil
+	}
+	p.isStarted.Store(false)
+	stopAPI()
+	return errors.Join(cause, p.runCleanups())
+}
+
+func newProcess(options Options) (*process, error) {
+	if err := options.Normalize(); err != nil {
+		return nil, err
+	}
+	join, err := config.LoadJoin(options.JoinPath)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{
+		options:  options,
+		join:     join,
+		self:     membership.Node{Name: options.Name, Address: options.AdvertiseAddress, Zone: options.Zone, Boot: id.NewRandom[id.Boot]()},
+		logger:   cmp.Or(options.Logger, slog.Default()).With("node", options.Name),
+		registry: prometheus.NewRegistry(),
+	}
+	return p, p.installCredential(join.Credential)
+}
+
+// Normalize validates the addresses and names, and fills in their defaults.
+func (o *Options) Normalize() (err error) {
+	if o.AdvertiseAddress, err = config.NormalizeAddress(o.AdvertiseAddress); err != nil {
+		return err
+	}
+	o.ListenAddress = cmp.Or(o.ListenAddress, deriveListenAddress(o.AdvertiseAddress))
+	o.Name = cmp.Or(o.Name, config.DeriveNodeName(o.AdvertiseAddress))
+	if o.Zone != "" {
+		err = id.ValidateName(o.Zone)
+	}
+	return errors.Join(id.ValidateName(string(o.Name)), err)
+}
+
+// openComponents constructs everything from local state. It waits for no other node.
+func (p *process) openComponents() error {
+	for _, open := range []func() error{
+		p.claimDirectories,
+		p.openNetwork,
+		p.openMonitoring,
+		p.openBlockStore,
+		p.openCatalog,
+		p.openPool,
+		p.openVolumes,
+	} {
+		if err := open(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startComponents joins the cluster, and waits as long as that takes.
+func (p *process) startComponents(ctx context.Context) error {
+	p.logger.Info("node is joining", "cluster", p.join.Cluster, "address", p.self.Address, "version", version.Get(), "boot", p.self.Boot)
+	p.startNetwork()
+	if err := p.joinCluster(ctx); err != nil {
+		return err
+	}
+	if err := p.startPool(ctx); err != nil {
+		return err
+	}
+	p.startVolumes()
+	p.isStarted.Store(true)
+	p.logger.Info("node is ready")
+	return nil
+}

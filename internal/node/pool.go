@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+const poolDirectoryName = "pool"
+
+func (p *process) openBlockStore() (err error) {
+	directories := []string{p.getDataPath(poolDirectoryName)}
+	for _, disk := range p.options.ExtraDisks {
+		directories = append(directories, filepath.Join(disk, poolDirectoryName))
+	}
+	p.blocks, err = blockstore.Open(blockstore.Config{
+		Directories: directories, CapacityBytes: p.options.CapacityBytes, Logger: p.logger, Registerer: p.registry,
+	})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(p.blocks.Close)
+	p.self.CapacityBytes = p.blocks.GetUsage().CapacityBytes
+	return nil
+}
+
+func (p *process) openPool() error {
+	p.tables = placement.NewCache(placement.CacheConfig{Catalog: p.catalog, Logger: p.logger})
+	p.poolServer = pool.NewServer(pool.ServerConfig{
+		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables,
+	})
+	p.addInfallibleCleanup(p.poolServer.Close)
+	p.pool = pool.NewClient(pool.ClientConfig{
+		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,
+		Logger: p.logger, Registerer: p.registry,
+	})
+	return nil
+}
+
+// startPool returns once the node has a placement table.
+func (p *process) startPool(ctx context.Context) error {
+	p.startTask("placement cache", p.tables.Run)
+	p.startTask("placement controller", placement.NewController(placement.ControllerConfig{
+		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,
+		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), Logger: p.logger,
+		GetDownTimeout: func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
+	}).Run)
+	p.startTask("pool client", p.pool.Run)
+	_, err := p.tables.WaitForVersion(ctx, 1)
+	return err
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.RemoveNodeRequest) (*emptypb.Empty, error) {
+	remove := s.drainNode
+	if request.Destroyed {
+		remove = s.declareDestroyed
+	}
+	err := remove(ctx, id.Node(request.Node))
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, api.NewUnknownNodeError(id.Node(request.Node))
+	}
+	return &emptypb.Empty{}, err
+}
+
+// declareDestroyed keeps the node's record, because recoveries read its state.
+func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) error {
+	members := s.members.GetSnapshot()
+	node, isListed := members.GetNode(name)
+	if name == s.self.Name || isListed && len(s.collectReports(ctx, []membership.Node{node})) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "node %s is running; stop it first, or drain it by leaving out --destroyed", name)
+	}
+	if err := s.voters.DeclareDestroyed(ctx, name, members); err != nil {
+		return err
+	}
+	if isListed && s.probeCatalog() {
+		return s.members.MarkDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
+	}
+	return nil // The next catalog leader changes the record.
+}
+
+// drainNode returns once the node holds no blocks, no log and no vote, and is no member.
+func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
+	if !s.IsStarted() {
+		return status.Errorf(codes.Unavailable, "node %s is starting", s.self.Name)
+	}
+	if err := checkRemovable(s.members.GetSnapshot(), name); err != nil {
+		return err
+	}
+	attached, err := s.catalog.ListAttachments(ctx, name)
+	if err != nil {
+		return err
+	}
+	if len(attached) > 0 {
+		return status.Errorf(codes.FailedPrecondition,
+			"node %s has %d attached volumes, among them %q; detach them or attach them elsewhere first", name, len(attached), attached[0].Name)
+	}
+	if err := s.members.SetState(ctx, name, membership.Draining); err != nil {
+		return err
+	}
+	if err := s.tables.WaitUntilDelisted(ctx, name); err != nil {
+		return err
+	}
+	return retry.UntilSuccess(ctx, func() error {
+		if err := s.checkHoldsNoLog(ctx, name); err != nil {
+			return err
+		}
+		return s.members.RemoveNode(ctx, name)
+	})
+}
+
+func checkRemovable(members *membership.Snapshot, name id.Node) error {
+	if _, exists := members.GetNode(name); !exists {
+		return catalog.ErrNotFound
+	}
+	remainingCount := 0
+	for _, node := range members.ListNodes() {
+		if node.Name != name && node.Up && node.State == membership.Active {
+			remainingCount++
+		}
+	}
+	if remainingCount < config.VoterCount {
+		return status.Errorf(codes.FailedPrecondition,
+			"removing %s would leave %d running nodes, but surviving the loss of two takes %d; add a node first, or pass --destroyed if its disk is gone",
+			name, remainingCount, config.VoterCount)
+	}
+	return nil
+}
+
+// checkHoldsNoLog returns an error while the node is a member of any log segment.
+func (s *clusterService) checkHoldsNoLog(ctx context.Context, name id.Node) error {
+	volumes, err := s.catalog.ListVolumes(ctx)
+	for _, volume := range volumes {
+		for _, segment := range volume.Segments {
+			if slices.ContainsFunc(segment.Members, func(member catalog.Member) bool { return member.Node == name }) {
+				return fmt.Errorf("node %s still holds the log of volume %s", name, volume.Name)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/version"
+)
+
+// reportTimeout is the silence after which a status counts a node as down.
+const reportTimeout = 1500 * time.Millisecond
+
+var reportMethod = transport.Method{Code: 0x0701, Lane: transport.LaneRead, Name: "node.report"}
+
+// report is what one node knows about itself, without the catalog.
+type report struct {
+	Version                                string
+	IsStarted                              bool
+	CapacityBytes, FileBytes, ContentBytes uint64
+	ExportCount, ConnectionCount           int
+	CPUSeconds                             float64
+	ResidentBytes                          int
+	CredentialSerial                       string
+	CredentialExpiry                       clock.Timestamp
+	Waits                                  []recoveryWait
+	// Problems make the cluster unhealthy; Warnings do not.
+	Problems, Warnings []string
+}
+
+type recoveryWait struct {
+	Volume string
+	Nodes  []id.Node
+}
+
+func (p *process) serveReports() {
+	transport.HandleTyped(p.endpoint, reportMethod, func(context.Context, id.Node, struct{}) (report, error) {
+		return p.buildReport(), nil
+	})
+}
+
+func (p *process) collectReports(ctx context.Context, nodes []membership.Node) map[id.Node]report {
+	return api.CallNodes[struct{}, report](ctx, p.endpoint, nodes, reportMethod, struct{}{}, reportTimeout)
+}
+
+func (p *process) buildReport() report {
+	identity := p.credential.Load().identity
+	result := report{
+		Version: version.Get(), IsStarted: p.isStarted.Load(),
+		ExportCount: p.exporter.countExports(), ConnectionCount: p.endpoint.CountConnections(),
+		CredentialSerial: identity.Serial, CredentialExpiry: clock.FromTime(identity.NotAfter),
+	}
+	if identity.ExpiresSoon(time.Now()) {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"the node credential expires at %s; renew it with `varve credential rotate --join`", identity.NotAfter.Format(time.RFC3339)))
+	}
+	p.reportBlockStore(&result)
+	if err := reportResourceUsage(&result); err != nil {
+		p.logger.Debug("cannot read the resource usage of the process", "error", err)
+	}
+	return result
+}
+
+func (p *process) reportBlockStore(result *report) {
+	usage := p.blocks.GetUsage()
+	result.CapacityBytes, result.FileBytes, result.ContentBytes = usage.CapacityBytes, usage.FileBytes, usage.ContentBytes
+	if usage.Failure != "" {
+		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)
+	}
+	for _, disk := range usage.Disks {
+		if disk.Failure != "" {
+			result.Warnings = append(result.Warnings, fmt.Sprintf("disk %s has failed: %s", disk.Directory, disk.Failure))
+		}
+	}
+	const advice = "add nodes or disks, or run `varve cluster gc`"
+	if usage.Full {
+		result.Warnings = append(result.Warnings, "the block store is full; "+advice)
+	} else if usage.NearlyFull {
+		result.Warnings = append(result.Warnings,
+			fmt.Sprintf("the block store is nearly full, with %s left; %s", units.FormatBytes(usage.AvailableBytes), advice))
+	}
+}
+
+func reportResourceUsage(result *report) error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	statistics, err := self.Stat()
+	result.CPUSeconds, result.ResidentBytes = statistics.CPUTime(), statistics.ResidentMemory()
+	return err
+}
+
+func (s *clusterService) ListCredentialHolders(ctx context.Context, serial string) []id.Node {
+	var holders []id.Node
+	for name, report := range s.collectReports(ctx, s.members.GetSnapshot().ListNodes()) {
+		if report.CredentialSerial == serial {
+			holders = append(holders, name)
+		}
+	}
+	slices.Sort(holders)
+	return holders
+}

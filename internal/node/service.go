@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/pki"
+)
+
+// catalogProbeTimeout is how long a ping waits for a catalog quorum.
+const catalogProbeTimeout = 500 * time.Millisecond
+
+// clusterService implements the API methods that span several components. It is an api.Node.
+type clusterService struct {
+	varvev1.UnimplementedClusterServiceServer
+	*process
+	catalogProbe singleflight.Group
+}
+
+func (p *process) startAPI() (stop func()) {
+	auditLog := audit.NewLog(p.getDataPath("audit"), p.logger)
+	p.addCleanup(auditLog.Close)
+	server := api.NewServer(api.Config{
+		Node: &clusterService{process: p}, Volumes: p.volumes, Pool: p.pool, Members: p.members, Endpoint: p.endpoint,
+		Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
+	})
+	p.serveReports()
+	listener := p.mux.Listen(pki.ServiceAPI)
+	return p.startTask("API server", func(ctx context.Context) error { return server.Run(ctx, listener) })
+}
+
+func (s *clusterService) IsStarted() bool { return s.isStarted.Load() }
+
+func (s *clusterService) Ping(context.Context, *varvev1.PingRequest) (*varvev1.PingResponse, error) {
+	response := &varvev1.PingResponse{Node: string(s.self.Name)}
+	if s.IsStarted() {
+		response.Ready = s.probeCatalog()
+		response.Time = api.FormatTimestamp(s.clock.ReadInterval().Earliest)
+	}
+	return response, nil
+}
+
+// probeCatalog reports whether a linearizable read succeeds. Concurrent callers share one read.
+func (s *clusterService) probeCatalog() bool {
+	_, err, _ := s.catalogProbe.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), catalogProbeTimeout)
+		defer cancel()
+		return s.catalog.GetGCState(ctx)
+	})
+	return err == nil
+}

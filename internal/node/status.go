@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/voter"
+)
+
+const (
+	// volumeHealthTimeout bounds the read of all volume records.
+	volumeHealthTimeout = 5 * time.Second
+	// maxFindingCount bounds each of the lists of problems and warnings.
+	maxFindingCount = 100
+)
+
+// observation is everything that a cluster status is computed from.
+type observation struct {
+	self    id.Node
+	nodes   []membership.Node
+	reports map[id.Node]report
+	voters  voter.Status
+	// volumes is nil if the catalog could not be read.
+	volumes *volume.Health
+	// table is nil until this node has read one.
+	table *placement.Table
+}
+
+func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
+	status := s.observeCluster(ctx).computeStatus()
+	status.Cluster = s.join.Cluster
+	return status, nil
+}
+
+func (s *clusterService) observeCluster(ctx context.Context) *observation {
+	members := s.members.GetSnapshot()
+	o := &observation{self: s.self.Name, nodes: members.ListNodes(), table: s.tables.GetTable()}
+	if _, isListed := members.GetNode(s.self.Name); !isListed {
+		self := s.self
+		self.Voter = slices.Contains(s.voters.ListAddresses(), self.Address)
+		o.nodes = append(o.nodes, self)
+	}
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	queries.Go(func() { o.reports = s.collectReports(ctx, o.nodes) })
+	queries.Go(func() {
+		if o.voters = s.voters.GetStatus(ctx); !o.voters.Available {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
+		defer cancel()
+		if health, err := s.volumes.GetHealth(ctx); err == nil {
+			o.volumes = &health
+		} else {
+			o.voters.Message = err.Error()
+		}
+	})
+	return o
+}
+
+// computeStatus reports as a problem whatever it cannot show to be intact.
+func (o *observation) computeStatus() *varvev1.ClusterStatus {
+	status := &varvev1.ClusterStatus{}
+	o.addCatalogStatus(status)
+	for _, node := range o.nodes {
+		o.addNodeStatus(status, node)
+	}
+	o.addPoolStatus(status)
+	o.addVolumeStatus(status)
+	status.Healthy = len(status.Problems) == 0
+	status.Problems, status.Warnings = truncateFindings(status.Problems), truncateFindings(status.Warnings)
+	return status
+}
+
+func (o *observation) addCatalogStatus(status *varvev1.ClusterStatus) {
+	if status.CatalogAvailable = o.volumes != nil; status.CatalogAvailable {
+		return
+	}
+	addFinding(&status.Problems, "the catalog is unavailable: %s", o.voters.Message)
+	if len(o.voters.WaitingFor) > 0 {
+		status.WaitingRecoveries = append(status.WaitingRecoveries,
+			&varvev1.RecoveryWait{Subject: "catalog", Node: string(o.self), WaitingFor: o.voters.WaitingFor})
+	}
+}
+
+func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membership.Node) {
+	report, hasAnswered := o.reports[node.Name]
+	state := getNodeState(node, report, hasAnswered)
+	status.Nodes = append(status.Nodes, &varvev1.NodeStatus{
+		Name: string(node.Name), State: state, Address: node.Address, Zone: node.Zone, Voter: node.Voter,
+		Version: report.Version, CapacityBytes: report.CapacityBytes, PhysicalBytes: report.FileBytes,
+		AttachedVolumeCount: uint64(report.ExportCount), ConnectionCount: uint64(report.ConnectionCount),
+		CpuSeconds: report.CPUSeconds, ResidentBytes: uint64(report.ResidentBytes),
+		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry),
+	})
+	status.PhysicalBytes += report.FileBytes
+	switch {
+	case node.Up && !report.IsStarted:
+		// Membership has not noticed yet, so the health of the logs is out of date.
+		addFinding(&status.Problems, "node %s is %s", node.Name, state)
+	case state == stateDown:
+		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s`", node.Name, node.Name)
+	}
+	for _, problem := range report.Problems {
+		addFinding(&status.Problems, "node %s: %s", node.Name, problem)
+	}
+	for _, warning := range report.Warnings {
+		addFinding(&status.Warnings, "node %s: %s", node.Name, warning)
+	}
+	for _, wait := range report.Waits {
+		awaited := api.FormatNodes(wait.Nodes)
+		status.WaitingRecoveries = append(status.WaitingRecoveries,
+			&varvev1.RecoveryWait{Subject: "volume " + wait.Volume, Node: string(node.Name), WaitingFor: awaited})
+		addFinding(&status.Problems, "volume %s: recovery waits for %s; start each, or run `varve node remove NODE --destroyed` if its disk is gone",
+			wait.Volume, strings.Join(awaited, ", "))
+	}
+}
+
+// The values of NodeStatus.State.
+const (
+	stateUp        = "up"
+	stateStarting  = "starting"
+	stateDown      = "down"
+	stateDraining  = "draining"
+	stateDestroyed = "destroyed"
+)
+
+func getNodeState(node membership.Node, report report, hasAnswered bool) string {
+	switch {
+	case node.State == membership.Destroyed:
+		return stateDestroyed
+	case !hasAnswered:
+		return stateDown
+	case !report.IsStarted:
+		return stateStarting
+	case node.State == membership.Draining:
+		return stateDraining
+	default:
+		return stateUp
+	}
+}
+
+func (o *observation) addPoolStatus(status *varvev1.ClusterStatus) {
+	if o.table == nil {
+		addFinding(&status.Problems, "the state of the block pool is unknown, because node %s has no placement table yet", o.self)
+		return
+	}
+	ownedCounts := make([]int, len(o.table.GetNodes()))
+	for partition := range o.table.GetPartitionCount() {
+		for _, owner := range o.table.GetOwners(id.Partition(partition)) {
+			ownedCounts[owner]++
+		}
+	}
+	var contentBytes uint64
+	var reachableCopyCount int
+	for index, owner := range o.table.GetNodes() {
+		if report := o.reports[owner.Name]; report.IsStarted {
+			contentBytes += report.ContentBytes
+			reachableCopyCount += ownedCounts[index]
+		} else if ownedCounts[index] > 0 {
+			addFinding(&status.Problems, "the copies of %d partitions on node %s are unavailable", ownedCounts[index], owner.Name)
+		}
+	}
+	// Exact when every block is on its three owners alone, and otherwise an estimate.
+	copiesPerBlock := float64(max(reachableCopyCount, 1)) / float64(o.table.GetPartitionCount())
+	status.UniqueBytes = uint64(float64(contentBytes) / copiesPerBlock)
+}
+
+func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {
+	if o.volumes == nil {
+		return
+	}
+	status.VolumeCount, status.LogicalBytes = uint64(o.volumes.VolumeCount), o.volumes.LogicalBytes
+	for _, problem := range o.volumes.Problems {
+		addFinding(&status.Problems, "volume %s: %s (%s)", problem.Volume, problem.Description, strings.Join(api.FormatNodes(problem.Nodes), ", "))
+	}
+	if o.volumes.ClusterHold {
+		addFinding(&status.Warnings, "the cluster is on hold, so no history expires; end that with `varve cluster hold --release`")
+	}
+}
+
+func addFinding(findings *[]string, format string, arguments ...any) {
+	*findings = append(*findings, fmt.Sprintf(format, arguments...))
+}
+
+func truncateFindings(findings []string) []string {
+	if len(findings) <= maxFindingCount {
+		return findings
+	}
+	return append(findings[:maxFindingCount], fmt.Sprintf("and %d more", len(findings)-maxFindingCount))
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// finalDestageTimeout bounds a graceful stop. What is not destaged by then stays in the write log.
+const finalDestageTimeout = 3 * time.Second
+
+func (p *process) openVolumes() error {
+	socketDirectory, err := createSocketDirectory(p.options.RuntimeDirectory, p.options.DataDirectory)
+	if err != nil {
+		return err
+	}
+	p.exporter = newExporter(socketDirectory, nbd.NewMetrics(p.registry), p.logger)
+	p.addCleanup(p.exporter.Close)
+	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
+	p.volumes = volume.NewManager(volume.Config{
+		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint,
+		Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter,
+		Logger: p.logger, Registerer: p.registry,
+	})
+	return nil
+}
+
+func (p *process) startVolumes() {
+	p.startTask("volumes", p.volumes.Run)
+	p.addInfallibleCleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), finalDestageTimeout)
+		defer cancel()
+		if err := p.volumes.Close(ctx); err != nil {
+			p.logger.Warn("volumes were not closed; their logs will be recovered", "error", err)
+		}
+	})
+	// This runs before the cleanup above, so clients see a closed socket and never an I/O error.
+	p.addCleanup(p.exporter.Close)
+}
