@@ -18,13 +18,25 @@ const (
 	noTimeout      = "0"
 )
 
+func addTimeoutFlag(command *cobra.Command, timeout *time.Duration, defaultText string) {
+	addDurationFlag(command, timeout, "timeout", defaultText, "fail after this long; 0 waits without limit")
+}
+
+// applyTimeout is context.WithTimeout, except that a timeout of 0 sets no deadline.
+func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
 // clientAction is the body of a command that calls a cluster. ctx ends at the timeout.
 type clientAction func(ctx context.Context, cluster *client.Client, arguments []string) error
 
 // setClientAction gives command a --timeout flag and makes it run action against the selected cluster.
 func (app *application) setClientAction(command *cobra.Command, timeoutDefault string, action clientAction) {
 	var timeout time.Duration
-	addDurationFlag(command, &timeout, "timeout", timeoutDefault, "fail after this long; 0 waits without limit")
+	addTimeoutFlag(command, &timeout, timeoutDefault)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return app.runClientAction(command.Context(), timeout, arguments, action)
 	}
@@ -43,11 +55,8 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 		fmt.Fprintf(app.stderr, "Warning: the credential in %s expires at %s; an administrator renews it with `varve credential rotate`\n",
 			app.configPath, identity.NotAfter.Format(time.RFC3339))
 	}
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
+	ctx, cancel := applyTimeout(ctx, timeout)
+	defer cancel()
 	return errors.Join(action(ctx, cluster, arguments), cluster.Close())
 }
 

@@ -77,6 +77,9 @@ func newRootCommand(app *application) *cobra.Command {
 		newClusterCommand(app),
 		newNodeCommand(app),
 		newCredentialCommand(app),
+		newDevCommand(app),
+		newBenchCommand(app),
+		newDemoCommand(app),
 		newVersionCommand(app),
 	)
 	return root

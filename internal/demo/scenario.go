@@ -37,7 +37,8 @@ type scenario struct {
 	environment *devcluster.Environment
 	cluster     *client.Client
 	export      *nbd.Client
-	socketPaths []string
+	// runtimeDirectory holds the NBD sockets. It ignores TMPDIR, because a socket path has at most 107 bytes.
+	runtimeDirectory string
 
 	original, encrypted []byte
 	beforeOverwrite     time.Time
@@ -63,7 +64,11 @@ func (s *scenario) startCluster(ctx context.Context) (err error) {
 	if s.directory, err = os.MkdirTemp("", "varve-demo-"); err != nil {
 		return err
 	}
-	if s.environment, err = devcluster.Prepare(s.directory, devcluster.Options{}); err != nil {
+	if s.runtimeDirectory, err = os.MkdirTemp("/tmp", "varve-demo-sockets-"); err != nil {
+		return err
+	}
+	options := devcluster.Options{NodeArguments: []string{"--runtime-dir", s.runtimeDirectory}}
+	if s.environment, err = devcluster.Prepare(s.directory, options); err != nil {
 		return err
 	}
 	if err := s.environment.StartAll(ctx, devcluster.Launcher{Executable: s.executable}); err != nil {
@@ -85,9 +90,7 @@ func (s *scenario) removeCluster(ctx context.Context) error {
 	if s.environment != nil {
 		failures = append(failures, s.environment.KillAll(ctx))
 	}
-	for _, path := range append(s.socketPaths, s.directory) { // A killed node cannot remove its sockets.
-		failures = append(failures, os.RemoveAll(path))
-	}
+	failures = append(failures, os.RemoveAll(s.directory), os.RemoveAll(s.runtimeDirectory))
 	return errors.Join(failures...)
 }
 
@@ -110,11 +113,6 @@ func (s *scenario) attachVolume(ctx context.Context, node string) error {
 	if err := errors.Join(err, s.closeExport()); err != nil {
 		return err
 	}
-	socketPath, _, err := nbd.ParseURI(attachment.NbdUri)
-	if err != nil {
-		return err
-	}
-	s.socketPaths = append(s.socketPaths, socketPath)
 	s.export, err = nbd.Dial(ctx, attachment.NbdUri)
 	return err
 }
