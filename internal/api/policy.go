@@ -57,6 +57,9 @@ var policy = map[string]methodRule{
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
 	varvev1.SnapshotService_DeleteSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
 
+	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
+	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true},
+
 	varvev1.BlockService_GetBlock_FullMethodName: {roles: administrators, isAudited: true},
 
 	varvev1.SecurityService_ListAuditRecords_FullMethodName: {roles: operators},

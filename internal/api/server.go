@@ -23,6 +23,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
@@ -49,6 +50,7 @@ type Node interface {
 // Config configures a Server.
 type Config struct {
 	Node        Node
+	Catalog     *catalog.Catalog
 	Volumes     *volume.Manager
 	Pool        pool.Reader
 	Members     membership.View
@@ -85,6 +87,7 @@ func NewServer(config Config) *Server {
 	varvev1.RegisterClusterServiceServer(s, config.Node)
 	varvev1.RegisterVolumeServiceServer(s, &volumeService{Config: config})
 	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
+	varvev1.RegisterBackupServiceServer(s, &backupService{Config: config})
 	varvev1.RegisterBlockServiceServer(s, newBlockService(config))
 	varvev1.RegisterSecurityServiceServer(s, newSecurityService(config))
 	return s

@@ -23,6 +23,10 @@ func newClusterCommand(app *application) *cobra.Command {
 		newClusterScrubCommand(app),
 		newClusterHoldCommand(app),
 		newClusterAuditCommand(app),
+		newClusterBackupCommand(app),
+		newClusterReleaseBackupsCommand(app),
+		newClusterSalvageCommand(app),
+		newClusterRestoreCommand(app),
 	)
 	return command
 }

@@ -17,7 +17,7 @@ import (
 
 func (p *process) openCatalog() (err error) {
 	p.voters, err = voter.Open(voter.Config{
-		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath("catalog"), Credential: p.join.Credential,
+		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath(catalogDirectoryName), Credential: p.join.Credential,
 		PeerListener:   p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
 		ClientListener: p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
 		Logger:         p.logger, Registerer: p.registry,

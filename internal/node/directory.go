@@ -53,19 +53,11 @@ func (p *process) claimDirectories() error {
 
 // claimDirectory locks path for the life of the process, and checks or records its identity.
 func (p *process) claimDirectory(path string, expected directoryIdentity) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	directory, err := os.Open(path)
+	lock, err := lockDirectory(path)
 	if err != nil {
 		return err
 	}
-	p.addCleanup(directory.Close)
-	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		return errors.New("it is in use; stop the node that uses it, or choose another directory")
-	} else if err != nil {
-		return fmt.Errorf("flock: %w", err)
-	}
+	p.addCleanup(lock.Close)
 	var stored directoryIdentity
 	identityPath := filepath.Join(path, identityFileName)
 	if err := catalog.LoadCacheFile(identityPath, &stored, p.logger); err != nil {
@@ -75,6 +67,26 @@ func (p *process) claimDirectory(path string, expected directoryIdentity) error 
 		return catalog.SaveCacheFile(identityPath, expected)
 	}
 	return compareIdentities(stored, expected)
+}
+
+// lockDirectory creates path if necessary, and locks it until the result is closed.
+func lockDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	switch err = unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
+	case err == nil:
+		return directory, nil
+	case errors.Is(err, unix.EWOULDBLOCK):
+		err = errors.New("it is in use; stop the node that uses it, or choose another directory")
+	default:
+		err = fmt.Errorf("flock: %w", err)
+	}
+	return nil, errors.Join(err, directory.Close())
 }
 
 func compareIdentities(stored, expected directoryIdentity) error {

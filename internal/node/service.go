@@ -27,7 +27,7 @@ func (p *process) startAPI() (stop func()) {
 	p.addCleanup(auditLog.Close)
 	server := api.NewServer(api.Config{
 		Node: &clusterService{process: p}, Volumes: p.volumes, Pool: p.pool, Members: p.members, Endpoint: p.endpoint,
-		Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
+		Catalog: p.catalog, Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
 	})
 	p.serveReports()
 	listener := p.mux.Listen(pki.ServiceAPI)

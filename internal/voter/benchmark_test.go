@@ -66,7 +66,8 @@ func measureRecovery(b *testing.B, injectFault func(*testCluster) (victims []int
 	b.ReportMetric(float64(longest.Milliseconds()), "max-ms")
 }
 
-// BenchmarkPublish measures concurrent updates of volume records with one open segment.
+// BenchmarkPublish measures concurrent updates of volume records with one open segment,
+// and then the restart of a follower with the resulting database.
 func BenchmarkPublish(b *testing.B) {
 	c := startCluster(b, 5, 5, 0)
 	var remaining atomic.Int64
@@ -84,9 +85,16 @@ func BenchmarkPublish(b *testing.B) {
 		})
 	}
 	require.NoError(b, group.Wait())
+	b.StopTimer()
 	database, err := os.Stat(datadir.ToBackendFileName(filepath.Join(c.settings[0].Directory, replicaDirectoryName)))
 	require.NoError(b, err)
 	b.ReportMetric(float64(database.Size())/(1<<20), "database-MiB")
+	follower := c.listIndexes(c.findLeader())[0]
+	c.killNodes(follower)
+	start := time.Now()
+	c.startNodes(follower)
+	c.waitUntilUp(follower)
+	b.ReportMetric(float64(time.Since(start).Milliseconds()), "rejoin-ms")
 }
 
 // BenchmarkThousandLeases renews 1,000 liveness leases over 1,000 clients. One operation

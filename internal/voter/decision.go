@@ -20,7 +20,7 @@ const (
 	PhaseUnreachable Phase = "unreachable"
 	// PhaseDestroyed is shown for an unreachable node that was declared destroyed.
 	PhaseDestroyed Phase = "destroyed"
-	// PhaseStarting means that the node is still verifying its replica.
+	// PhaseStarting means that the node has not verified its replica yet.
 	PhaseStarting Phase = "starting"
 	// PhaseWaiting means that the node runs no member.
 	PhaseWaiting Phase = "waiting"

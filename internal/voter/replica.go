@@ -43,7 +43,7 @@ const (
 // replaceReplica atomically replaces the replica with the one that build writes.
 func replaceReplica(parent string, incarnation clock.Timestamp, build func(directory string) error) error {
 	partial := filepath.Join(parent, partialDirectoryName)
-	if err := errors.Join(os.RemoveAll(partial), os.MkdirAll(datadir.ToSnapDir(partial), 0o700)); err != nil {
+	if err := errors.Join(completeReplacement(parent), os.RemoveAll(partial), os.MkdirAll(datadir.ToSnapDir(partial), 0o700)); err != nil {
 		return err
 	}
 	if err := build(partial); err != nil {

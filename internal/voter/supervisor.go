@@ -29,9 +29,7 @@ const (
 // superviseMember starts this node's member whenever that is due and safe.
 func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 	for ctx.Err() == nil {
-		if err := s.inspectOwnReplica(); err != nil {
-			return err
-		}
+		s.setPhase(PhaseStarting)
 		running, err := s.waitAndStartMember(ctx)
 		if err != nil {
 			return err
@@ -114,6 +112,10 @@ func (s *Service) idleAsNonVoter(ctx context.Context) {
 func (s *Service) tryStartMember(ctx context.Context, result *survey, self member) (*server, error) {
 	leader, hasLeader := result.findLeader()
 	if !hasLeader {
+		// Only a cold start reads the node's own replica.
+		if result.reports[s.config.Self.Address].Phase == PhaseStarting {
+			return nil, errors.Join(errors.New("no catalog leader answered"), s.inspectOwnReplica())
+		}
 		if plan := result.planColdStart(s.config.InitialVoters); !slices.Contains(plan.starters, s.config.Self.Address) {
 			return nil, errors.New(plan.message)
 		}
@@ -129,13 +131,12 @@ func (s *Service) tryStartMember(ctx context.Context, result *survey, self membe
 		incarnation, err = s.prepareCreation(result, &etcdConfig)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("prepare the catalog replica: %w", err), s.inspectOwnReplica())
+		s.setPhase(PhaseStarting)
+		return nil, fmt.Errorf("prepare the catalog replica: %w", err)
 	}
 	running, err := startServer(etcdConfig, incarnation, s.config.ClientListener.Addr())
 	if err != nil {
-		// The log position stays in the report: this may be the most complete log, and
-		// the cause, such as a full disk, may be temporary.
-		s.setPhase(PhaseWaiting)
+		s.setPhase(PhaseStarting)
 		return nil, fmt.Errorf("start the catalog member: %w", err)
 	}
 	s.config.Logger.Info("catalog member started", "copied_from_leader", hasLeader)
