@@ -1,0 +1,187 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	minSpareFiles = 2
+	// Spare files beyond maxIdleSpareFiles are deleted, one per shrinkInterval,
+	// once the store has not run low on them for shrinkDelay.
+	maxIdleSpareFiles = 8
+	shrinkDelay       = 5 * time.Minute
+	shrinkInterval    = time.Second
+	// zeroChunkSize bounds the data that a commit can find ahead of it in the device's queue.
+	zeroChunkSize           = 256 << 10
+	allocationRetryInterval = time.Second
+)
+
+// rotateFile retires the active file and activates a spare one, for which it may wait.
+func (s *Store) rotateFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retireActiveFileLocked()
+	for len(s.spareFiles) == 0 {
+		if s.isClosed {
+			return ErrClosed
+		}
+		if s.allocationErr != nil {
+			return fmt.Errorf("%w: %w", ErrFull, s.allocationErr)
+		}
+		s.fileAllocated.Wait()
+	}
+	s.activeFile = s.spareFiles[0]
+	s.spareFiles = slices.Delete(s.spareFiles, 0, 1)
+	sendSignal(s.wakeAllocator)
+	return nil
+}
+
+func (s *Store) retireActiveFileLocked() {
+	if s.activeFile != nil {
+		s.retiredFiles = append(s.retiredFiles, s.activeFile)
+		s.activeFile = nil
+		sendSignal(s.wakeAllocator)
+		sendSignal(s.wakeRelocator)
+	}
+}
+
+// runAllocator keeps spare files ready, so that commits change no file system metadata.
+func (s *Store) runAllocator() {
+	lastLow := time.Now()
+	for {
+		var timeout <-chan time.Time
+		empty, spareCount := s.takeEmptyFile()
+		if spareCount <= maxIdleSpareFiles {
+			lastLow = time.Now()
+		}
+		switch {
+		case empty != nil:
+			s.recycleFile(empty)
+			sendSignal(s.wakeAllocator)
+		case spareCount < minSpareFiles:
+			if err := s.addFile(); err != nil {
+				s.reportAllocationFailure(err)
+				timeout = time.After(allocationRetryInterval)
+			} else {
+				sendSignal(s.wakeAllocator)
+			}
+		case spareCount > maxIdleSpareFiles:
+			if time.Since(lastLow) >= shrinkDelay {
+				s.deleteSpareFile()
+			}
+			timeout = time.After(max(shrinkInterval, shrinkDelay-time.Since(lastLow)))
+		}
+		select {
+		case <-s.wakeAllocator:
+		case <-timeout:
+		case <-s.closing:
+			return
+		}
+	}
+}
+
+// takeEmptyFile removes from the retired files one that has no live entry and no reader, if there is one.
+func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.retiredFiles, func(f *logFile) bool { return f.liveBytes == 0 && f.readerCount == 0 })
+	if index >= 0 {
+		empty = s.retiredFiles[index]
+		s.retiredFiles = slices.Delete(s.retiredFiles, index, index+1)
+	}
+	return empty, len(s.spareFiles)
+}
+
+func (s *Store) recycleFile(file *logFile) {
+	if file.size < MinFileSize { // The file was found truncated.
+		s.deleteFile(file)
+		return
+	}
+	if err := file.resetHeader(); err != nil {
+		s.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
+		s.deleteFile(file)
+		return
+	}
+	s.addSpareFile(file, 0)
+}
+
+func (s *Store) addSpareFile(file *logFile, addedBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spareFiles = append(s.spareFiles, file)
+	s.fileBytes += addedBytes
+	s.allocationErr = nil
+	s.fileAllocated.Broadcast()
+}
+
+func (s *Store) reportAllocationFailure(err error) {
+	s.mutex.Lock()
+	isRepeated := s.allocationErr != nil
+	s.allocationErr = err
+	s.mutex.Unlock()
+	s.fileAllocated.Broadcast()
+	if !isRepeated {
+		s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err)
+	}
+}
+
+// addFile creates a spare file of about a quarter of the store's present size.
+func (s *Store) addFile() error {
+	fileSystem := s.config.FS
+	s.lastFileNumber++
+	file := &logFile{
+		path: fileSystem.PathJoin(s.config.Directory, fmt.Sprintf("%08d%s", s.lastFileNumber, fileSuffix)),
+		size: max(1, min(s.GetUsage().FileBytes/4, s.config.MaxFileSize)/MinFileSize) * MinFileSize,
+	}
+	temporaryPath := file.path + temporarySuffix
+	var err error
+	if file.handle, err = s.openHandle(temporaryPath); err != nil {
+		return err
+	}
+	if err = prewriteFile(file); err == nil {
+		err = fileSystem.Rename(temporaryPath, file.path)
+	}
+	if err != nil {
+		return errors.Join(err, file.handle.Close(), fileSystem.Remove(temporaryPath))
+	}
+	if err := syncDirectory(fileSystem, s.config.Directory); err != nil {
+		return errors.Join(err, file.handle.Close(), fileSystem.Remove(file.path))
+	}
+	s.addSpareFile(file, file.size)
+	return nil
+}
+
+// prewriteFile writes every block. After fallocate alone, each commit would have to convert an extent.
+func prewriteFile(file *logFile) error {
+	zeros := allocateAligned(zeroChunkSize)
+	for offset := int64(0); offset < file.size; offset += zeroChunkSize {
+		if _, err := file.handle.WriteAt(zeros, offset); err != nil {
+			return err
+		}
+	}
+	return file.resetHeader()
+}
+
+func (s *Store) deleteSpareFile() {
+	s.mutex.Lock()
+	var excess *logFile
+	if count := len(s.spareFiles); count > maxIdleSpareFiles {
+		excess, s.spareFiles = s.spareFiles[count-1], s.spareFiles[:count-1]
+	}
+	s.mutex.Unlock()
+	if excess != nil {
+		s.deleteFile(excess)
+	}
+}
+
+func (s *Store) deleteFile(file *logFile) {
+	if err := errors.Join(file.handle.Close(), s.config.FS.Remove(file.path)); err != nil {
+		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fileBytes -= file.size
+}

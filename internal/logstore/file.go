@@ -1,0 +1,77 @@
+package logstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	fileSuffix      = ".log"
+	temporarySuffix = ".tmp"
+)
+
+// logFile is one pre-written file. It cycles through the states spare, active and retired.
+type logFile struct {
+	path   string
+	handle vfs.File
+	size   int64
+	salt   salt
+
+	// Only the current committer uses these fields of the active file.
+	writeOffset int64
+	entryCount  uint32
+
+	// Store.mutex guards these fields.
+	liveBytes   int64
+	readerCount int
+}
+
+// resetHeader durably gives the file a new salt, which invalidates all its entries.
+func (f *logFile) resetHeader() error {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
+	f.salt, f.writeOffset, f.entryCount = salt(byteOrder.Uint64(random[:])), pageSize, 0
+	page := allocateAligned(pageSize)
+	encodeFileHeader(page, f.salt)
+	if _, err := f.handle.WriteAt(page, 0); err != nil {
+		return err
+	}
+	return f.handle.SyncData()
+}
+
+// openHandle opens or creates a file, with O_DIRECT if the file system supports it.
+func (s *Store) openHandle(path string) (vfs.File, error) {
+	handle, err := s.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if descriptor := handle.Fd(); descriptor != vfs.InvalidFd && !s.config.BufferedIO {
+		if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err != nil {
+			s.config.Logger.Debug("O_DIRECT is not supported; using the page cache", "file", path, "error", err)
+		}
+	}
+	return handle, nil
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// allocateAligned returns size zero bytes that start on a page boundary, as O_DIRECT requires.
+func allocateAligned(size int) []byte {
+	buffer := make([]byte, size+pageSize)
+	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % pageSize)
+	return buffer[start : start+size : start+size]
+}
+
+func alignDown(offset int) int { return offset &^ (pageSize - 1) }
+
+func alignUp(offset int) int { return alignDown(offset + pageSize - 1) }

@@ -1,0 +1,83 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const (
+	historyFileName  = "boots"
+	maxHistoryLength = 1 << 16
+)
+
+// bootHistory lists the processes that have used the directory since it was created
+// or last found corrupt, ending with this one. It lets a member report a known loss.
+// It cannot prove completeness, because an older copy of the disk has the same list.
+type bootHistory []id.Boot
+
+func (h bootHistory) getIntegrity(memberBoot id.Boot) Integrity {
+	switch index := slices.Index(h, memberBoot); {
+	case index < 0:
+		return IntegrityLost
+	case index < len(h)-1:
+		return IntegrityUnknown
+	}
+	return IntegrityComplete
+}
+
+// readHistory returns an empty history if the file is missing or corrupt.
+func (s *Store) readHistory() (bootHistory, error) {
+	path := s.config.FS.PathJoin(s.config.Directory, historyFileName)
+	file, err := s.config.FS.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	content, err := decodeEnvelope(historyMagic, encoded)
+	if errors.Is(err, ErrCorrupt) {
+		s.config.Logger.Error("log boot history is corrupt; earlier segments count as lost on this node", "file", path)
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var history bootHistory
+	for ; len(content) >= 8; content = content[8:] {
+		history = append(history, id.Boot(byteOrder.Uint64(content)))
+	}
+	return history, nil
+}
+
+func (s *Store) writeHistory(history bootHistory) error {
+	var content []byte
+	for _, boot := range history[max(0, len(history)-maxHistoryLength):] {
+		content = byteOrder.AppendUint64(content, uint64(boot))
+	}
+	fileSystem := s.config.FS
+	path := fileSystem.PathJoin(s.config.Directory, historyFileName)
+	file, err := fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encodeEnvelope(historyMagic, content))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(path+temporarySuffix, path); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, s.config.Directory)
+}

@@ -1,0 +1,98 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// A retired file is sparse if less than 1/sparseRatio of it is live.
+	sparseRatio = 4
+	// maxSparseFiles is the number of sparse files that are left to empty by themselves.
+	maxSparseFiles = 8
+	// relocationChunkSize bounds what a relocation adds to one commit group.
+	relocationChunkSize = 128 << 10
+)
+
+// runRelocator copies the live batches of sparse files to the active file, so that a
+// volume that is not destaged retains at most sparseRatio times its own bytes.
+func (s *Store) runRelocator() {
+	for {
+		select {
+		case <-s.wakeRelocator:
+		case <-s.closing:
+			return
+		}
+		victim := s.selectSparseFile()
+		if victim == nil {
+			continue
+		}
+		if err := s.relocateFile(victim); err == nil {
+			sendSignal(s.wakeRelocator)
+		} else if !errors.Is(err, ErrClosed) {
+			s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err)
+		}
+	}
+}
+
+// selectSparseFile returns the oldest sparse file, if there are too many.
+func (s *Store) selectSparseFile() *logFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var sparse []*logFile
+	for _, file := range s.retiredFiles {
+		if file.liveBytes > 0 && file.liveBytes < file.size/sparseRatio {
+			sparse = append(sparse, file)
+		}
+	}
+	if len(sparse) <= maxSparseFiles {
+		return nil
+	}
+	return sparse[0]
+}
+
+func (s *Store) relocateFile(victim *logFile) error {
+	s.mutex.Lock()
+	segments := slices.Collect(maps.Values(s.segments))
+	victim.readerCount++ // Otherwise victim could be recycled and become the destination.
+	s.mutex.Unlock()
+	defer s.releaseReaders([]location{{file: victim}})
+
+	for _, source := range segments {
+		for {
+			batches, err := s.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim) })
+			if err != nil {
+				return err
+			}
+			if len(batches) == 0 {
+				break
+			}
+			if err := s.commitBatches(context.Background(), source, batches, math.MaxInt64); err != nil {
+				return err
+			}
+			for _, batch := range batches {
+				s.metrics.relocatedBytes.Add(float64(len(batch.Body)))
+			}
+		}
+	}
+	return nil
+}
+
+// selectInFile returns about relocationChunkSize bytes of the segment's batches in file.
+func (g *segment) selectInFile(file *logFile) []location {
+	var selected []location
+	var size int32
+	for _, stored := range g.locations {
+		if stored.file != file {
+			continue
+		}
+		selected = append(selected, stored)
+		if size += stored.size; size >= relocationChunkSize {
+			break
+		}
+	}
+	return selected
+}

@@ -1,0 +1,186 @@
+// Package logstore keeps one node's copies of write log segments on disk.
+//
+// The batches of all volumes are group-committed into pre-written files, so a
+// commit is one overwrite and one fdatasync. Memory holds only their locations.
+//
+// Invariants:
+//   - A batch is acknowledged, listed and readable only after it is synced.
+//   - Only a segment that this process opened, and has not sealed or dropped,
+//     accepts appends. Seals therefore need not be stored.
+//   - Seal returns after all accepted appends have been synced or have failed.
+//   - Corruption is reported as loss, never as absence.
+package logstore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// Errors that members return to writers.
+var (
+	ErrSealed  = transport.NewError(0x0101, "log segment is sealed")
+	ErrFull    = transport.NewError(0x0102, "log store is full")
+	ErrBusy    = transport.NewError(0x0103, "log commit queue is full")
+	ErrCorrupt = transport.NewError(0x0104, "log entry is corrupt")
+	ErrClosed  = transport.NewError(0x0105, "log store is closed")
+)
+
+// ErrUnknownFormat reports a file whose format version this release cannot read.
+var ErrUnknownFormat = errors.New("unknown log format version")
+
+const (
+	defaultMaxLiveBytes = 4 << 30
+	defaultMaxFileSize  = 8 << 20
+)
+
+// Config configures a Store. Directory and Boot are required.
+type Config struct {
+	// FS defaults to vfs.Default.
+	FS        vfs.FS
+	Directory string
+	// Boot identifies this process.
+	Boot id.Boot
+	// MaxLiveBytes bounds the unpublished batches of all volumes. The default is 4 GiB.
+	MaxLiveBytes int64
+	// MaxFileSize is the size that new files grow to, from MinFileSize. The default is 8 MiB.
+	MaxFileSize int64
+	// BufferedIO writes through the page cache instead of with O_DIRECT. It is off
+	// because it costs more CPU and evicts other programs' pages. Turn it on for a
+	// file system whose direct I/O is slow. See journal/log-files.md.
+	BufferedIO bool
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Store is the log storage of one node. It is safe for concurrent use.
+type Store struct {
+	config        Config
+	metrics       *metrics
+	directoryLock io.Closer
+	workers       sync.WaitGroup
+	closing       chan struct{}
+	wakeAllocator chan struct{}
+	wakeRelocator chan struct{}
+	history       bootHistory
+	eraseHistory  sync.Once
+	// lastFileNumber belongs to the allocator goroutine.
+	lastFileNumber uint64
+
+	mutex     sync.Mutex
+	isClosed  bool
+	segments  map[id.Segment]*segment
+	liveBytes int64
+
+	queue        []*group
+	idleGroups   []*group
+	isCommitting bool
+	groupQueued  sync.Cond
+
+	activeFile    *logFile
+	spareFiles    []*logFile
+	retiredFiles  []*logFile
+	fileBytes     int64
+	allocationErr error
+	fileAllocated sync.Cond
+}
+
+// Open loads the store in config.Directory, or creates it. All segments that it finds are sealed.
+func Open(config Config) (*Store, error) {
+	if config.Directory == "" || config.Boot == 0 {
+		return nil, errors.New("logstore: Config.Directory and Config.Boot are required")
+	}
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MaxLiveBytes = cmp.Or(config.MaxLiveBytes, defaultMaxLiveBytes)
+	config.MaxFileSize = cmp.Or(config.MaxFileSize, defaultMaxFileSize)
+
+	s := &Store{
+		config:        config,
+		closing:       make(chan struct{}),
+		wakeAllocator: make(chan struct{}, 1),
+		wakeRelocator: make(chan struct{}, 1),
+		segments:      make(map[id.Segment]*segment),
+	}
+	s.groupQueued.L = &s.mutex
+	s.fileAllocated.L = &s.mutex
+	if err := s.loadDirectory(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log store %s: %w", config.Directory, err), s.closeFiles())
+	}
+	s.metrics = newMetrics(config.Registerer, s)
+	for range committerCount {
+		s.workers.Go(s.runCommitter)
+	}
+	s.workers.Go(s.runAllocator)
+	s.workers.Go(s.runRelocator)
+	return s, nil
+}
+
+// Close completes or fails the queued appends and closes the files.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	s.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	close(s.closing)
+	s.groupQueued.Broadcast()
+	s.fileAllocated.Broadcast()
+	s.workers.Wait()
+	return s.closeFiles()
+}
+
+func (s *Store) closeFiles() error {
+	var err error
+	for _, files := range [][]*logFile{s.spareFiles, s.retiredFiles} {
+		for _, file := range files {
+			err = errors.Join(err, file.handle.Close())
+		}
+	}
+	if s.activeFile != nil {
+		err = errors.Join(err, s.activeFile.handle.Close())
+	}
+	if s.directoryLock != nil {
+		err = errors.Join(err, s.directoryLock.Close())
+	}
+	return err
+}
+
+// Usage is the space that a store takes.
+type Usage struct {
+	// LiveBytes is the size of the batches that are not yet trimmed.
+	LiveBytes int64
+	// FileBytes is the size of all files, spare ones included.
+	FileBytes    int64
+	SegmentCount int
+}
+
+// GetUsage returns the current usage.
+func (s *Store) GetUsage() Usage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return Usage{LiveBytes: s.liveBytes, FileBytes: s.fileBytes, SegmentCount: len(s.segments)}
+}
+
+// IsHalfFull reports whether writers should destage early to avoid ErrFull.
+func (s *Store) IsHalfFull() bool {
+	return s.GetUsage().LiveBytes > s.config.MaxLiveBytes/2
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

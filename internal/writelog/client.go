@@ -1,0 +1,143 @@
+package writelog
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// SendPolicy trades write latency against network and disk traffic. It does not
+// affect durability. A zero field selects its default. See journal/log-send-policy.md.
+type SendPolicy struct {
+	// SmallSendCount is the number of members, 3 to 5, that first receive a batch of
+	// at most SmallBatchSize bytes. The defaults are 4 and 32 KiB.
+	SmallSendCount int
+	SmallBatchSize int
+	// LargeSendCount is the same number for other batches. The default is 3.
+	LargeSendCount int
+	// A batch goes to the remaining members after HedgeFactor times the mean commit latency,
+	// but between MinHedgeDelay and MaxHedgeDelay. The defaults are 3, 2 ms and 40 ms.
+	HedgeFactor   float64
+	MinHedgeDelay time.Duration
+	MaxHedgeDelay time.Duration
+	// PipelineDepth is the number of batches in flight at which further requests
+	// wait and share one batch. The default is 4.
+	PipelineDepth int
+	// MemberTimeout is the time without a successful reply from a member after which
+	// the segment is replaced in the background. The default is 1 s.
+	MemberTimeout time.Duration
+}
+
+func (p SendPolicy) applyDefaults() SendPolicy {
+	return SendPolicy{
+		SmallSendCount: cmp.Or(p.SmallSendCount, 4),
+		SmallBatchSize: cmp.Or(p.SmallBatchSize, 32<<10),
+		LargeSendCount: cmp.Or(p.LargeSendCount, quorumSize),
+		HedgeFactor:    cmp.Or(p.HedgeFactor, 3),
+		MinHedgeDelay:  cmp.Or(p.MinHedgeDelay, 2*time.Millisecond),
+		MaxHedgeDelay:  cmp.Or(p.MaxHedgeDelay, 40*time.Millisecond),
+		PipelineDepth:  cmp.Or(p.PipelineDepth, 4),
+		MemberTimeout:  cmp.Or(p.MemberTimeout, time.Second),
+	}
+}
+
+// ClientConfig configures a Client. Endpoint, Catalog and Members are required.
+type ClientConfig struct {
+	Endpoint *transport.Endpoint
+	Catalog  *catalog.Catalog
+	Members  membership.View
+	// Clock defaults to clock.System.
+	Clock      clock.Local
+	Policy     SendPolicy
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Client recovers, reads and writes logs. It is safe for concurrent use.
+type Client struct {
+	endpoint *transport.Endpoint
+	catalog  *catalog.Catalog
+	members  membership.View
+	clock    clock.Local
+	policy   SendPolicy
+	logger   *slog.Logger
+	metrics  clientMetrics
+	waits    waitRegistry
+}
+
+type clientMetrics struct {
+	commitSeconds  prometheus.Histogram
+	hedgedSends    prometheus.Counter
+	openedSegments prometheus.Counter
+	recoveries     prometheus.Counter
+}
+
+// NewClient returns the client of one node.
+func NewClient(config ClientConfig) *Client {
+	factory := promauto.With(config.Registerer)
+	c := &Client{
+		endpoint: config.Endpoint,
+		catalog:  config.Catalog,
+		members:  config.Members,
+		clock:    cmp.Or[clock.Local](config.Clock, clock.System{}),
+		policy:   config.Policy.applyDefaults(),
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metrics: clientMetrics{
+			commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+				Name: "varve_writelog_commit_seconds", Help: "Time from sending a batch to its third acknowledgement.",
+				Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+			}),
+			hedgedSends: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_hedged_sends_total", Help: "Appends sent because an earlier one was late or failed.",
+			}),
+			openedSegments: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_opened_segments_total", Help: "Segments that this node's writers opened.",
+			}),
+			recoveries: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_recoveries_total", Help: "Logs that this node sealed and closed.",
+			}),
+		},
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_writelog_waiting_operations", Help: "Recoveries and log reads that wait for unreachable members.",
+	}, func() float64 { return float64(len(c.ListWaits())) })
+	return c
+}
+
+func (c *Client) isDestroyed(name id.Node) bool {
+	node, _ := c.members.GetSnapshot().GetNode(name)
+	return node.State == membership.Destroyed
+}
+
+// notifyMembers sends a trim or drop request without waiting. Server.Run compensates for lost ones.
+func (c *Client) notifyMembers(members []catalog.Member, method transport.Method, request position) {
+	message := appendPosition(nil, request)
+	for _, member := range members {
+		_ = c.endpoint.Send(member.Node, method, func([]byte, error) {}, message)
+	}
+}
+
+// FreeRecords tells the members what was published or dropped between two committed records
+// of a volume. It does not block. Without the call, they find out within two sweep intervals.
+func (c *Client) FreeRecords(previous, latest catalog.Volume) {
+	if latest.ID != previous.ID || latest.Revision <= previous.Revision {
+		return
+	}
+	for _, segment := range previous.Segments {
+		if !slices.ContainsFunc(latest.Segments, func(other catalog.Segment) bool { return other.ID == segment.ID }) {
+			c.notifyMembers(segment.Members, dropMethod, position{segment: segment.ID})
+		} else if latest.PublishedSequence > previous.PublishedSequence {
+			c.notifyMembers(segment.Members, trimMethod, position{segment.ID, latest.PublishedSequence})
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package writelog
+
+import (
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
+)
+
+// maxBatchesInFlight bounds the pipeline for batches that cannot grow any further.
+const maxBatchesInFlight = 16
+
+// batch is the unit of replication. Either a request ends at its last record, or
+// none ends in it. A log that is cut to whole requests thus ends with a whole batch.
+type batch struct {
+	first       id.Sequence
+	descriptors []byte
+	payloads    [][]byte
+	size        int
+	isContinued bool
+	// isFinal means that no request may be added. A batch is final once it has been sent.
+	isFinal bool
+	// transmission is the batch's state in the active segment, if it has been sent there.
+	transmission *transmission
+}
+
+func (b *batch) getEnd() id.Sequence { return b.first + id.Sequence(len(b.payloads)) }
+
+// encodeRequest returns the parts of an append request, without copying the payloads.
+func (b *batch) encodeRequest(durable position) [][]byte {
+	header := make([]byte, 0, appendHeaderSize)
+	header = appendBatchHeader(header, durable, logstore.Batch{First: b.first, Count: uint32(len(b.payloads)), Continued: b.isContinued})
+	parts := append(make([][]byte, 0, 2+len(b.payloads)), header, b.descriptors)
+	return append(parts, b.payloads...)
+}
+
+// batchQueue holds the records after durable and before next.
+type batchQueue struct {
+	durable, next id.Sequence
+	batches       []*batch
+	// The first sentCount batches have been sent to the active segment. The first
+	// committedCount have a quorum, but belong to a request that is not yet durable.
+	committedCount, sentCount int
+}
+
+func (q *batchQueue) addRequest(payloads [][]byte) {
+	size := 0
+	for _, payload := range payloads {
+		if len(payload) > MaxRecordSize {
+			panic(fmt.Sprintf("writelog: payload of %d bytes exceeds MaxRecordSize", len(payload)))
+		}
+		size += descriptorSize + len(payload)
+	}
+	if size == 0 {
+		panic("writelog: request has no payload")
+	}
+	last := q.reserveBatch(size)
+	for index, payload := range payloads {
+		if last.size+descriptorSize+len(payload) > logstore.MaxBodySize {
+			last = q.addBatch()
+		}
+		last.isContinued = index < len(payloads)-1
+		last.descriptors = appendDescriptor(last.descriptors, len(payload), last.isContinued)
+		last.payloads = append(last.payloads, payload)
+		last.size += descriptorSize + len(payload)
+		q.next++
+	}
+}
+
+// reserveBatch returns the last batch if size more bytes may be added to it, or else a new one.
+func (q *batchQueue) reserveBatch(size int) *batch {
+	if count := len(q.batches); count > 0 {
+		if last := q.batches[count-1]; !last.isFinal && last.size+size <= logstore.MaxBodySize {
+			return last
+		}
+	}
+	return q.addBatch()
+}
+
+func (q *batchQueue) addBatch() *batch {
+	if count := len(q.batches); count > 0 {
+		q.batches[count-1].isFinal = true
+	}
+	added := &batch{first: q.next}
+	q.batches = append(q.batches, added)
+	return added
+}
+
+// takeUnsentBatch returns the next batch to send, or nil if there is none or the pipeline is full.
+func (q *batchQueue) takeUnsentBatch(pipelineDepth int) *batch {
+	if q.sentCount == len(q.batches) {
+		return nil
+	}
+	next := q.batches[q.sentCount]
+	if next.isFinal {
+		pipelineDepth = max(pipelineDepth, maxBatchesInFlight)
+	}
+	if q.sentCount-q.committedCount >= pipelineDepth {
+		return nil
+	}
+	next.isFinal = true
+	q.sentCount++
+	return next
+}
+
+func (q *batchQueue) listInFlight() []*batch { return q.batches[q.committedCount:q.sentCount] }
+
+// advanceDurable moves durable over the leading batches that have a quorum, to a request boundary.
+func (q *batchQueue) advanceDurable() {
+	for q.committedCount < q.sentCount && q.batches[q.committedCount].transmission.hasQuorum() {
+		committed := q.batches[q.committedCount]
+		q.committedCount++
+		if !committed.isContinued {
+			q.sentCount -= q.committedCount
+			q.committedCount = 0
+			q.discardThrough(committed.getEnd() - 1)
+		}
+	}
+}
+
+// restartAfter makes the records through durable final, and marks all later batches as unsent.
+func (q *batchQueue) restartAfter(durable id.Sequence) {
+	q.committedCount, q.sentCount = 0, 0
+	q.discardThrough(durable)
+}
+
+func (q *batchQueue) discardThrough(durable id.Sequence) {
+	q.durable = durable
+	for len(q.batches) > 0 && q.batches[0].first <= durable {
+		q.batches[0] = nil
+		q.batches = q.batches[1:]
+	}
+}

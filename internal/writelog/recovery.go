@@ -1,0 +1,223 @@
+package writelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+const (
+	copyHedgeDelay = 50 * time.Millisecond
+	// revisionCheckInterval is the time between catalog reads of a recovery that waits for members.
+	revisionCheckInterval = time.Second
+)
+
+// Recover seals and closes the open segments of volume, and returns its record with
+// no open segment. The log then contains every acknowledged request, and its writer
+// can no longer commit to those segments or renew a lease from them.
+//
+// Recover does not change the epoch. It returns ErrFenced if another node has, and
+// ErrDataLost if three members have lost their storage. While too few members
+// answer, it waits; ListWaits names them.
+func (c *Client) Recover(ctx context.Context, volume catalog.Volume) (catalog.Volume, error) {
+	wait := c.waits.addWait(volume)
+	defer c.waits.removeWait(wait)
+	err := retry.UntilSuccess(ctx, func() error {
+		recovered, attemptErr := c.recoverRevision(ctx, volume, wait)
+		if attemptErr == nil {
+			volume = recovered
+			return nil
+		}
+		latest, err := c.catalog.GetVolume(ctx, volume.ID)
+		switch {
+		case ctx.Err() != nil:
+			return attemptErr
+		case err != nil:
+			return retry.Permanent(err)
+		case latest.Epoch != volume.Epoch:
+			return retry.Permanent(fmt.Errorf("%w: epoch %d, expected %d", ErrFenced, latest.Epoch, volume.Epoch))
+		case latest.Revision == volume.Revision && errors.Is(attemptErr, ErrDataLost):
+			return retry.Permanent(attemptErr)
+		}
+		volume = latest
+		return attemptErr
+	})
+	if err != nil {
+		return catalog.Volume{}, fmt.Errorf("recover log of volume %s: %w", volume.Name, err)
+	}
+	return volume, nil
+}
+
+// recoverRevision succeeds only if the record still has volume.Revision. After any other
+// change, the writer may have added a segment or members may have freed records.
+func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wait *Wait) (catalog.Volume, error) {
+	var segments []*sealedSegment
+	for _, segment := range listOpenSegments(volume) {
+		segments = append(segments, &sealedSegment{segment, make(map[id.Node]logstore.SealState)})
+	}
+	if len(segments) == 0 {
+		return volume, nil
+	}
+	if err := c.sealSegments(ctx, volume, segments, wait); err != nil {
+		return volume, err
+	}
+	if err := assignRanges(segments, volume.PublishedSequence); err != nil {
+		return volume, err
+	}
+	for _, segment := range segments {
+		if err := c.replicateTail(ctx, volume.ID, segment, segments); err != nil {
+			return volume, err
+		}
+	}
+	recovered, err := c.catalog.UpdateVolume(ctx, volume, func(latest *catalog.Volume) error {
+		if latest.Revision != volume.Revision {
+			return catalog.ErrConflict
+		}
+		for _, segment := range segments {
+			*findOpenSegment(latest, segment.ID) = segment.Segment
+		}
+		DropPublishedSegments(latest)
+		return nil
+	})
+	if err == nil {
+		c.metrics.recoveries.Inc()
+		c.FreeRecords(volume, recovered)
+	}
+	return recovered, err
+}
+
+type sealReply struct {
+	segment *sealedSegment
+	node    id.Node
+	state   logstore.SealState
+}
+
+// sealSegments collects seal replies until they prove which records are absent.
+func (c *Client) sealSegments(ctx context.Context, volume catalog.Volume, segments []*sealedSegment, wait *Wait) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(c.waitForChange(ctx, volume)) }()
+	replies := make(chan sealReply)
+	for _, segment := range segments {
+		for _, member := range segment.Members {
+			go c.sealMember(ctx, segment, member, replies)
+		}
+	}
+	for {
+		membersChanged := c.members.Changed()
+		var awaited []id.Node
+		for _, segment := range segments {
+			nodes, err := segment.listAwaitedMembers(c.isDestroyed)
+			if err != nil {
+				return err
+			}
+			awaited = append(awaited, nodes...)
+		}
+		c.waits.setNodes(wait, awaited)
+		if len(awaited) == 0 {
+			return nil
+		}
+		select {
+		case reply := <-replies:
+			reply.segment.replies[reply.node] = reply.state
+		case <-membersChanged:
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for members %v: %w", awaited, context.Cause(ctx))
+		}
+	}
+}
+
+func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member catalog.Member, replies chan<- sealReply) {
+	request := sealRequest{Segment: segment.ID, Boot: member.Boot}
+	reply := sealReply{segment: segment, node: member.Node}
+	err := retry.UntilSuccess(ctx, func() (err error) {
+		reply.state, err = transport.CallTyped[sealRequest, logstore.SealState](ctx, c.endpoint, member.Node, sealMethod, request)
+		return err
+	})
+	if err == nil {
+		select {
+		case replies <- reply:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForChange returns catalog.ErrConflict once the record no longer has volume.Revision.
+func (c *Client) waitForChange(ctx context.Context, volume catalog.Volume) error {
+	for {
+		if err := retry.Sleep(ctx, revisionCheckInterval); err != nil {
+			return err
+		}
+		if latest, err := c.catalog.GetVolume(ctx, volume.ID); err != nil || latest.Revision != volume.Revision {
+			return cmp.Or(err, catalog.ErrConflict)
+		}
+	}
+}
+
+// replicateTail gives three copies to each record of target that may never have had
+// them. Nodes that receive a copy join target.Members.
+func (c *Client) replicateTail(ctx context.Context, volume id.Volume, target *sealedSegment, sources []*sealedSegment) error {
+	from := target.findUnderReplicated(max(target.First, target.getAcknowledged()+1))
+	for from < target.End {
+		batches, err := c.fetchReportedBatches(ctx, sources, from, target.End)
+		if err != nil {
+			return fmt.Errorf("read tail at sequence %d: %w", from, err)
+		}
+		if err := c.copyBatches(ctx, target, copyRequest{volume, target.ID, batches}); err != nil {
+			return fmt.Errorf("copy tail at sequence %d: %w", from, err)
+		}
+		from = target.findUnderReplicated(batches[len(batches)-1].GetEnd())
+	}
+	return nil
+}
+
+func (c *Client) fetchReportedBatches(
+	ctx context.Context, sources []*sealedSegment, from, end id.Sequence,
+) (batches []logstore.Batch, err error) {
+	for _, source := range sources {
+		isHolder := func(node id.Node) bool { return source.findMissing(node, from) > from }
+		reader := c.newSegmentReader(source.Segment)
+		if batches, err = reader.fetchBatches(ctx, from, end, isHolder, func(id.Node) {}); err == nil {
+			break
+		}
+	}
+	return batches, err
+}
+
+func (c *Client) copyBatches(ctx context.Context, target *sealedSegment, request copyRequest) error {
+	first, end := request.Batches[0].First, request.Batches[len(request.Batches)-1].GetEnd()
+	missingCount := quorumSize
+	var nodes []id.Node
+	for _, node := range slices.Sorted(maps.Keys(target.replies)) {
+		if target.findMissing(node, first) >= end {
+			missingCount--
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
+	for _, node := range rankCandidates(c.members.GetSnapshot(), c.endpoint.GetSelf(), request.Volume) {
+		if _, hasReplied := target.replies[node]; !hasReplied {
+			nodes = append(nodes, node)
+		}
+	}
+	policy := callPolicy{targetCount: missingCount, minCount: missingCount, hedgeDelay: copyHedgeDelay}
+	boots, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
+		return transport.CallTyped[copyRequest, id.Boot](ctx, c.endpoint, node, copyMethod, request)
+	})
+	for node, boot := range boots {
+		if !slices.ContainsFunc(target.Members, func(member catalog.Member) bool { return member.Node == node }) {
+			target.Members = append(slices.Clip(target.Members), catalog.Member{Node: node, Boot: boot})
+		}
+	}
+	return err
+}

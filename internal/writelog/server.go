@@ -1,0 +1,118 @@
+package writelog
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+const (
+	defaultSweepInterval = 10 * time.Second
+	readChunkSize        = 2 << 20
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Endpoint *transport.Endpoint
+	Store    *logstore.Store
+	// Boot must equal the boot ID that Store was opened with.
+	Boot    id.Boot
+	Catalog *catalog.Catalog
+	// SweepInterval is the time between searches for abandoned segments. The default is 10 s.
+	SweepInterval time.Duration
+	Logger        *slog.Logger
+}
+
+// Server makes a node available as a segment member.
+type Server struct {
+	config ServerConfig
+	store  *logstore.Store
+}
+
+// NewServer registers the handlers on config.Endpoint. They work without the catalog.
+func NewServer(config ServerConfig) *Server {
+	config.SweepInterval = cmp.Or(config.SweepInterval, defaultSweepInterval)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{config: config, store: config.Store}
+	config.Endpoint.HandleInline(appendMethod, s.handleAppend)
+	s.registerPositionHandler(leaseMethod, s.handleLease)
+	s.registerPositionHandler(trimMethod, s.handleTrim)
+	s.registerPositionHandler(dropMethod, s.handleDrop)
+	transport.HandleTyped(config.Endpoint, openMethod, s.handleOpen)
+	transport.HandleTyped(config.Endpoint, sealMethod, s.handleSeal)
+	transport.HandleTyped(config.Endpoint, readMethod, s.handleRead)
+	transport.HandleTyped(config.Endpoint, copyMethod, s.handleCopy)
+	return s
+}
+
+func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Responder) {
+	durable, batch, err := decodeAppendRequest(message)
+	if err == nil {
+		err = s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
+			switch {
+			case err != nil:
+				responder.Fail(err)
+			case s.store.IsHalfFull():
+				responder.Reply(destageReply)
+			default:
+				responder.Reply()
+			}
+		})
+	}
+	if err != nil {
+		responder.Fail(err)
+	}
+}
+
+func (s *Server) registerPositionHandler(method transport.Method, handle func(position) error) {
+	s.config.Endpoint.HandleInline(method, func(_ id.Node, message []byte, responder transport.Responder) {
+		request, err := decodePosition(message)
+		if err == nil {
+			err = handle(request)
+		}
+		if err != nil {
+			responder.Fail(err)
+			return
+		}
+		responder.Reply()
+	})
+}
+
+func (s *Server) handleLease(request position) error {
+	if !s.store.IsWritable(request.segment) {
+		return logstore.ErrSealed
+	}
+	return nil
+}
+
+func (s *Server) handleTrim(published position) error {
+	s.store.Trim(published.segment, published.sequence)
+	return nil
+}
+
+func (s *Server) handleDrop(request position) error {
+	s.store.DropSegment(logstore.SegmentInfo{ID: request.segment, IsUsed: true})
+	return nil
+}
+
+func (s *Server) handleOpen(ctx context.Context, _ id.Node, request openRequest) (id.Boot, error) {
+	return s.config.Boot, s.store.OpenSegment(ctx, request.Volume, request.Segment)
+}
+
+func (s *Server) handleSeal(ctx context.Context, _ id.Node, request sealRequest) (logstore.SealState, error) {
+	return s.store.Seal(ctx, request.Segment, request.Boot)
+}
+
+func (s *Server) handleRead(_ context.Context, _ id.Node, request readRequest) ([]logstore.Batch, error) {
+	return s.store.ReadBatches(request.Segment, request.From, request.End, readChunkSize)
+}
+
+func (s *Server) handleCopy(ctx context.Context, _ id.Node, request copyRequest) (id.Boot, error) {
+	return s.config.Boot, s.store.CopyBatches(ctx, request.Volume, request.Segment, request.Batches)
+}
