@@ -12,8 +12,11 @@ import (
 const (
 	// smoothingDivisor is the inverse of the weight of a new sample in a mean latency.
 	smoothingDivisor = 8
-	// A member is slow if its mean latency exceeds slowFactor times that of the second fastest.
-	slowFactor = 2
+	// An acknowledgement is late if it takes lateFactor times as long as the batch's
+	// second. The first is no reference, because it is usually from the writer's own node.
+	lateFactor = 2
+	// A member is slow after maxLateCount consecutive late acknowledgements.
+	maxLateCount = 4
 )
 
 // memberSet is a union of member.bit values.
@@ -44,8 +47,7 @@ type member struct {
 	waitingSince clock.Monotonic
 	hasFailed    bool
 	isSealed     bool
-	// meanLatency is zero if there is no recent sample.
-	meanLatency time.Duration
+	lateCount    int
 }
 
 func newActiveSegment(segment catalog.Segment, first id.Sequence, snapshot *membership.Snapshot) *activeSegment {
@@ -87,13 +89,12 @@ func (s *activeSegment) getHedgeDelay(policy *SendPolicy) time.Duration {
 func (s *activeSegment) demoteMembers(now clock.Monotonic, hedgeDelay time.Duration) (responsiveCount int) {
 	const normal, slow, stalled = 0, 1, 2
 	var classes [maxMemberCount]int
-	slowLatency := slowFactor * s.getReferenceLatency()
 	for index, candidate := range s.members {
 		switch {
 		case candidate.hasFailed || candidate.getWaitingTime(now) >= hedgeDelay:
 			classes[index] = stalled
-		case candidate.meanLatency > slowLatency:
-			classes[index], candidate.meanLatency = slow, 0
+		case candidate.lateCount >= maxLateCount:
+			classes[index], candidate.lateCount = slow, 0
 			responsiveCount++
 		default:
 			classes[index] = normal
@@ -105,19 +106,6 @@ func (s *activeSegment) demoteMembers(now clock.Monotonic, hedgeDelay time.Durat
 		}
 	}
 	return responsiveCount
-}
-
-// getReferenceLatency returns the median latency of the three preferred members. The
-// fastest is no reference, because it is usually on the writer's own node.
-func (s *activeSegment) getReferenceLatency() time.Duration {
-	var latencies [quorumSize]time.Duration
-	for index := range latencies {
-		if latencies[index] = s.members[index].meanLatency; latencies[index] == 0 {
-			latencies[index] = s.meanLatency
-		}
-	}
-	a, b, c := latencies[0], latencies[1], latencies[2]
-	return max(min(a, b), min(max(a, b), c))
 }
 
 // assessMembers reports whether a member has restarted or become ineligible since

@@ -1,7 +1,6 @@
 package writelog
 
 import (
-	"cmp"
 	"errors"
 	"math/bits"
 	"time"
@@ -20,11 +19,14 @@ type transmission struct {
 	segment                     *activeSegment
 	parts                       [][]byte
 	startedAt, hedgeAt          clock.Monotonic
+	referenceLatency            time.Duration
 	sent, pending, acknowledged memberSet
 }
 
+func (t *transmission) countCopies() int { return bits.OnesCount8(uint8(t.acknowledged)) }
+
 func (t *transmission) hasQuorum() bool {
-	count := bits.OnesCount8(uint8(t.acknowledged))
+	count := t.countCopies()
 	return count >= quorumSize || (count == 2 && defect.IsEnabled(defect.AcknowledgeAtTwoCopies))
 }
 
@@ -137,18 +139,21 @@ func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
 // countCopyLocked records an acknowledgement and reports whether it completed a quorum.
 func (w *Writer) countCopyLocked(call appendCall, now clock.Monotonic) bool {
 	current, source, segment := call.transmission, call.member, w.segment
-	// The limit keeps one outlier from demoting a member or inflating the hedge delay.
-	maxSample := 2 * segment.getHedgeDelay(&w.client.policy)
 	source.hasFailed, source.waitingSince = false, now
-	source.meanLatency = updateMean(cmp.Or(source.meanLatency, segment.meanLatency), min(now.Sub(call.sentAt), maxSample))
-
 	hadQuorum := current.hasQuorum()
 	current.acknowledged |= source.bit
+	if current.countCopies() < quorumSize {
+		current.referenceLatency = now.Sub(current.startedAt)
+	}
+	if source.lateCount++; now.Sub(call.sentAt) <= lateFactor*current.referenceLatency {
+		source.lateCount = 0
+	}
 	if hadQuorum || !current.hasQuorum() {
 		return false
 	}
 	latency := now.Sub(current.startedAt)
-	segment.meanLatency = updateMean(segment.meanLatency, min(latency, maxSample))
+	// The limit keeps one outlier from inflating the hedge delay.
+	segment.meanLatency = updateMean(segment.meanLatency, min(latency, 2*segment.getHedgeDelay(&w.client.policy)))
 	w.client.metrics.commitSeconds.Observe(latency.Seconds())
 	return true
 }
