@@ -35,7 +35,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.directory, "directory", os.TempDir(), "directory of the page file")
-	flag.StringVar(&o.shape, "shape", "database", "write traffic: database or uniform")
+	flag.StringVar(&o.shape, "shape", "database", "write traffic: database, uniform or journal")
 	sizeGiB := flag.Uint64("size-gib", 2048, "size of the volume")
 	flag.Uint64Var(&o.maxEntryCount, "entries", 1_000_000_000, "measure at each power of 10 from 10 million to this many entries")
 	flag.Uint64Var(&o.retainedCount, "retain", 100_000_000, "number of entries in the retention window")

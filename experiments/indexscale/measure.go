@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,8 +21,7 @@ const (
 	// pacedBatchCount is the length of a paced phase: 10 s.
 	pacedBatchCount = 100
 	// hotBlockCount is the working set of the warm lookups. Its pages fit the default cache.
-	hotBlockCount  = 256
-	idleIndexCount = 30
+	hotBlockCount = 256
 )
 
 // measurement collects named samples at one size of the history.
@@ -66,9 +64,6 @@ func (v *volume) measureIndex(ctx context.Context, selectBlock func() uint64) er
 			return err
 		}
 	}
-	if err := m.measureMemory(ctx); err != nil {
-		return err
-	}
 	m.printSamples()
 	return m.verifyViews(ctx)
 }
@@ -102,8 +97,8 @@ func (m *measurement) printSamples() {
 // writePaced publishes on an open-loop schedule, and never waits for a merge.
 func (m *measurement) writePaced(ctx context.Context) error {
 	start := time.Now()
-	for i := range time.Duration(pacedBatchCount) {
-		scheduled := start.Add(i * batchSize * entryInterval)
+	for i := range pacedBatchCount {
+		scheduled := start.Add(time.Duration(i*batchSize) * entryInterval)
 		delay := max(0, time.Since(scheduled))
 		time.Sleep(time.Until(scheduled))
 		duration, err := m.publishBatch(ctx, m.selectBlock)
@@ -200,27 +195,6 @@ func (m *measurement) measureOperation(name string, blocks *countingBlocks, run 
 	m.addSample(name+", requests", float64(blocks.requestCount))
 	m.addSample(name+", pages", float64(blocks.pageCount))
 	return err
-}
-
-func readHeapBytes() float64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return float64(statistics.HeapAlloc)
-}
-
-func (m *measurement) measureMemory(ctx context.Context) (err error) {
-	time.Sleep(time.Second) // Lets the last merge job end, so that only the opened indexes change the heap.
-	before := readHeapBytes()
-	store, indexes := timeindex.NewStore(timeindex.Config{}), make([]*timeindex.Index, idleIndexCount)
-	for i := range indexes {
-		if indexes[i], err = store.Open(ctx, m.pages, m.index.GetRoot()); err != nil {
-			return err
-		}
-	}
-	m.addSample(fmt.Sprintf("%d idle indexes, MiB", idleIndexCount), (readHeapBytes()-before)/(1<<20))
-	runtime.KeepAlive(indexes)
-	return nil
 }
 
 // verifyViews compares the newest state, and that at the start of the measurement, with the model.

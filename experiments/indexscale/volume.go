@@ -74,7 +74,7 @@ func newVolume(ctx context.Context, o options) (*volume, error) {
 	return v, nil
 }
 
-// makeHash returns one of 256 hashes. Pages of them compress about 6:1, which
+// makeHash returns one of 256 hashes. Pages of them compress about 5:1, which
 // lets a disk hold that much more history. Reported sizes are before compression.
 func makeHash(content byte) block.Hash { return block.Hash{content, 1} }
 

@@ -58,8 +58,8 @@ func FuzzParseTimelinePage(f *testing.F) {
 func FuzzParseRunPage(f *testing.F) {
 	fuzzParser(f, pageKindRun, parseRunPage, func(t *testing.T, page runPage) {
 		for slot := range page.getSlotCount() {
-			require.Equal(t, slot, page.findSlot(page.getSlotSpan(slot).first))
-			require.Equal(t, slot, page.findSlot(page.getSlotSpan(slot).end-1))
+			require.Equal(t, slot, page.findSlot(page.getSlotSpan(slot).first, slot))
+			require.Equal(t, slot, page.findSlot(page.getSlotSpan(slot).end-1, guessRadius+1))
 		}
 		if page.getHeight() == 0 {
 			require.Equal(t, page.appendExtents(nil), encodeRunLeaf(page.appendExtents(nil)).appendExtents(nil))

@@ -37,6 +37,7 @@ func (c *requestCounter) GetMany(ctx context.Context, hashes []block.Hash, deliv
 }
 
 func TestSmallPublishWritesFewBytes(t *testing.T) {
+	t.Parallel()
 	f := newFilledFixture(t, 0)
 	const publishCount = 1000
 	before := f.blocks.GetCounters().PutBytes
@@ -47,6 +48,7 @@ func TestSmallPublishWritesFewBytes(t *testing.T) {
 }
 
 func TestWholeVolumeDiscardIsConstantAndReleasesEverything(t *testing.T) {
+	t.Parallel()
 	f := newFilledFixture(t, noCache)
 	before := f.blocks.GetCounters()
 	f.now++
@@ -69,6 +71,7 @@ func TestWholeVolumeDiscardIsConstantAndReleasesEverything(t *testing.T) {
 }
 
 func TestTrimReleasesOverwrittenBlocksAndTheirRecords(t *testing.T) {
+	t.Parallel()
 	const blockCount = 256
 	f := newFixture(t, defaultGeometry, noCache)
 	f.publishChange(Change{Entries: f.makeRandomWrites(60_000, blockCount)})
@@ -78,6 +81,7 @@ func TestTrimReleasesOverwrittenBlocksAndTheirRecords(t *testing.T) {
 }
 
 func TestColdLookupDescendsAllRunsTogether(t *testing.T) {
+	t.Parallel()
 	const blockCount = 4000
 	f := newFixture(t, smallGeometry, noCache)
 	for range 60 {
@@ -101,6 +105,7 @@ func TestColdLookupDescendsAllRunsTogether(t *testing.T) {
 }
 
 func TestOpenAndReplayReadBoundedTail(t *testing.T) {
+	t.Parallel()
 	f := newFilledFixture(t, noCache)
 	f.publishChange(Change{Entries: f.makeRandomWrites(int(defaultGeometry.flushInterval)-1, filledBlockCount)})
 	before := f.blocks.GetCounters().GetCount
@@ -114,6 +119,7 @@ func TestOpenAndReplayReadBoundedTail(t *testing.T) {
 }
 
 func TestChainedRestoresAreExactAndCanBeUndone(t *testing.T) {
+	t.Parallel()
 	const blockCount = 300
 	f := newFixture(t, smallGeometry, 1<<20)
 	var instants []clock.Timestamp
@@ -141,6 +147,7 @@ func TestChainedRestoresAreExactAndCanBeUndone(t *testing.T) {
 }
 
 func TestRestoreOfEmptyIndexKeepsEarlierInstants(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, defaultGeometry, 0)
 	f.publishChange(Change{RestoreTo: f.getViewAt(10), Time: 20, SizeBytes: block.Size})
 	require.Equal(t, uint64(block.Size), f.getViewAt(5).SizeBytes())
@@ -148,6 +155,7 @@ func TestRestoreOfEmptyIndexKeepsEarlierInstants(t *testing.T) {
 }
 
 func TestHighestBlockIndexIsUsable(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, smallGeometry, noCache)
 	entries := append(f.makeSequentialWrites(9), Entry{Time: f.now, Block: maxBlockIndex - 1, Hash: makeHash(1)})
 	f.publishChange(Change{Entries: entries})
@@ -158,6 +166,7 @@ func TestHighestBlockIndexIsUsable(t *testing.T) {
 }
 
 func TestPrepareRefusesInvalidChange(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, defaultGeometry, 0)
 	f.publishChange(Change{Entries: f.makeSequentialWrites(1)})
 	for name, change := range map[string]Change{
@@ -172,6 +181,7 @@ func TestPrepareRefusesInvalidChange(t *testing.T) {
 }
 
 func TestPrepareSurvivesFailureOfEachPoolOperation(t *testing.T) {
+	t.Parallel()
 	const blockCount = 100
 	errInjected := errors.New("injected pool failure")
 	for failureIndex := 1; ; failureIndex++ {
@@ -207,6 +217,7 @@ func TestPrepareSurvivesFailureOfEachPoolOperation(t *testing.T) {
 }
 
 func TestWalkFailsOrIsCompleteWithMissingPage(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, smallGeometry, 1<<20)
 	f.publishChange(Change{Entries: f.makeRandomWrites(100, 60)})
 	f.finishMerges()
@@ -232,6 +243,7 @@ func TestWalkFailsOrIsCompleteWithMissingPage(t *testing.T) {
 }
 
 func TestHistoryEstimatesOverwrittenShare(t *testing.T) {
+	t.Parallel()
 	for name, cacheBytes := range map[string]int{"warm": 0, "cold": noCache} {
 		t.Run(name, func(t *testing.T) {
 			const batchCount, batchSize = 10, 4096
@@ -262,6 +274,7 @@ func TestHistoryEstimatesOverwrittenShare(t *testing.T) {
 }
 
 func TestHistoryLimits(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, defaultGeometry, 0)
 	events := make([]Event, MaxEventCount+5)
 	for i := range events {

@@ -90,7 +90,8 @@ func (l *lookup) searchRun(cache *pageCache, fetched map[block.Hash]runPage, ref
 	if page == nil || page.getHeight() != ref.height {
 		return append(missing, ref) // readRunPages reports a wrong height.
 	}
-	for slot := page.findSlot(l.bounds.first); slot < page.getSlotCount() && page.getFirst(slot) < l.bounds.end; slot++ {
+	slot := page.findSlot(l.bounds.first, ref.guessSlot(l.bounds.first))
+	for ; slot < page.getSlotCount() && page.getFirst(slot) < l.bounds.end; slot++ {
 		if ref.height > 0 {
 			missing = l.searchRun(cache, fetched, page.getChild(slot), missing)
 		} else if s := page.getSlotSpan(slot); s.end > l.bounds.first {

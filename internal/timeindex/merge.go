@@ -141,8 +141,9 @@ func (j *mergeJob) storeExtents(ctx context.Context, target int, extents []exten
 // scattered reuses the memory of extents.
 func splitContiguous(extents []extent, minLength uint64) (contiguous, scattered, ranges []extent) {
 	scattered = extents[:0]
-	for count := 0; len(extents) > 0; extents = extents[count:] {
-		for count = 1; count < len(extents) && extents[count].first == extents[count-1].end; {
+	for len(extents) > 0 {
+		count := 1
+		for count < len(extents) && extents[count].first == extents[count-1].end {
 			count++
 		}
 		if bounds := (span{extents[0].first, extents[count-1].end}); bounds.getLength() >= minLength {
@@ -150,6 +151,7 @@ func splitContiguous(extents []extent, minLength uint64) (contiguous, scattered,
 		} else {
 			scattered = append(scattered, extents[:count]...)
 		}
+		extents = extents[count:]
 	}
 	return contiguous, scattered, ranges
 }

@@ -15,6 +15,7 @@ import (
 )
 
 func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
+	t.Parallel()
 	const blockCount = 500
 	f := newFixture(t, smallGeometry, 64<<10)
 	ready, resume := make(chan struct{}, 1), make(chan struct{})
@@ -46,6 +47,7 @@ func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
 		for hashes := make([]block.Hash, 1); readCtx.Err() == nil && !t.Failed(); {
 			assert.NoError(t, f.index.GetView().Lookup(f.ctx, constant.Block, hashes))
 			assert.Equal(t, constant.Hash, hashes[0])
+			time.Sleep(time.Millisecond)
 		}
 	})
 
@@ -82,13 +84,15 @@ func publishAfterMergeOutputIsSwept(t *testing.T) error {
 }
 
 func TestSweptMergeOutputIsNeverPublished(t *testing.T) {
+	t.Parallel()
 	require.NoError(t, publishAfterMergeOutputIsSwept(t))
 }
 
 func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
-	const bytesPerCycle, blockCount = 300 << 10, 4 * filledBlockCount
-	f := newFilledFixture(t, noCache)
-	f.publishChange(Change{Entries: f.makeRandomWrites(400_000, blockCount)})
+	t.Parallel()
+	const bytesPerCycle, blockCount = 200 << 10, 400_000
+	f := newFixture(t, defaultGeometry, noCache)
+	f.publishChange(Change{Entries: f.makeWrites(blockCount/2, func(i int) int { return 2 * i })})
 	image := f.readImage(f.index.GetView(), blockCount)
 	putBytes := 0
 	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block) error {

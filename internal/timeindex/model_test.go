@@ -32,6 +32,7 @@ type model struct {
 }
 
 func TestIndexMatchesModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{
 			fixture:    newFixture(t, smallGeometry, rapid.SampledFrom([]int{noCache, 16 << 10}).Draw(t, "cacheBytes")),

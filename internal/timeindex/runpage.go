@@ -42,6 +42,14 @@ type runRef struct {
 
 func (r *runRef) isEmpty() bool { return r.end == 0 }
 
+// guessRadius is two standard deviations of the error of guessSlot, in a full leaf of uniformly random blocks.
+const guessRadius = 16
+
+// guessSlot interpolates the slot of target in the page that r names.
+func (r *runRef) guessSlot(target block.Index) int {
+	return int(float64(max(target, r.first)-r.first) / float64(r.getLength()) * float64(r.slotCount))
+}
+
 // runPage is a validated page of a run. It is searched in its stored form: a
 // header, fixed-width keys, then fixed-width values.
 type runPage []byte
@@ -100,16 +108,26 @@ func (p runPage) getChild(slot int) runRef {
 	}
 }
 
-// findSlot returns the last slot that starts at or before target, or 0 if there is none.
-func (p runPage) findSlot(target block.Index) int {
+// findSlot returns the last slot that starts at or before target, or 0 if there is
+// none. It first tries the slots around guess, which costs fewer cache misses.
+func (p runPage) findSlot(target block.Index, guess int) int {
 	if target <= p.getBase() {
 		return 0
 	}
-	targetKey := uint64(target-p.getBase())<<1 | 1
-	slot := 0
-	for count := p.getSlotCount(); count > 1; count -= count / 2 {
+	targetKey, width := uint64(target-p.getBase())<<1|1, p.getKeyWidth()
+	slot, end := 0, p.getSlotCount()
+	for _, probe := range [...]int{guess - guessRadius, guess + guessRadius} {
+		switch {
+		case probe <= slot || probe >= end:
+		case p.getKeyOfWidth(probe, width) <= targetKey:
+			slot = probe
+		default:
+			end = probe
+		}
+	}
+	for count := end - slot; count > 1; count -= count / 2 {
 		// The sign of the difference replaces a branch that would be mispredicted half the time.
-		slot += count / 2 &^ int(int64(targetKey-p.getKey(slot+count/2))>>63)
+		slot += count / 2 &^ int(int64(targetKey-p.getKeyOfWidth(slot+count/2, width))>>63)
 	}
 	return slot
 }
