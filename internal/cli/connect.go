@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
@@ -30,6 +31,8 @@ func applyTimeout(ctx context.Context, timeout time.Duration) (context.Context, 
 	return context.WithTimeout(ctx, timeout)
 }
 
+const retryNoticeInterval = 5 * time.Second
+
 // clientAction is the body of a command that calls a cluster. ctx ends at the timeout.
 type clientAction func(ctx context.Context, cluster *client.Client, arguments []string) error
 
@@ -50,6 +53,12 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 	cluster, err := client.New(selected)
 	if err != nil {
 		return err
+	}
+	start, notice := time.Now(), rate.Sometimes{Interval: retryNoticeInterval}
+	cluster.OnRetry = func(cause error) {
+		if time.Since(start) > retryNoticeInterval {
+			notice.Do(func() { fmt.Fprintf(app.stderr, "Waiting for cluster %s: %s\n", selected.Name, describeError(cause)) })
+		}
 	}
 	if identity, err := selected.Credential.GetIdentity(); err == nil && identity.ExpiresSoon(time.Now()) {
 		fmt.Fprintf(app.stderr, "Warning: the credential in %s expires at %s; an administrator renews it with `varve credential rotate`\n",

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	retryDelay      = 50 * time.Millisecond
+	retryDelay      = 100 * time.Millisecond
 	maxResponseSize = 64 << 20
 )
 
@@ -46,6 +46,9 @@ type Client struct {
 	varvev1.BlockServiceClient
 	varvev1.ClusterServiceClient
 	varvev1.SecurityServiceClient
+
+	// OnRetry, if set before the first call, receives the cause each time a call is repeated.
+	OnRetry func(cause error)
 
 	cluster   string
 	endpoints []*grpc.ClientConn
@@ -104,6 +107,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		case codes.Unavailable:
 			lastFailure = err
 			c.lastReady.Store(nil)
+			if c.OnRetry != nil && ctx.Err() == nil {
+				c.OnRetry(err)
+			}
 			if retry.Sleep(ctx, retryDelay) != nil {
 				return c.newInterruptionError(status.FromContextError(ctx.Err()).Code(), lastFailure)
 			}
@@ -142,7 +148,7 @@ func (c *Client) invokeOnce(ctx context.Context, method string, request, respons
 
 func (c *Client) newInterruptionError(code codes.Code, lastFailure error) error {
 	if lastFailure != nil {
-		return status.Errorf(code, "cluster %q is unavailable: %s; check its nodes with `varve cluster status`",
+		return status.Errorf(code, "cluster %q is unavailable: %s; check that its nodes run and are reachable",
 			c.cluster, status.Convert(lastFailure).Message())
 	}
 	if code == codes.Canceled {

@@ -27,7 +27,7 @@ func NormalizeAddress(address string) (string, error) {
 	if err != nil {
 		host, port = strings.Trim(trimmed, "[]"), DefaultPort
 	}
-	if ip, err := netip.ParseAddr(host); err == nil {
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Zone() == "" {
 		if ip.IsUnspecified() {
 			return "", fmt.Errorf("address %q is a wildcard; give one that other machines can connect to", address)
 		}

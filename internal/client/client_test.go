@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/config"
+)
+
+// fakeNode serves one volume, whose epoch it shares with the other nodes.
+type fakeNode struct {
+	varvev1.UnimplementedClusterServiceServer
+	varvev1.UnimplementedVolumeServiceServer
+	server              *grpc.Server
+	address             string
+	isPaused, isUnready atomic.Bool
+	cluster             *fakeCluster
+}
+
+type fakeCluster struct {
+	*Client
+	ctx   context.Context
+	nodes []*fakeNode
+	epoch atomic.Uint64
+	// beforeAttach, if set, runs once, when the first attach request arrives.
+	beforeAttach atomic.Pointer[func(*fakeNode)]
+	attachErrors chan error
+}
+
+func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.PingResponse, error) {
+	if n.isPaused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &varvev1.PingResponse{Node: n.address, Ready: !n.isUnready.Load()}, nil
+}
+
+func (n *fakeNode) GetVolume(context.Context, *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
+	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load()}, nil
+}
+
+func (n *fakeNode) AttachVolume(_ context.Context, request *varvev1.AttachVolumeRequest) (_ *varvev1.Attachment, err error) {
+	defer func() { n.cluster.attachErrors <- err }()
+	if hook := n.cluster.beforeAttach.Swap(nil); hook != nil {
+		(*hook)(n)
+	}
+	epoch := request.Precondition.Epoch
+	if !n.cluster.epoch.CompareAndSwap(epoch, epoch+1) {
+		return nil, status.Error(codes.Aborted, "epoch has changed")
+	}
+	return &varvev1.Attachment{Node: n.address, Epoch: epoch + 1}, nil
+}
+
+func startFakeCluster(t *testing.T) *fakeCluster {
+	var listeners []net.Listener
+	var addresses []string
+	for range config.VoterCount {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	join, configuration, err := config.NewCluster(config.InitOptions{Name: "test", Voters: addresses})
+	require.NoError(t, err)
+	tlsConfig, err := join.Credential.NewServerConfig()
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+
+	cluster := &fakeCluster{ctx: ctx, attachErrors: make(chan error, 16)}
+	for index, listener := range listeners {
+		node := &fakeNode{server: grpc.NewServer(grpc.Creds(credentials.NewTLS(tlsConfig))), address: addresses[index], cluster: cluster}
+		varvev1.RegisterClusterServiceServer(node.server, node)
+		varvev1.RegisterVolumeServiceServer(node.server, node)
+		go func() { _ = node.server.Serve(listener) }()
+		t.Cleanup(node.server.Stop)
+		cluster.nodes = append(cluster.nodes, node)
+	}
+	cluster.Client, err = New(configuration)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Close()) })
+	return cluster
+}
+
+func (c *fakeCluster) requireServedBy(t *testing.T, expected *fakeNode) {
+	c.lastReady.Store(nil)
+	response, err := c.Ping(c.ctx, &varvev1.PingRequest{})
+	require.NoError(t, err)
+	require.Equal(t, expected.address, response.Node)
+}
+
+func TestClientSelectsTheOnlyReadyNode(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.nodes[0].server.Stop()
+	cluster.nodes[1].isPaused.Store(true)
+	cluster.nodes[2].isPaused.Store(true)
+	cluster.nodes[3].isUnready.Store(true)
+	require.NoError(t, pingEndpoint(cluster.ctx, cluster.endpoints[4]).err)
+	for range 10 {
+		cluster.requireServedBy(t, cluster.nodes[4])
+	}
+	cluster.nodes[4].server.Stop()
+	cluster.requireServedBy(t, cluster.nodes[3])
+}
+
+func TestRequestOnPausedNodeMovesAndItsDuplicateChangesNothing(t *testing.T) {
+	cluster := startFakeCluster(t)
+	resume := make(chan struct{})
+	cluster.beforeAttach.Store(new(func(node *fakeNode) {
+		node.isPaused.Store(true)
+		<-resume
+	}))
+	attachment, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Force: true})
+	require.NoError(t, err)
+	require.NoError(t, <-cluster.attachErrors)
+
+	close(resume)
+	require.Equal(t, codes.Aborted, status.Code(<-cluster.attachErrors))
+	require.Equal(t, attachment.Epoch, cluster.epoch.Load())
+}
+
+func TestOnlyAnAutomaticPreconditionIsRenewed(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.beforeAttach.Store(new(func(*fakeNode) { cluster.epoch.Add(1) }))
+	attachment, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, attachment.Epoch)
+
+	_, err = cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{Epoch: 1}})
+	require.Equal(t, codes.Aborted, status.Code(err))
+}
+
+func TestUnavailableClusterIsReportedAndRetriedUntilTheContextEnds(t *testing.T) {
+	cluster := startFakeCluster(t)
+	for _, node := range cluster.nodes {
+		node.server.Stop()
+	}
+	ctx, cancel := context.WithCancel(cluster.ctx)
+	defer cancel()
+	retryCount := 0
+	cluster.OnRetry = func(error) {
+		if retryCount++; retryCount == 3 {
+			cancel()
+		}
+	}
+	_, err := cluster.Ping(ctx, &varvev1.PingRequest{})
+	require.Equal(t, codes.Canceled, status.Code(err))
+	require.ErrorContains(t, err, `cluster "test" is unavailable`)
+}

@@ -1,0 +1,37 @@
+package revocation
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/pki"
+)
+
+func loadOnce(t *testing.T, list *List) {
+	ctx, cancel := context.WithCancel(t.Context())
+	require.ErrorIs(t, list.Run(ctx, cancel), context.Canceled)
+}
+
+func TestRevocationSurvivesRestartAndOlderCatalog(t *testing.T) {
+	cachePath := filepath.Join(t.TempDir(), "cache")
+	list, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	require.NoError(t, err)
+	for _, requester := range []string{"alice", "bob"} {
+		record, err := list.AddRecord(t.Context(), Record{Serial: "abc", RevokedBy: requester})
+		require.NoError(t, err)
+		require.Equal(t, "alice", record.RevokedBy)
+	}
+	loadOnce(t, list)
+
+	restarted, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	require.NoError(t, err)
+	require.True(t, restarted.IsRevoked(pki.Identity{Serial: "abc"}))
+	loadOnce(t, restarted)
+	require.True(t, restarted.IsRevoked(pki.Identity{Serial: "abc"}))
+	require.False(t, restarted.IsRevoked(pki.Identity{Serial: "abd"}))
+}
