@@ -158,7 +158,7 @@ func (s *Store) addFile() error {
 func prewriteFile(file *logFile) error {
 	zeros := allocateAligned(zeroChunkSize)
 	for offset := int64(0); offset < file.size; offset += zeroChunkSize {
-		if _, err := file.handle.WriteAt(zeros, offset); err != nil {
+		if _, err := file.handle.Write(zeros); err != nil {
 			return err
 		}
 	}

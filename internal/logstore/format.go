@@ -3,6 +3,7 @@ package logstore
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -173,12 +174,14 @@ func decodeFileHeader(content []byte) (salt, error) {
 	if len(content) < pageSize {
 		return 0, ErrCorrupt
 	}
-	var err error
 	for _, offset := range fileHeaderOffsets {
-		var header []byte
-		if header, err = decodeEnvelope(fileMagic, content[offset:offset+fileHeaderSize]); err == nil {
+		header, err := decodeEnvelope(fileMagic, content[offset:offset+fileHeaderSize])
+		if err == nil {
 			return salt(byteOrder.Uint64(header)), nil
 		}
+		if errors.Is(err, ErrUnknownFormat) {
+			return 0, err
+		}
 	}
-	return 0, err
+	return 0, ErrCorrupt
 }
