@@ -23,6 +23,12 @@ another voter answers first, all calls and watches move to it. Voters also cance
 
 The last two rows are mostly the election timeout, which is random between 0.5 and 1 s.
 
+Partitions were tried by hand, with nftables dropping all packets of two voters. The next commit took at most 0.94 s, and
+the nodes counted as down after 3.1 to 4.8 s, except when a cut followed the previous heal at once. The quorum then needs
+the voters that were just cut off, and commits took up to 3.3 s, probably from TCP's retransmission backoff. Lowering
+`TCP_USER_TIMEOUT` on accepted peer connections from 5 s to 1 s reduced the cuts over one second from 7 of 24 to 4 of 24, and
+the maximum to 2.3 s. etcd offers no hook for the connections that it dials.
+
 ## Retries
 
 Failover repeats requests whose outcome is unknown. Each value carries its transaction's nonce, and a failed comparison returns

@@ -12,8 +12,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// peerSilenceTimeout ends a peer connection that makes no progress.
-const peerSilenceTimeout = 5 * time.Second
+const (
+	// peerSilenceTimeout ends a peer connection that makes no progress.
+	peerSilenceTimeout = 5 * time.Second
+	// retransmissionTimeout ends a peer connection whose sent data stays unacknowledged.
+	retransmissionTimeout = 2 * electionTimeout
+)
 
 // serveListeners accepts connections for the life of the Service, and passes them to the
 // member that is running at the time.
@@ -51,7 +55,7 @@ func limitRetransmission(conn net.Conn) {
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(peerSilenceTimeout.Milliseconds()))
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
 		})
 	}
 }
