@@ -11,6 +11,7 @@ const (
 	bucketShift     = 48
 	bucketMask      = 1<<bucketShift - 1
 	groupShift      = 56
+	groupMask       = 1<<groupShift - 1
 	groupCount      = 1 << (64 - groupShift)
 	bucketsPerGroup = 1 << (groupShift - bucketShift)
 )
@@ -45,13 +46,11 @@ func (s *Summary) Add(other Summary) {
 	s.StampDigest += other.StampDigest
 }
 
-func (g *summaryGroup) getBucket(prefix uint64) *Summary {
-	return &g[prefix>>bucketShift%bucketsPerGroup]
-}
+func getBucketIndex(prefix uint64) uint64 { return prefix >> bucketShift % bucketsPerGroup }
 
 func (t *summaryTable) addDelta(prefix uint64, delta Summary) {
 	if group := t.groups[prefix>>groupShift]; group != nil {
-		group.getBucket(prefix).Add(delta)
+		group[getBucketIndex(prefix)].Add(delta)
 	}
 }
 
@@ -75,7 +74,9 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 	for first := hashRange.First; first <= hashRange.Last; {
 		last := min(first|bucketMask, hashRange.Last)
 		if last-first == bucketMask {
-			err = e.addBucketSummary(&summary, first)
+			// Extend to the last whole bucket of the range in this group.
+			last = (min(first|groupMask, hashRange.Last) - bucketMask) | bucketMask
+			err = e.addBucketSummaries(&summary, HashRange{first, last})
 		} else {
 			err = s.Scan(HashRange{first, last}, func(entry Entry) error {
 				summary.Add(SummarizeEntry(entry))
@@ -90,19 +91,22 @@ func (s *Store) Summarize(hashRange HashRange) (summary Summary, err error) {
 	return summary, err
 }
 
-func (e *engine) addBucketSummary(summary *Summary, prefix uint64) error {
+// addBucketSummaries requires that buckets consists of whole buckets of one group.
+func (e *engine) addBucketSummaries(summary *Summary, buckets HashRange) error {
 	e.summaries.loadMutex.Lock()
 	defer e.summaries.loadMutex.Unlock()
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
-	groupIndex := prefix >> groupShift
+	groupIndex := buckets.First >> groupShift
 	if e.summaries.groups[groupIndex] == nil {
 		if err := e.loadSummaryGroup(groupIndex); err != nil {
 			e.summaries.groups[groupIndex] = nil
 			return err
 		}
 	}
-	summary.Add(*e.summaries.groups[groupIndex].getBucket(prefix))
+	for _, bucket := range e.summaries.groups[groupIndex][getBucketIndex(buckets.First) : getBucketIndex(buckets.Last)+1] {
+		summary.Add(bucket)
+	}
 	return nil
 }
 
@@ -110,7 +114,7 @@ func (e *engine) addBucketSummary(summary *Summary, prefix uint64) error {
 // scan. The group collects the changes that follow the cursor's snapshot.
 func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 	first := groupIndex << groupShift
-	cursor, err := e.index.openCursor(HashRange{first, first | (1<<groupShift - 1)})
+	cursor, err := e.index.openCursor(HashRange{first, first | groupMask})
 	if err != nil {
 		return e.checkIndexError(err)
 	}
@@ -119,7 +123,7 @@ func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 	e.stateMutex.Unlock()
 	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
 		if e.isPresent(&entry) {
-			scanned.getBucket(GetPrefix(entry.Hash)).Add(SummarizeEntry(entry.Entry))
+			scanned[getBucketIndex(GetPrefix(entry.Hash))].Add(SummarizeEntry(entry.Entry))
 		}
 		return true
 	})

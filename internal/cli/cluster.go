@@ -82,6 +82,7 @@ func newClusterGCCommand(app *application) *cobra.Command {
 		return app.printResult(result, func(w io.Writer) {
 			fmt.Fprintf(w, "Generation:\t%d\nDeleted copies:\t%d\nFreed:\t%s\n",
 				result.Generation, result.DeletedCopyCount, units.FormatBytes(result.FreedBytes))
+			printList(w, "Warnings", result.Warnings)
 		})
 	})
 	return command

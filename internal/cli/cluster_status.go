@@ -40,6 +40,10 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 	}
 	fmt.Fprintf(w, "Cluster:\t%s\nHealthy:\t%s\nVolumes:\t%s\n", status.Cluster, formatBoolean(status.Healthy), volumes)
 	fmt.Fprintf(w, "Distinct blocks:\t%s\nPool files:\t%s\n", units.FormatBytes(status.UniqueBytes), units.FormatBytes(status.PhysicalBytes))
+	if status.LastCollectionTime != nil {
+		fmt.Fprintf(w, "At the last GC:\t%s live data, %s history\n", units.FormatBytes(status.LiveBytes), units.FormatBytes(status.HistoryBytes))
+	}
+	fmt.Fprintf(w, "Garbage:\t%s\n", units.FormatBytes(status.GarbageBytes))
 	fmt.Fprintln(w, "\nNODE\tSTATE\tADDRESS\tZONE\tVOTER\tATTACHED\tUSED\tCAPACITY")
 	for _, node := range status.Nodes {
 		usage := "-\t-\t-"

@@ -16,7 +16,9 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/node"
+	"github.com/varve-storage/varve/internal/units"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
@@ -63,6 +65,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.Zone, "zone", "", "`ZONE` of this machine; copies are spread over zones")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` for /metrics, /healthz and /readyz over HTTP; on loopback also /debug/pprof/")
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
+	addDurationFlag(command, &options.GCInterval, "gc-interval", units.FormatDuration(gc.DefaultInterval), "least time between automatic garbage collections")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 	requireFlags(command, "join", "data-dir", "advertise")
 	return command

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
@@ -54,6 +56,8 @@ type Options struct {
 	MetricsAddress string
 	// RuntimeDirectory holds the NBD sockets. It defaults to /tmp/varve-UID.
 	RuntimeDirectory string
+	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
+	GCInterval time.Duration
 	// Reload makes the node read its credential from JoinPath again.
 	Reload <-chan os.Signal
 	Logger *slog.Logger
@@ -86,6 +90,7 @@ type process struct {
 	index      *timeindex.Store
 	exporter   *exporter
 	volumes    *volume.Manager
+	collector  *gc.Collector
 }
 
 // Run runs a node until ctx ends, the node is removed from the cluster, or a
@@ -158,6 +163,7 @@ func (p *process) openComponents() error {
 		p.openCatalog,
 		p.openPool,
 		p.openVolumes,
+		p.openCollector,
 	} {
 		if err := open(); err != nil {
 			return err
@@ -177,6 +183,7 @@ func (p *process) startComponents(ctx context.Context) error {
 		return err
 	}
 	p.startVolumes()
+	p.startTask("garbage collector", p.collector.Run)
 	p.isStarted.Store(true)
 	p.logger.Info("node is ready")
 	return nil

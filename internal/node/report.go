@@ -27,6 +27,7 @@ type report struct {
 	Version                                string
 	IsStarted                              bool
 	CapacityBytes, FileBytes, ContentBytes uint64
+	GarbageBytes                           uint64
 	ExportCount, ConnectionCount           int
 	CPUSeconds                             float64
 	ResidentBytes                          int
@@ -73,6 +74,7 @@ func (p *process) buildReport() report {
 func (p *process) reportBlockStore(result *report) {
 	usage := p.blocks.GetUsage()
 	result.CapacityBytes, result.FileBytes, result.ContentBytes = usage.CapacityBytes, usage.FileBytes, usage.ContentBytes
+	result.GarbageBytes = usage.GarbageBytes
 	if usage.Failure != "" {
 		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)
 	}

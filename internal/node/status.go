@@ -10,6 +10,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
@@ -30,6 +31,8 @@ type observation struct {
 	nodes   []membership.Node
 	reports map[id.Node]report
 	voters  voter.Status
+	// lastCollection is zero before the first cycle and without the catalog.
+	lastCollection gc.Report
 	// volumes is nil if the catalog could not be read.
 	volumes *volume.Health
 	// table is nil until this node has read one.
@@ -59,7 +62,11 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 		}
 		ctx, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
 		defer cancel()
-		if health, err := s.volumes.GetHealth(ctx); err == nil {
+		health, err := s.volumes.GetHealth(ctx)
+		if err == nil {
+			o.lastCollection, err = gc.GetLastReport(ctx, s.catalog)
+		}
+		if err == nil {
 			o.volumes = &health
 		} else {
 			o.voters.Message = err.Error()
@@ -77,6 +84,7 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	}
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
+	o.addCollectionStatus(status)
 	status.Healthy = len(status.Problems) == 0
 	status.Problems, status.Warnings = truncateFindings(status.Problems), truncateFindings(status.Warnings)
 	return status

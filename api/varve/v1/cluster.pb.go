@@ -177,6 +177,14 @@ type ClusterStatus struct {
 	UniqueBytes uint64 `protobuf:"varint,10,opt,name=unique_bytes,json=uniqueBytes,proto3" json:"unique_bytes,omitempty"`
 	// Pool files on the disks of all reachable nodes.
 	PhysicalBytes uint64 `protobuf:"varint,11,opt,name=physical_bytes,json=physicalBytes,proto3" json:"physical_bytes,omitempty"`
+	// The end of the last garbage collection, which measured live_bytes and history_bytes.
+	LastCollectionTime *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=last_collection_time,json=lastCollectionTime,proto3" json:"last_collection_time,omitempty"`
+	// The part of physical_bytes that the present states of the volumes need.
+	LiveBytes uint64 `protobuf:"varint,13,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// The part that only past instants, snapshots and deleted volumes need.
+	HistoryBytes uint64 `protobuf:"varint,14,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	// The part that is deleted but not yet returned to the file systems.
+	GarbageBytes  uint64 `protobuf:"varint,15,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +292,34 @@ func (x *ClusterStatus) GetUniqueBytes() uint64 {
 func (x *ClusterStatus) GetPhysicalBytes() uint64 {
 	if x != nil {
 		return x.PhysicalBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetLastCollectionTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.LastCollectionTime
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
 	}
 	return 0
 }
@@ -536,8 +572,10 @@ type CollectGarbageResponse struct {
 	Generation       uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	DeletedCopyCount uint64                 `protobuf:"varint,2,opt,name=deleted_copy_count,json=deletedCopyCount,proto3" json:"deleted_copy_count,omitempty"`
 	FreedBytes       uint64                 `protobuf:"varint,3,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why some garbage remains, such as a node that is down.
+	Warnings      []string `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectGarbageResponse) Reset() {
@@ -589,6 +627,13 @@ func (x *CollectGarbageResponse) GetFreedBytes() uint64 {
 		return x.FreedBytes
 	}
 	return 0
+}
+
+func (x *CollectGarbageResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type ScrubRequest struct {
@@ -759,7 +804,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\x03\n" +
+	"\x10GetStatusRequest\"\xe4\x04\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -772,7 +817,12 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\rlogical_bytes\x18\t \x01(\x04R\flogicalBytes\x12!\n" +
 	"\funique_bytes\x18\n" +
 	" \x01(\x04R\vuniqueBytes\x12%\n" +
-	"\x0ephysical_bytes\x18\v \x01(\x04R\rphysicalBytes\"\xdb\x03\n" +
+	"\x0ephysical_bytes\x18\v \x01(\x04R\rphysicalBytes\x12L\n" +
+	"\x14last_collection_time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x12lastCollectionTime\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\r \x01(\x04R\tliveBytes\x12#\n" +
+	"\rhistory_bytes\x18\x0e \x01(\x04R\fhistoryBytes\x12#\n" +
+	"\rgarbage_bytes\x18\x0f \x01(\x04R\fgarbageBytes\"\xdb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -795,14 +845,15 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
 	"waitingFor\"\x17\n" +
-	"\x15CollectGarbageRequest\"\x87\x01\n" +
+	"\x15CollectGarbageRequest\"\xa3\x01\n" +
 	"\x16CollectGarbageResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12,\n" +
 	"\x12deleted_copy_count\x18\x02 \x01(\x04R\x10deletedCopyCount\x12\x1f\n" +
 	"\vfreed_bytes\x18\x03 \x01(\x04R\n" +
-	"freedBytes\"\x0e\n" +
+	"freedBytes\x12\x1a\n" +
+	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x0e\n" +
 	"\fScrubRequest\"\xb5\x01\n" +
 	"\rScrubResponse\x12.\n" +
 	"\x13checked_block_count\x18\x01 \x01(\x04R\x11checkedBlockCount\x12.\n" +
@@ -852,22 +903,23 @@ var file_varve_v1_cluster_proto_depIdxs = []int32{
 	11, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
 	5,  // 2: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
-	11, // 3: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	0,  // 4: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
-	2,  // 5: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
-	6,  // 6: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
-	8,  // 7: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	10, // 8: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	1,  // 9: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 10: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 11: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 12: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	12, // 13: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
+	11, // 4: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	0,  // 5: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
+	2,  // 6: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
+	6,  // 7: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
+	8,  // 8: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
+	10, // 9: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	1,  // 10: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 11: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 12: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 13: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	12, // 14: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_cluster_proto_init() }

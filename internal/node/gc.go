@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/gc"
+)
+
+func (p *process) openCollector() (err error) {
+	p.collector, err = gc.NewCollector(gc.Config{
+		Self: p.self.Name, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
+		Store: p.blocks, Index: p.index, Pool: p.pool, ApplyRetention: p.volumes.ApplyRetention,
+		SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
+		Logger: p.logger, Registerer: p.registry,
+	})
+	return err
+}
+
+func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {
+	result, err := s.collector.Collect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &varvev1.CollectGarbageResponse{
+		Generation: uint64(result.Generation), DeletedCopyCount: result.Deleted.BlockCount,
+		FreedBytes: result.FreedBytes, Warnings: result.Problems,
+	}, nil
+}
+
+func (o *observation) addCollectionStatus(status *varvev1.ClusterStatus) {
+	for _, report := range o.reports {
+		status.GarbageBytes += report.GarbageBytes
+	}
+	last := o.lastCollection
+	status.LiveBytes, status.HistoryBytes = last.Live.StoredBytes, last.History.StoredBytes
+	status.LastCollectionTime = api.FormatTimestamp(last.EndTime)
+	if last.Failure != "" {
+		addFinding(&status.Problems, "garbage collection fails; run `varve cluster scrub`, then `varve cluster gc`: %s", last.Failure)
+	}
+}
