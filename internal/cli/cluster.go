@@ -106,6 +106,7 @@ repair what can be repaired. The exit status is 1 if a block is lost or could no
 			fmt.Fprintf(w, "Checked blocks:\t%d\nRepaired copies:\t%d\nLost blocks:\t%d\n",
 				result.CheckedBlockCount, result.RepairedCopyCount, result.LostBlockCount)
 			printList(w, "Problems", result.Problems)
+			printList(w, "Warnings", result.Warnings)
 		})
 		switch {
 		case result.LostBlockCount > 0:

@@ -44,6 +44,9 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		fmt.Fprintf(w, "At the last GC:\t%s live data, %s history\n", units.FormatBytes(status.LiveBytes), units.FormatBytes(status.HistoryBytes))
 	}
 	fmt.Fprintf(w, "Garbage:\t%s\n", units.FormatBytes(status.GarbageBytes))
+	if status.PendingPartitionCount > 0 {
+		fmt.Fprintf(w, "Repair:\t%d partitions left, %d of them degraded\n", status.PendingPartitionCount, status.DegradedPartitionCount)
+	}
 	fmt.Fprintln(w, "\nNODE\tSTATE\tADDRESS\tZONE\tVOTER\tATTACHED\tUSED\tCAPACITY")
 	for _, node := range status.Nodes {
 		usage := "-\t-\t-"

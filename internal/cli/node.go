@@ -58,6 +58,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.JoinPath, "join", "", "join `FILE` from \"cluster init\"")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for this node's data")
 	flags.StringArrayVar(&options.ExtraDisks, "extra-disk", nil, "`DIR` on a further disk for the block pool; may be repeated")
+	addRateFlag(command, &options.RepairBitsPerSecond, "repair-rate", "",
+		"limit of repair and rebalancing into this node while it serves I/O (default: 400Mbit)")
 	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to bind (default: the advertised port)")

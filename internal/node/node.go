@@ -29,6 +29,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/repair"
 	"github.com/varve-storage/varve/internal/revocation"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
@@ -45,8 +46,10 @@ type Options struct {
 	// ExtraDisks are directories on further disks, for the block pool alone.
 	ExtraDisks []string
 	// CapacityBytes limits the block pool. With zero, only the file systems do.
-	CapacityBytes    uint64
-	AdvertiseAddress string
+	CapacityBytes uint64
+	// RepairBitsPerSecond limits repair beside foreground requests. Zero selects the default.
+	RepairBitsPerSecond uint64
+	AdvertiseAddress    string
 	// ListenAddress defaults to the advertised port: on all interfaces, unless the advertised host is loopback.
 	ListenAddress string
 	// Name defaults to config.DeriveNodeName.
@@ -88,6 +91,7 @@ type process struct {
 	poolServer *pool.Server
 	pool       *pool.Client
 	index      *timeindex.Store
+	repair     atomic.Pointer[repair.Service] // The block store may report a loss before this is set.
 	exporter   *exporter
 	volumes    *volume.Manager
 	collector  *gc.Collector
@@ -163,6 +167,7 @@ func (p *process) openComponents() error {
 		p.openCatalog,
 		p.openPool,
 		p.openVolumes,
+		p.openRepair,
 		p.openCollector,
 	} {
 		if err := open(); err != nil {

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/placement"
@@ -18,14 +21,27 @@ func (p *process) openBlockStore() (err error) {
 		directories = append(directories, filepath.Join(disk, poolDirectoryName))
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
-		Directories: directories, CapacityBytes: p.options.CapacityBytes, Logger: p.logger, Registerer: p.registry,
+		Directories: directories, CapacityBytes: p.options.CapacityBytes, OnLoss: p.reportLoss,
+		Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
 	}
 	p.addCleanup(p.blocks.Close)
-	p.self.CapacityBytes = p.blocks.GetUsage().CapacityBytes
+	p.self.CapacityBytes = measurePlacementCapacity(directories, p.options.CapacityBytes)
 	return nil
+}
+
+// measurePlacementCapacity uses the sizes of the file systems. Their free space
+// changes with other programs' files, which would move partitions at each restart.
+func measurePlacementCapacity(directories []string, limitBytes uint64) (totalBytes uint64) {
+	for _, directory := range directories {
+		usage, err := vfs.Default.GetDiskUsage(directory)
+		if err == nil { // The block store reports a failed disk.
+			totalBytes += usage.TotalBytes
+		}
+	}
+	return min(totalBytes, cmp.Or(limitBytes, totalBytes))
 }
 
 func (p *process) openPool() error {
@@ -50,6 +66,7 @@ func (p *process) startPool(ctx context.Context) error {
 		GetDownTimeout: func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
 	}).Run)
 	p.startTask("pool client", p.pool.Run)
+	p.startTask("repair", p.repair.Load().Run)
 	_, err := p.tables.WaitForVersion(ctx, 1)
 	return err
 }

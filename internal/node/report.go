@@ -24,16 +24,16 @@ var reportMethod = transport.Method{Code: 0x0701, Lane: transport.LaneRead, Name
 
 // report is what one node knows about itself, without the catalog.
 type report struct {
-	Version                                string
-	IsStarted                              bool
-	CapacityBytes, FileBytes, ContentBytes uint64
-	GarbageBytes                           uint64
-	ExportCount, ConnectionCount           int
-	CPUSeconds                             float64
-	ResidentBytes                          int
-	CredentialSerial                       string
-	CredentialExpiry                       clock.Timestamp
-	Waits                                  []recoveryWait
+	Version                      string
+	IsStarted                    bool
+	CapacityBytes, FileBytes     uint64
+	GarbageBytes                 uint64
+	ExportCount, ConnectionCount int
+	CPUSeconds                   float64
+	ResidentBytes                int
+	CredentialSerial             string
+	CredentialExpiry             clock.Timestamp
+	Waits                        []recoveryWait
 	// Problems make the cluster unhealthy; Warnings do not.
 	Problems, Warnings []string
 }
@@ -73,7 +73,7 @@ func (p *process) buildReport() report {
 
 func (p *process) reportBlockStore(result *report) {
 	usage := p.blocks.GetUsage()
-	result.CapacityBytes, result.FileBytes, result.ContentBytes = usage.CapacityBytes, usage.FileBytes, usage.ContentBytes
+	result.CapacityBytes, result.FileBytes = usage.CapacityBytes, usage.FileBytes
 	result.GarbageBytes = usage.GarbageBytes
 	if usage.Failure != "" {
 		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)

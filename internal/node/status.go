@@ -13,7 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/repair"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/voter"
 )
@@ -35,8 +35,7 @@ type observation struct {
 	lastCollection gc.Report
 	// volumes is nil if the catalog could not be read.
 	volumes *volume.Health
-	// table is nil until this node has read one.
-	table *placement.Table
+	pool    repair.ClusterStatus
 }
 
 func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
@@ -47,7 +46,7 @@ func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequ
 
 func (s *clusterService) observeCluster(ctx context.Context) *observation {
 	members := s.members.GetSnapshot()
-	o := &observation{self: s.self.Name, nodes: members.ListNodes(), table: s.tables.GetTable()}
+	o := &observation{self: s.self.Name, nodes: members.ListNodes()}
 	if _, isListed := members.GetNode(s.self.Name); !isListed {
 		self := s.self
 		self.Voter = slices.Contains(s.voters.ListAddresses(), self.Address)
@@ -55,6 +54,7 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 	}
 	var queries sync.WaitGroup
 	defer queries.Wait()
+	queries.Go(func() { o.pool = s.repair.Load().GetClusterStatus(ctx) })
 	queries.Go(func() { o.reports = s.collectReports(ctx, o.nodes) })
 	queries.Go(func() {
 		if o.voters = s.voters.GetStatus(ctx); !o.voters.Available {
@@ -159,29 +159,10 @@ func getNodeState(node membership.Node, report report, hasAnswered bool) string 
 }
 
 func (o *observation) addPoolStatus(status *varvev1.ClusterStatus) {
-	if o.table == nil {
-		addFinding(&status.Problems, "the state of the block pool is unknown, because node %s has no placement table yet", o.self)
-		return
-	}
-	ownedCounts := make([]int, len(o.table.GetNodes()))
-	for partition := range o.table.GetPartitionCount() {
-		for _, owner := range o.table.GetOwners(id.Partition(partition)) {
-			ownedCounts[owner]++
-		}
-	}
-	var contentBytes uint64
-	var reachableCopyCount int
-	for index, owner := range o.table.GetNodes() {
-		if report := o.reports[owner.Name]; report.IsStarted {
-			contentBytes += report.ContentBytes
-			reachableCopyCount += ownedCounts[index]
-		} else if ownedCounts[index] > 0 {
-			addFinding(&status.Problems, "the copies of %d partitions on node %s are unavailable", ownedCounts[index], owner.Name)
-		}
-	}
-	// Exact when every block is on its three owners alone, and otherwise an estimate.
-	copiesPerBlock := float64(max(reachableCopyCount, 1)) / float64(o.table.GetPartitionCount())
-	status.UniqueBytes = uint64(float64(contentBytes) / copiesPerBlock)
+	status.Problems, status.Warnings = append(status.Problems, o.pool.Problems...), append(status.Warnings, o.pool.Warnings...)
+	status.UniqueBytes, status.PlacementVersion = o.pool.UniqueBytes, uint64(o.pool.TableVersion)
+	status.PendingPartitionCount = uint64(o.pool.PendingPartitionCount)
+	status.DegradedPartitionCount = uint64(o.pool.DegradedPartitionCount)
 }
 
 func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {

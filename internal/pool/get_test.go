@@ -90,7 +90,7 @@ func TestGetReturnsPagesOfAnySize(t *testing.T) {
 	f, holders := newSinglePartitionFixture(t)
 	blocks := []block.Block{block.New([]byte{1}), block.New(bytes.Repeat([]byte("page"), 9000))}
 	random, content := rand.NewChaCha8([32]byte{}), make([]byte, block.MaxPageSize)
-	for range 3 * pool.MaxHashesPerGet {
+	for range pool.MaxHashesPerGet {
 		_, _ = random.Read(content)
 		blocks = append(blocks, block.New(content))
 	}

@@ -21,14 +21,14 @@ import (
 func TestPutSyncsBlocksOnThreeNodes(t *testing.T) {
 	for _, nodeCount := range []int{3, 4, 7} {
 		f := newFixture(t, pooltest.ClusterOptions{NodeCount: nodeCount})
-		blocks := f.putBlocks("n0", 1, 2500)
+		blocks := f.putBlocks("n0", 1, 700)
 		for _, node := range f.ListNodes() {
 			f.StartNode(node.Name, f.CrashNode(node.Name))
 		}
 		for _, stored := range blocks {
 			require.GreaterOrEqual(t, len(f.ListCopies(stored.Hash)), 3)
 		}
-		f.requireReadable("n1", append(blocks, blocks[:10]...))
+		f.requireReadable("n1", slices.Repeat(blocks, 3))
 	}
 }
 

@@ -41,7 +41,7 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultBytesPerSecond = 48 << 20
+	DefaultBytesPerSecond = 50_000_000
 	DefaultScrubInterval  = 7 * 24 * time.Hour
 )
 

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -31,31 +30,15 @@ type ClusterStatus struct {
 	// UniqueBytes is the uncompressed size of the distinct blocks. It is exact when
 	// some reachable holder of each partition has all its blocks, and otherwise less.
 	UniqueBytes uint64
-	// PhysicalBytes is the size of the pool files of the reachable nodes.
-	PhysicalBytes uint64
 	// PendingPartitionCount counts the partitions with repair, handoff or rebalancing
 	// left, and DegradedPartitionCount those of them that may lack a copy.
 	PendingPartitionCount, DegradedPartitionCount int
-	// Nodes has the nodes of the placement table.
-	Nodes []NodeStatus
-}
-
-// NodeStatus is the state of one node's part of the pool.
-type NodeStatus struct {
-	Name id.Node
-	// Reachable is false if the node did not answer. The other fields are then zero.
-	Reachable             bool
-	Usage                 blockstore.Usage
-	PendingPartitionCount int
-	// CopiedBytes is what repair has copied to the node since it started.
-	CopiedBytes uint64
 }
 
 type nodeReport struct {
-	Boot        id.Boot
-	Progress    progress
-	Usage       blockstore.Usage
-	CopiedBytes uint64
+	Boot             id.Boot
+	Progress         progress
+	IsStoreAvailable bool
 	// ContentBytes has the non-empty partitions that the node is a holder of.
 	ContentBytes map[id.Partition]uint64
 }
@@ -99,11 +82,11 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 
 func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
 	report := nodeReport{
-		Boot: s.config.Boot, Usage: s.config.Store.GetUsage(), CopiedBytes: s.copiedBytes.Load(),
+		Boot: s.config.Boot, IsStoreAvailable: s.config.Store.GetUsage().Failure == "",
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{},
 	}
 	current := s.backlog.getView()
-	if current == nil || report.Usage.Failure != "" {
+	if current == nil || !report.IsStoreAvailable {
 		return report, nil
 	}
 	for _, partition := range current.table.ListPartitions(s.self) {
@@ -124,7 +107,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	outdatedCount := 0
 	for index, report := range reports {
 		node := current.nodes[index]
-		status.addNode(node, report)
+		status.addNodeFindings(node, report)
 		if report == nil {
 			continue
 		}
@@ -167,20 +150,15 @@ func (c *ClusterStatus) addProblem(format string, arguments ...any) {
 	c.Problems = append(c.Problems, fmt.Sprintf(format, arguments...))
 }
 
-func (c *ClusterStatus) addNode(node holder, report *nodeReport) {
+func (c *ClusterStatus) addNodeFindings(node holder, report *nodeReport) {
 	switch {
 	case node.isDestroyed:
 		c.addProblem("the copies of destroyed node %s are not replaced yet", node.name)
 	case report == nil:
 		c.addProblem("node %s holds blocks and does not answer", node.name)
-	case report.Usage.Failure != "":
-		c.addProblem("the block store of node %s is unavailable: %s", node.name, report.Usage.Failure)
+	case !report.IsStoreAvailable:
+		c.addProblem("the copies on node %s are unavailable until its block store recovers", node.name)
 	case report.Progress.Failure != "":
 		c.Warnings = append(c.Warnings, fmt.Sprintf("repair on node %s is retrying: %s", node.name, report.Progress.Failure))
 	}
-	added := NodeStatus{Name: node.name, Reachable: report != nil}
-	if added.Reachable {
-		added.Usage, added.CopiedBytes, added.PendingPartitionCount = report.Usage, report.CopiedBytes, len(report.Progress.Pending)
-	}
-	c.Nodes, c.PhysicalBytes = append(c.Nodes, added), c.PhysicalBytes+added.Usage.FileBytes
 }

@@ -184,9 +184,14 @@ type ClusterStatus struct {
 	// The part that only past instants, snapshots and deleted volumes need.
 	HistoryBytes uint64 `protobuf:"varint,14,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	// The part that is deleted but not yet returned to the file systems.
-	GarbageBytes  uint64 `protobuf:"varint,15,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GarbageBytes uint64 `protobuf:"varint,15,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// Partitions with repair, handoff or rebalancing left.
+	PendingPartitionCount uint64 `protobuf:"varint,16,opt,name=pending_partition_count,json=pendingPartitionCount,proto3" json:"pending_partition_count,omitempty"`
+	// Pending partitions in which a block may have fewer than three copies.
+	DegradedPartitionCount uint64 `protobuf:"varint,17,opt,name=degraded_partition_count,json=degradedPartitionCount,proto3" json:"degraded_partition_count,omitempty"`
+	PlacementVersion       uint64 `protobuf:"varint,18,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -320,6 +325,27 @@ func (x *ClusterStatus) GetHistoryBytes() uint64 {
 func (x *ClusterStatus) GetGarbageBytes() uint64 {
 	if x != nil {
 		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPendingPartitionCount() uint64 {
+	if x != nil {
+		return x.PendingPartitionCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetDegradedPartitionCount() uint64 {
+	if x != nil {
+		return x.DegradedPartitionCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetPlacementVersion() uint64 {
+	if x != nil {
+		return x.PlacementVersion
 	}
 	return 0
 }
@@ -677,10 +703,19 @@ type ScrubResponse struct {
 	CheckedBlockCount uint64                 `protobuf:"varint,1,opt,name=checked_block_count,json=checkedBlockCount,proto3" json:"checked_block_count,omitempty"`
 	RepairedCopyCount uint64                 `protobuf:"varint,2,opt,name=repaired_copy_count,json=repairedCopyCount,proto3" json:"repaired_copy_count,omitempty"`
 	// Retained blocks of which no valid copy was found.
-	LostBlockCount uint64   `protobuf:"varint,3,opt,name=lost_block_count,json=lostBlockCount,proto3" json:"lost_block_count,omitempty"`
-	Problems       []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	LostBlockCount uint64 `protobuf:"varint,3,opt,name=lost_block_count,json=lostBlockCount,proto3" json:"lost_block_count,omitempty"`
+	// Roots with blocks that are lost or unavailable, or that could not be repaired.
+	Problems []string `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Nodes and roots that were not completely checked.
+	Warnings []string `protobuf:"bytes,5,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// Copies on disk that did not match their hash.
+	CorruptCopyCount uint64 `protobuf:"varint,6,opt,name=corrupt_copy_count,json=corruptCopyCount,proto3" json:"corrupt_copy_count,omitempty"`
+	// Retained blocks that only a node that is down can have.
+	UnavailableBlockCount uint64 `protobuf:"varint,7,opt,name=unavailable_block_count,json=unavailableBlockCount,proto3" json:"unavailable_block_count,omitempty"`
+	// Retained blocks that a move has not yet brought to this cluster.
+	RemoteBlockCount uint64 `protobuf:"varint,8,opt,name=remote_block_count,json=remoteBlockCount,proto3" json:"remote_block_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScrubResponse) Reset() {
@@ -739,6 +774,34 @@ func (x *ScrubResponse) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *ScrubResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *ScrubResponse) GetCorruptCopyCount() uint64 {
+	if x != nil {
+		return x.CorruptCopyCount
+	}
+	return 0
+}
+
+func (x *ScrubResponse) GetUnavailableBlockCount() uint64 {
+	if x != nil {
+		return x.UnavailableBlockCount
+	}
+	return 0
+}
+
+func (x *ScrubResponse) GetRemoteBlockCount() uint64 {
+	if x != nil {
+		return x.RemoteBlockCount
+	}
+	return 0
 }
 
 type RemoveNodeRequest struct {
@@ -804,7 +867,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x12\n" +
-	"\x10GetStatusRequest\"\xe4\x04\n" +
+	"\x10GetStatusRequest\"\x83\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -822,7 +885,10 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\r \x01(\x04R\tliveBytes\x12#\n" +
 	"\rhistory_bytes\x18\x0e \x01(\x04R\fhistoryBytes\x12#\n" +
-	"\rgarbage_bytes\x18\x0f \x01(\x04R\fgarbageBytes\"\xdb\x03\n" +
+	"\rgarbage_bytes\x18\x0f \x01(\x04R\fgarbageBytes\x126\n" +
+	"\x17pending_partition_count\x18\x10 \x01(\x04R\x15pendingPartitionCount\x128\n" +
+	"\x18degraded_partition_count\x18\x11 \x01(\x04R\x16degradedPartitionCount\x12+\n" +
+	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\"\xdb\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -854,12 +920,16 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\vfreed_bytes\x18\x03 \x01(\x04R\n" +
 	"freedBytes\x12\x1a\n" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\"\x0e\n" +
-	"\fScrubRequest\"\xb5\x01\n" +
+	"\fScrubRequest\"\xe5\x02\n" +
 	"\rScrubResponse\x12.\n" +
 	"\x13checked_block_count\x18\x01 \x01(\x04R\x11checkedBlockCount\x12.\n" +
 	"\x13repaired_copy_count\x18\x02 \x01(\x04R\x11repairedCopyCount\x12(\n" +
 	"\x10lost_block_count\x18\x03 \x01(\x04R\x0elostBlockCount\x12\x1a\n" +
-	"\bproblems\x18\x04 \x03(\tR\bproblems\"E\n" +
+	"\bproblems\x18\x04 \x03(\tR\bproblems\x12\x1a\n" +
+	"\bwarnings\x18\x05 \x03(\tR\bwarnings\x12,\n" +
+	"\x12corrupt_copy_count\x18\x06 \x01(\x04R\x10corruptCopyCount\x126\n" +
+	"\x17unavailable_block_count\x18\a \x01(\x04R\x15unavailableBlockCount\x12,\n" +
+	"\x12remote_block_count\x18\b \x01(\x04R\x10remoteBlockCount\"E\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
 	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed2\xdb\x02\n" +

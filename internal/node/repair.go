@@ -1,0 +1,38 @@
+package node
+
+import (
+	"context"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/repair"
+)
+
+func (p *process) openRepair() error {
+	p.repair.Store(repair.NewService(repair.Config{
+		Boot: p.self.Boot, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
+		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index,
+		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
+	}))
+	return nil
+}
+
+// reportLoss may ignore a loss before openRepair, because repair starts by comparing every partition.
+func (p *process) reportLoss(loss blockstore.Loss) {
+	if service := p.repair.Load(); service != nil {
+		service.ReportLoss(loss)
+	}
+}
+
+func (s *clusterService) Scrub(ctx context.Context, _ *varvev1.ScrubRequest) (*varvev1.ScrubResponse, error) {
+	result, err := s.repair.Load().ScrubCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &varvev1.ScrubResponse{
+		CheckedBlockCount: result.CheckedBlockCount, CorruptCopyCount: result.CorruptCopyCount,
+		RepairedCopyCount: result.RepairedCopyCount, LostBlockCount: result.LostBlockCount,
+		UnavailableBlockCount: result.UnavailableBlockCount, RemoteBlockCount: result.RemoteBlockCount,
+		Problems: truncateFindings(result.Problems), Warnings: truncateFindings(result.Warnings),
+	}, nil
+}
