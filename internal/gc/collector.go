@@ -109,12 +109,11 @@ func (c *Collector) Run(ctx context.Context) error {
 // Collect applies retention, runs a cycle that starts after the call, and waits
 // until the reachable nodes have compacted their packs. It starts again when the coordinator is lost.
 func (c *Collector) Collect(ctx context.Context) (report Report, err error) {
+	var retentionError error
 	if c.config.ApplyRetention != nil {
-		if err := c.config.ApplyRetention(ctx); err != nil && !errors.Is(err, pool.ErrFull) {
-			return Report{}, fmt.Errorf("apply retention: %w", err)
-		} else if err != nil {
-			// The cycle may free the space that trimming lacks.
-			defer func() { report.Problems = append(report.Problems, "retention was not applied: "+err.Error()) }()
+		// The cycle runs after a failure too, because it may free the space that trimming lacks.
+		if retentionError = c.config.ApplyRetention(ctx); ctx.Err() != nil {
+			return Report{}, cmp.Or(retentionError, ctx.Err())
 		}
 	}
 	err = retry.UntilSuccess(ctx, func() error {
@@ -125,6 +124,9 @@ func (c *Collector) Collect(ctx context.Context) (report Report, err error) {
 		}
 		return retry.Permanent(err)
 	})
+	if retentionError != nil {
+		err = errors.Join(fmt.Errorf("retention was not applied to every volume: %w", retentionError), err)
+	}
 	return report, err
 }
 

@@ -67,9 +67,8 @@ func TestCollectRunsWhenPoolIsTooFullToTrim(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.ApplyRetention = func(context.Context) error { return pool.ErrFull } })
 	garbage := f.generateBlocks(10)
 	f.putBlocks(garbage)
-	report, err := f.getCollector("n0").Collect(f.ctx)
-	require.NoError(t, err)
-	require.Len(t, report.Problems, 1)
+	_, err := f.getCollector("n0").Collect(f.ctx)
+	require.ErrorIs(t, err, pool.ErrFull)
 	require.Zero(t, f.countCopies(garbage))
 }
 
