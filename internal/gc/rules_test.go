@@ -1,9 +1,7 @@
 package gc
 
 import (
-	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,7 +28,7 @@ var ruleScenarios = []struct {
 	{"restart", restartBeforeEachStep, []defect.Name{defect.SweepAfterRestart}},
 	{"new holder", becomeHolderInMidCycle, []defect.Name{defect.SweepNewPartitions}},
 	{"lost marks", loseMarksToOneHolder, []defect.Name{defect.SweepWithIncompleteMarks}},
-	{"unreadable page", failToReadIndexPage, []defect.Name{defect.IgnoreUnreadablePage}},
+	{"unreadable page", loseIndexPage, []defect.Name{defect.IgnoreUnreadablePage}},
 }
 
 func TestSafetyRulesHold(t *testing.T) {
@@ -109,19 +107,15 @@ func loseMarksToOneHolder(t *testing.T) error {
 	return f.checkCopies(blocks)
 }
 
-func failToReadIndexPage(t *testing.T) error {
-	var getCount atomic.Int32
-	f := newFixture(t, func(config *Config) {
-		config.Pool = interceptedReader{config.Pool, func(context.Context) error {
-			if getCount.Add(1) == 2 {
-				return pool.ErrNotFound
-			}
-			return nil
-		}}
-	})
+func loseIndexPage(t *testing.T) error {
+	f := newFixture(t)
 	blocks := f.generateBlocks(30)
 	f.createVolume(blocks[:10])
-	f.createVolume(blocks[10:20])
+	lostPage := f.createVolume(blocks[10:20]).Root
+	for _, node := range f.ListNodes() {
+		_, err := node.Store.DropIfStampAtMost([]blockstore.Entry{{Hash: lostPage}})
+		require.NoError(t, err)
+	}
 	f.putBlocks(blocks[20:])
 	if _, err := f.getCollector("n0").Collect(f.ctx); err != nil {
 		require.ErrorIs(t, err, ErrUnreadableIndex)
