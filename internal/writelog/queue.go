@@ -7,8 +7,13 @@ import (
 	"github.com/varve-storage/varve/internal/logstore"
 )
 
-// maxBatchesInFlight bounds the pipeline for batches that cannot grow any further.
-const maxBatchesInFlight = 16
+const (
+	// targetBatchSize bounds a batch of several requests. With larger batches, a deep queue
+	// moves as one batch, and the network and the disk no longer work at the same time.
+	targetBatchSize = 128 << 10
+	// maxBatchesInFlight bounds the pipeline for batches that cannot grow any further.
+	maxBatchesInFlight = 16
+)
 
 // batch is the unit of replication. Either a request ends at its last record, or
 // none ends in it. A log that is cut to whole requests thus ends with a whole batch.
@@ -70,7 +75,7 @@ func (q *batchQueue) addRequest(payloads [][]byte) {
 // reserveBatch returns the last batch if size more bytes may be added to it, or else a new one.
 func (q *batchQueue) reserveBatch(size int) *batch {
 	if count := len(q.batches); count > 0 {
-		if last := q.batches[count-1]; !last.isFinal && last.size+size <= logstore.MaxBodySize {
+		if last := q.batches[count-1]; !last.isFinal && last.size+size <= targetBatchSize {
 			return last
 		}
 	}
