@@ -167,8 +167,8 @@ func (p *process) openComponents() error {
 		p.openCatalog,
 		p.openPool,
 		p.openVolumes,
-		p.openRepair,
 		p.openCollector,
+		p.openRepair,
 	} {
 		if err := open(); err != nil {
 			return err
