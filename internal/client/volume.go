@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // AttachVolume is the API method, with a precondition added if request has none.
@@ -44,23 +45,28 @@ func (c *Client) DeleteVolume(ctx context.Context, request *varvev1.DeleteVolume
 }
 
 // callWithPrecondition stores the volume's present state in *precondition and
-// runs call, again and again while the state changes in between.
+// runs call. It repeats both if the state changed in between.
 func callWithPrecondition[Response any](ctx context.Context, c *Client, name string, precondition **varvev1.Precondition,
 	call func() (*Response, error),
 ) (*Response, error) {
 	if *precondition != nil {
 		return call()
 	}
-	for {
-		volume, err := c.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name})
-		if err != nil {
-			return nil, err
+	var response *Response
+	var err error
+	// The backoff ends a duel between two clients that fence each other.
+	_ = retry.UntilSuccess(ctx, func() error {
+		var volume *varvev1.Volume
+		if volume, err = c.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name}); err == nil {
+			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
+			response, err = call()
 		}
-		*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
-		if response, err := call(); status.Code(err) != codes.Aborted {
-			return response, err
+		if status.Code(err) == codes.Aborted {
+			return err
 		}
-	}
+		return nil
+	})
+	return response, err
 }
 
 // ListAllVolumes returns the volumes of all pages of ListVolumes.

@@ -36,6 +36,7 @@ import (
 	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/voter"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
 // Options configures a node. JoinPath, DataDirectory and AdvertiseAddress are required.
@@ -90,6 +91,8 @@ type process struct {
 	tables     *placement.Cache
 	poolServer *pool.Server
 	pool       *pool.Client
+	logServer  *writelog.Server
+	log        *writelog.Client
 	index      *timeindex.Store
 	repair     atomic.Pointer[repair.Service] // The block store may report a loss before this is set.
 	exporter   *exporter
@@ -166,6 +169,7 @@ func (p *process) openComponents() error {
 		p.openBlockStore,
 		p.openCatalog,
 		p.openPool,
+		p.openWriteLog,
 		p.openVolumes,
 		p.openCollector,
 		p.openRepair,

@@ -64,6 +64,9 @@ func (p *process) buildReport() report {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(
 			"the node credential expires at %s; renew it with `varve credential rotate --join`", identity.NotAfter.Format(time.RFC3339)))
 	}
+	for _, wait := range p.log.ListWaits() {
+		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
+	}
 	p.reportBlockStore(&result)
 	if err := reportResourceUsage(&result); err != nil {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)

@@ -4,13 +4,30 @@ import (
 	"context"
 	"time"
 
+	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
 // finalDestageTimeout bounds a graceful stop. What is not destaged by then stays in the write log.
 const finalDestageTimeout = 3 * time.Second
+
+func (p *process) openWriteLog() error {
+	store, err := logstore.Open(logstore.Config{Directory: p.getDataPath("log"), Boot: p.self.Boot, Logger: p.logger, Registerer: p.registry})
+	if err != nil {
+		return err
+	}
+	p.addCleanup(store.Close)
+	p.logServer = writelog.NewServer(writelog.ServerConfig{
+		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Logger: p.logger,
+	})
+	p.log = writelog.NewClient(writelog.ClientConfig{
+		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Logger: p.logger, Registerer: p.registry,
+	})
+	return nil
+}
 
 func (p *process) openVolumes() error {
 	socketDirectory, err := createSocketDirectory(p.options.RuntimeDirectory, p.options.DataDirectory)
@@ -29,6 +46,7 @@ func (p *process) openVolumes() error {
 }
 
 func (p *process) startVolumes() {
+	p.startTask("write log", p.logServer.Run)
 	p.startTask("volumes", p.volumes.Run)
 	p.addInfallibleCleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), finalDestageTimeout)
