@@ -79,6 +79,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newCredentialCommand(app),
 		newDevCommand(app),
 		newBenchCommand(app),
+		newVerifyCommand(app),
 		newDemoCommand(app),
 		newVersionCommand(app),
 	)
