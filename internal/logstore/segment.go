@@ -63,7 +63,10 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 	if err != nil {
 		return err
 	}
-	return waitForResults(ctx, result, 1)
+	if err = waitForResults(ctx, result, 1); err != nil {
+		s.DropSegment(SegmentInfo{ID: segmentID})
+	}
+	return err
 }
 
 // Append queues a copy of batch without blocking. If the result is nil, done runs

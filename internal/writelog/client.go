@@ -31,7 +31,7 @@ type SendPolicy struct {
 	MinHedgeDelay time.Duration
 	MaxHedgeDelay time.Duration
 	// PipelineDepth is the number of batches in flight at which further requests
-	// wait and share one batch. The default is 4.
+	// wait and share one batch. The default is 2.
 	PipelineDepth int
 	// MemberTimeout is the time without a successful reply from a member after which
 	// the segment is replaced in the background. The default is 1 s.
@@ -46,7 +46,7 @@ func (p SendPolicy) applyDefaults() SendPolicy {
 		HedgeFactor:    cmp.Or(p.HedgeFactor, 3),
 		MinHedgeDelay:  cmp.Or(p.MinHedgeDelay, 2*time.Millisecond),
 		MaxHedgeDelay:  cmp.Or(p.MaxHedgeDelay, 40*time.Millisecond),
-		PipelineDepth:  cmp.Or(p.PipelineDepth, 4),
+		PipelineDepth:  cmp.Or(p.PipelineDepth, 2),
 		MemberTimeout:  cmp.Or(p.MemberTimeout, time.Second),
 	}
 }

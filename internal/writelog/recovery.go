@@ -75,6 +75,7 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 		return volume, err
 	}
 	for _, segment := range segments {
+		c.waits.setNodes(wait, segment.listUnansweredMembers())
 		if err := c.replicateTail(ctx, volume.ID, segment, segments); err != nil {
 			return volume, err
 		}

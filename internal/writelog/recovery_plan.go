@@ -42,6 +42,16 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 	return awaited, nil
 }
 
+func (s *sealedSegment) listUnansweredMembers() []id.Node {
+	var nodes []id.Node
+	for _, member := range s.Members {
+		if _, hasReplied := s.replies[member.Node]; !hasReplied {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
 // getAcknowledged returns a sequence through which the writer had three copies of every record.
 func (s *sealedSegment) getAcknowledged() id.Sequence {
 	var acknowledged id.Sequence

@@ -1,0 +1,42 @@
+# Log files
+
+## Problem
+
+A member must sync the batches of many volumes at the cost of one overwrite, keep no payloads in memory, start with little
+disk space, and tell a torn write from lost data.
+
+Figures are from `go test ./internal/writelog -run '^$' -bench . -benchtime 3000x` (200000x for throughput): five nodes in one
+process, TLS on loopback, one virtio disk, 32 vCPUs. Other builds shared the machine (load average 8 to 25).
+
+## Decisions
+
+**Files recycled one by one, not a ring.** In a ring, the oldest unpublished record retains everything after it. Separate
+files are not enough either: a slow volume that cannot destage leaves one record in each. So when more than eight files are
+under a quarter live, the oldest is copied forward. In the test of this case, 100 MiB of traffic retains at most 13 MiB.
+
+**Growth.** A store starts with three files of 1 MiB. A new file is a quarter of the total, up to 8 MiB. Spare files are
+deleted after five idle minutes.
+
+**A random salt for each use of a file**, not a generation counter. The scan resynchronizes after a bad entry by searching for
+the salt, and a volume's data cannot imitate a value that it never sees. Writing the new header with the first group would
+save one sync per file, but a torn write could then leave the old header over a hole, which looks like corruption.
+
+**Torn or corrupt.** Each entry counts the entries synced before its group. A flipped bit in a file's last group is therefore
+taken for a torn write. That is safe, because no recovery trusts the absence of a record on a restarted member.
+
+**A boot history** turns an empty or corrupt disk into a known loss, at no cost per segment. Without it, three empty disks
+would truncate a log silently.
+
+**Direct I/O.**
+
+| | O_DIRECT | Buffered |
+| --- | --- | --- |
+| Depth 128, pipeline depth 4, three runs: writes/s | 62,000 to 78,000 | 67,000 to 69,000 |
+| The same: CPU µs per write | 41 to 50 | 50 to 52 |
+| 1,000 writes/s, eight alternating runs: median p50 (range), µs | 665 (602 to 741) | 720 (552 to 968) |
+| The same: median p99 (range), µs | 1,520 (1,020 to 2,260) | 2,080 (780 to 38,900) |
+
+Three earlier runs that did not alternate closely showed buffered writes 100 µs faster at p50. The alternating runs did not
+confirm that. The differences are near the noise; direct I/O is the default because it also leaves the page cache to other programs.
+
+Not measured: io_uring, and the gain of the second committer goroutine, which lets replies overlap the next write.

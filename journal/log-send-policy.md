@@ -1,0 +1,58 @@
+# Log send policy
+
+## Problem
+
+A write is durable on any three of five members. More sends shorten the tail and cost CPU, network and syncs. More batches
+in flight shorten the queue and cost system calls.
+
+Figures are from the benchmarks in `internal/writelog`: five nodes in one process, TLS on loopback, one virtio disk, 32 vCPUs,
+records of 4,160 bytes, no pool traffic. Other builds shared the machine (load average 8 to 17). Cells are the range of three
+alternating runs. CPU is that of all five nodes.
+
+## Send count
+
+Open loop at 1,000 writes/s, 3,000 writes, in µs from the scheduled time:
+
+| Sends | p50 | p99 | CPU per write | Longest write, two endpoints closed | Longest write, two disks stalled |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 601 to 645 | 923 to 1,006 | 775 to 870 | 2,000 to 7,400 | 4,900 to 11,700 |
+| 4 | 646 to 689 | 927 to 3,015 | 1,083 to 1,096 | 3,300 to 12,200 | 3,100 to 13,500 |
+| 5 | 612 to 671 | 895 to 1,990 | 1,175 to 1,274 | 2,000 to 53,100 | 2,400 to 8,600 |
+
+With four sends, p99 was 839 to 3,171 µs with two endpoints closed and 862 to 6,473 µs with two disks stalled. The quietest
+run of each shows no rise, but the noise is too large to establish a ratio.
+
+On one disk, the members' tails are correlated, so a fourth send gains nothing here and costs 30% more CPU. The default is
+still four for batches up to 32 KiB, on an argument that is **not yet measured**: with independent disks, three sends make
+p99 the p99.7 of one member, and a hedge cannot fire before 2 ms. Runs on separate machines should decide it.
+
+## Pipeline depth and batch size
+
+One volume at depth 128. Three fio jobs that sync 256 KiB writes reached 1,224 MiB/s, which corresponds to 103,000 records/s.
+
+| Batches in flight | Writes/s | CPU µs per write |
+| --- | --- | --- |
+| 1 | 86,000 to 89,000 | 32 to 34 |
+| **2** | 81,000 to 92,000 | 32 to 34 |
+| 4 | 62,000 to 78,000 | 41 to 50 |
+| 16 | 34,000 to 53,000 | 73 to 82 |
+
+The first guess was 4. Two is as cheap as one, and a second write does not wait for the first one's round trip.
+
+The first version let a batch grow to 320 KiB. The whole queue then moved in lockstep, and the disk was idle during each
+transfer. Two runs each, at a busier time than the table above:
+
+| Batch limit, KiB | 32 | 64 | **128** | 320 |
+| --- | --- | --- | --- | --- |
+| Thousand writes/s | 42, 47 | 61, 58 | 66, 61 | 44, 40 |
+
+Reporting durability before sending the next batch, instead of after, changed nothing at 128 KiB (66 and 61).
+
+## Slow members
+
+Ranking members by smoothed latency failed its test: samples had to be clamped against outliers, and a member ten times
+slower than the others was still preferred after ten writes. Now a member moves to the end of the order after four consecutive
+replies that took twice as long as the batch's second, or at once if it fails or is silent for a hedge delay. Otherwise the
+order is fixed, so members hold long runs and a recovery reads few of them.
+
+A writer has one hedge timer, which acknowledgements do not stop or restart.
