@@ -20,6 +20,9 @@ var (
 	lookupMethod    = transport.Method{Code: 0x0306, Lane: transport.LaneBulk, Name: "repair.lookup"}
 )
 
+// errPinExpired reports a walk whose pin was removed because its node seemed to be down.
+var errPinExpired = transport.NewError(0x0301, "the pin of the scrub has expired")
+
 // peerTimeout frees a task from a peer that is connected but whose disk does not answer.
 const peerTimeout = 2 * time.Minute
 

@@ -122,8 +122,8 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 func (c *clusterScrub) scrubRoot(ctx context.Context, shard uint64, root rootReference) error {
 	worker := cmp.Or(c.config.Members.GetSnapshot().SelectOwner(shard), c.self)
 	result, err := transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
-	if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) {
-		return err // The worker has failed or is starting.
+	if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) || errors.Is(err, errPinExpired) {
+		return err // The worker has failed, is starting or was paused.
 	}
 	if err != nil {
 		return retry.Permanent(fmt.Errorf("%s on node %s: %w", root.Description, worker, err))

@@ -70,7 +70,11 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 		return rootScrubResult{}, err
 	}
 	checker := &rootChecker{Service: s, hasImports: len(pin.Imports) > 0, visited: map[block.Hash]struct{}{}}
-	return checker.checkRoot(pool.WithBackground(ctx), pin.Root), ctx.Err()
+	result := checker.checkRoot(pool.WithBackground(ctx), pin.Root)
+	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
+		return rootScrubResult{}, errPinExpired
+	}
+	return result, cmp.Or(ctx.Err(), err)
 }
 
 func (s *Service) pinRoot(ctx context.Context, pinID id.Pin, root rootReference) (catalog.Pin, error) {

@@ -138,6 +138,26 @@ func TestScrubPinsRootWhileItWalks(t *testing.T) {
 	})
 }
 
+func TestScrubDiscardsWalkWhosePinExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		volume, blocks := f.createVolume()
+		f.Network.Isolate("n0")
+		failures := make(chan error)
+		go func() {
+			_, err := f.getService("n0").handleScrubRoot(f.ctx, "n0", rootReference{Volume: volume.ID})
+			failures <- err
+		}()
+		synctest.Wait()
+		pins, err := f.Catalog.ListPins(f.ctx)
+		require.NoError(t, err)
+		require.NoError(t, f.Catalog.RemovePin(f.ctx, pins[0].ID))
+		f.deleteAllCopies(blocks[0].Hash)
+		f.Network.Heal()
+		require.ErrorIs(t, <-failures, errPinExpired)
+	})
+}
+
 func TestBackgroundScrubRepairsUnreadCopy(t *testing.T) {
 	f, holders := newSinglePartitionFixture(t)
 	blocks := f.putBlocks(1, 1)
