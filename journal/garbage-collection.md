@@ -43,3 +43,9 @@ the snapshots in time order, and visits only the differences. Clones are separat
 
 The first Spin model had two writes and a separate begin step per node, and its search did not finish in 60 s. Starting with the block
 already written, and beginning both sessions in one step, leaves 4.7 million states and 9 s. All eleven mutations still fail.
+
+## On five processes
+
+One run, on tmpfs and a shared machine: a volume with 5 s retention was overwritten three times with 64 MiB of random data. Five calls of
+`cluster gc` took 0.31 to 0.62 s, one of them with two nodes killed. The pool files then had 1.03 times the size of three copies
+of the live data, and 4,810 bytes in all after the volume was deleted.
