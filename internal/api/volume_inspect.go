@@ -44,15 +44,13 @@ func (s *volumeService) GetHistory(ctx context.Context, request *varvev1.GetHist
 
 func (s *volumeService) DiffVolume(ctx context.Context, request *varvev1.DiffVolumeRequest) (*varvev1.DiffVolumeResponse, error) {
 	response := &varvev1.DiffVolumeResponse{}
-	err := s.Volumes.Diff(ctx, request.Name, parseInstant(request.From), parseInstant(request.To), func(changed volume.Range) bool {
+	err := s.Volumes.Diff(ctx, request.Name, parseInstant(request.From), parseInstant(request.To), block.Offset(request.StartOffset), func(changed volume.Range) bool {
 		offset := uint64(changed.Offset)
 		if len(response.Ranges) == rangesPerPage {
 			response.NextOffset = &offset
 			return false
 		}
-		if offset >= request.StartOffset {
-			response.Ranges = append(response.Ranges, &varvev1.ByteRange{Offset: offset, Length: changed.Length})
-		}
+		response.Ranges = append(response.Ranges, &varvev1.ByteRange{Offset: offset, Length: changed.Length})
 		return true
 	})
 	return response, err

@@ -19,6 +19,8 @@ type Volume struct {
 	Retention time.Duration
 	Labels    map[string]string `cbor:",omitempty"`
 	CreatedAt clock.Timestamp
+	// Origin describes the source of a clone, so that a repeated request recognizes its result.
+	Origin string `cbor:",omitempty"`
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
 	// DeletedAt is non-zero while the volume is deleted but recoverable.
@@ -37,6 +39,8 @@ type Volume struct {
 	PublishedSequence id.Sequence
 	// PublishedTime is the instant through which Root is complete. All later stamps are greater.
 	PublishedTime clock.Timestamp
+	// AmbiguousTimes are the disjoint ranges that cluster time passed twice, because it stepped back.
+	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.

@@ -39,7 +39,7 @@ func (p *process) openVolumes() error {
 	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint,
-		Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter,
+		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter,
 		Logger: p.logger, Registerer: p.registry,
 	})
 	return nil

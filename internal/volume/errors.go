@@ -1,6 +1,15 @@
 package volume
 
-import "github.com/varve-storage/varve/internal/transport"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/writelog"
+)
 
 // The errors of Manager. Each is returned wrapped in a message that names the cause and the next step.
 var (
@@ -16,4 +25,21 @@ var (
 	ErrHeld               = transport.NewError(0x050a, "history is on hold")
 	ErrShortensRetention  = transport.NewError(0x050b, "only an administrator can shorten retention")
 	ErrPoolFull           = transport.NewError(0x050c, "block pool is full")
+
+	errNoWriter = transport.NewError(0x0510, "node does not run the writer")
 )
+
+// translateError replaces an error of a lower layer with one of Manager. Commands defer it.
+func translateError(err *error) {
+	switch cause := *err; {
+	case errors.Is(cause, pool.ErrFull):
+		*err = fmt.Errorf("%w, including its reserve; add nodes or disks, or run `varve cluster gc`", ErrPoolFull)
+	case isFenced(cause), errors.Is(cause, catalog.ErrPinMissing), errors.Is(cause, catalog.ErrConflict):
+		*err = fmt.Errorf("%w: %s; run the command again", ErrPreconditionFailed, cause.Error())
+	}
+}
+
+// isFenced reports whether err means that the volume has a newer epoch or no record.
+func isFenced(err error) bool {
+	return errors.Is(err, datapath.ErrFenced) || errors.Is(err, writelog.ErrFenced) || errors.Is(err, catalog.ErrNotFound)
+}

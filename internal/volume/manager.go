@@ -1,15 +1,30 @@
-// Package volume manages the volumes of a cluster.
+// Package volume is the control plane of volumes: it runs their commands, starts and
+// stops the writers of a node, and maintains the volumes that have no writer.
+//
+// Invariants:
+//   - A writer starts only in an epoch that was raised for it, after the log of all
+//     earlier epochs is closed and their read lease has expired or was surrendered.
+//   - A command validates its arguments before it raises an epoch, and the transaction
+//     that raises it repeats the checks of the volume's state.
+//   - A command reads a past state only from a pinned root that has every write
+//     acknowledged before that instant.
+//   - Timeouts only select between two safe ways to make progress.
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -17,15 +32,19 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/retention"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
-// Pool is the block pool. *pool.Client satisfies it.
-type Pool interface {
-	pool.Reader
-	pool.Writer
-	Prefetch([]block.Hash)
-	RefreshGeneration(context.Context) error
-}
+const (
+	defaultMaintenanceInterval = 5 * time.Second
+	// maxTailCount bounds the log tails of other writers that a node holds in memory.
+	maxTailCount = 8
+	// commandConcurrency is the number of volumes that one command works on at once.
+	commandConcurrency = 64
+)
 
 // Config configures a Manager.
 type Config struct {
@@ -34,156 +53,148 @@ type Config struct {
 	Catalog  *catalog.Catalog
 	Members  membership.View
 	Endpoint *transport.Endpoint
-
-	Pool  Pool
-	Index *timeindex.Store
-	// Clock must be synchronized before Run and before any request.
+	Log      *writelog.Client
+	Pool     destage.Pool
+	Index    *timeindex.Store
+	// Clock must be synchronized before Run and before any command.
 	Clock clock.Cluster
 	// Local defaults to clock.System.
 	Local    clock.Local
 	Exporter Exporter
 	// OpenReader returns the reader of a volume with imports. It defaults to Pool.
+	// A reader with a method Prefetch([]block.Hash) gets sequential readahead.
 	OpenReader func(imports []id.Move) pool.Reader
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// Limits defaults to datapath.DefaultLimits.
+	Limits datapath.Limits
+	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.
+	MaintenanceInterval time.Duration
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 }
 
-// Health summarizes the volumes of the cluster.
-type Health struct {
-	VolumeCount, AttachedCount int
-	// LogicalBytes is the sum of the sizes of the volumes that are not deleted.
-	LogicalBytes uint64
-	ClusterHold  bool
-	// Problems is empty if every log record has three copies.
-	Problems []Problem
+// Manager runs volume commands. Every method works from any node, and is safe to call
+// again after an interruption.
+type Manager struct {
+	config    Config
+	datapath  datapath.Config
+	destage   *destage.Service
+	retention *retention.Clock
+	tailSlots *semaphore.Weighted
+	views     viewSet
+
+	// ctx outlives requests and Run. It ends in Close.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	started chan struct{}
+	tasks   sync.WaitGroup
+
+	// claimLocks makes raising an epoch and registering its attachment one step.
+	claimLocks [64]*semaphore.Weighted
+
+	mutex       sync.Mutex
+	isClosing   bool
+	attachments map[id.Volume]*localAttachment
 }
 
-// Problem is a reason why the log of a volume is not healthy.
-type Problem struct {
-	Volume      string
-	Description string
-	// Nodes are the nodes that cause the problem.
-	Nodes []id.Node
+// NewManager returns a Manager and registers its transport handlers, which wait for Run.
+func NewManager(config Config) *Manager {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Local = cmp.Or[clock.Local](config.Local, clock.System{})
+	config.Limits = cmp.Or(config.Limits, datapath.DefaultLimits)
+	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, defaultMaintenanceInterval)
+	service := destage.NewService(destage.Config{
+		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader,
+		Logger: config.Logger, Registerer: config.Registerer,
+	})
+	m := &Manager{
+		config: config,
+		datapath: datapath.Config{
+			Catalog: config.Catalog, Log: config.Log, Destage: service, Clock: config.Clock,
+			Budget: datapath.NewBudget(config.Limits, config.Registerer), Logger: config.Logger,
+		},
+		destage:     service,
+		retention:   retention.NewClock(config.Catalog, config.Clock, config.Local),
+		tailSlots:   semaphore.NewWeighted(maxTailCount),
+		views:       newViewSet(config.Catalog),
+		started:     make(chan struct{}),
+		attachments: map[id.Volume]*localAttachment{},
+	}
+	for index := range m.claimLocks {
+		m.claimLocks[index] = semaphore.NewWeighted(1)
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.registerHandlers()
+	return m
 }
 
-// Manager runs volume commands. Every method works from any node.
-type Manager struct{}
-
-// NewManager returns a Manager and registers its transport handlers.
-func NewManager(Config) *Manager { return &Manager{} }
-
+// Run resumes and follows this node's attachments, and takes part in maintenance, until
+// ctx ends. Writers keep running until Close.
 func (m *Manager) Run(ctx context.Context) error {
-	return errors.ErrUnsupported
+	close(m.started)
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return m.config.Catalog.WatchAttachments(groupContext, m.config.Self, m.observeAttachments)
+	})
+	group.Go(func() error { return m.watchViews(groupContext) })
+	group.Go(func() error { return newMaintainer(m).run(groupContext) })
+	m.startTask(func() { m.destage.Run(m.ctx) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
+// Close publishes the logs of this node's writers and surrenders their leases, or aborts
+// the writers when ctx ends. The attachments remain, for the next start of the node.
 func (m *Manager) Close(ctx context.Context) error {
-	return errors.ErrUnsupported
+	m.mutex.Lock()
+	m.isClosing = true
+	attachments := slices.Collect(maps.Values(m.attachments))
+	m.mutex.Unlock()
+	err := runForEach(attachments, func(attachment *localAttachment) error {
+		if writer := attachment.getWriter(); writer != nil {
+			return writer.Close(ctx, destage.Change{})
+		}
+		return nil
+	})
+	m.cancel()
+	m.tasks.Wait()
+	return err
 }
 
-func (m *Manager) Create(ctx context.Context, request CreateRequest) (result Info, err error) {
-	return result, errors.ErrUnsupported
+// CountWriters returns the number of volumes that are attached to this node. It does not block.
+func (m *Manager) CountWriters() int {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(m.attachments)
 }
 
-func (m *Manager) Get(ctx context.Context, name string) (result Info, err error) {
-	return result, errors.ErrUnsupported
+// startTask runs task in the background, unless the manager is closing.
+func (m *Manager) startTask(task func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isClosing {
+		m.tasks.Go(task)
+	}
 }
 
-func (m *Manager) List(ctx context.Context, request ListRequest) (result []Info, err error) {
-	return result, errors.ErrUnsupported
+// logFailure reports the failure of background work, unless ctx has ended.
+func (m *Manager) logFailure(ctx context.Context, err error, message string, arguments ...any) {
+	if err != nil && ctx.Err() == nil {
+		m.config.Logger.Warn(message, append(arguments, "error", err)...)
+	}
 }
 
-func (m *Manager) Attach(ctx context.Context, request AttachRequest) (result Attachment, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) AttachAt(ctx context.Context, request AttachAtRequest) (result Attachment, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) ListViews(ctx context.Context, name string) (result []Attachment, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) DetachView(ctx context.Context, name string, view id.Attachment) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (result []RestoreResult, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Clone(ctx context.Context, request CloneRequest) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Resize(ctx context.Context, name string, sizeBytes uint64) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Map(ctx context.Context, name string, offset block.Offset, at Instant) (result Mapping, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) ReadHistory(ctx context.Context, request HistoryRequest) (result History, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Diff(ctx context.Context, name string, from, to Instant, visit func(Range) bool) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) HasHeldData(ctx context.Context, name string) (result bool, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Delete(ctx context.Context, request DeleteRequest) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) Undelete(ctx context.Context, name string) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) Purge(ctx context.Context, name string) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant) (result Snapshot, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) (result []Snapshot, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) DeleteSnapshot(ctx context.Context, volumeName, name string) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) SetRetention(ctx context.Context, name string, retention time.Duration, allowShorten bool) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) SetHold(ctx context.Context, name string, hold bool) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) SetClusterHold(ctx context.Context, hold bool) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) SetLabels(ctx context.Context, name string, set map[string]string, remove []string) (result Info, err error) {
-	return result, errors.ErrUnsupported
-}
-
-func (m *Manager) ApplyRetention(ctx context.Context) error {
-	return errors.ErrUnsupported
-}
-
-func (m *Manager) GetHealth(ctx context.Context) (result Health, err error) {
-	return result, errors.ErrUnsupported
+// runForEach runs operation for all items, commandConcurrency at a time, and joins the errors in order.
+func runForEach[T any](items []T, operation func(T) error) error {
+	errs := make([]error, len(items))
+	var group errgroup.Group
+	group.SetLimit(commandConcurrency)
+	for index, item := range items {
+		group.Go(func() error {
+			errs[index] = operation(item)
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), errors.Join(errs...))
 }

@@ -105,8 +105,6 @@ type CloneRequest struct {
 
 // ListRequest holds the parameters of Manager.List.
 type ListRequest struct {
-	// Selector lists labels that a volume must all have.
-	Selector       map[string]string
 	IncludeDeleted bool
 }
 
@@ -164,8 +162,10 @@ type RestoreRequest struct {
 	To    Instant
 	// Force fences the writers of attached volumes.
 	Force bool
-	// DryRun validates the request and counts ChangedBytes, but restores and fences nothing.
+	// DryRun validates the request, but restores and fences nothing.
 	DryRun bool
+	// CountChanges makes a dry run set ChangedBytes, at a cost proportional to the changes.
+	CountChanges bool
 	// Preconditions are optional, by volume name.
 	Preconditions map[string]Precondition
 	// OnResult, if set, reports each volume as it completes. Calls are serialized.
@@ -178,7 +178,7 @@ type RestoreResult struct {
 	RestoredTo clock.Timestamp
 	// UndoTime is the last instant of the state that the restore replaced.
 	UndoTime clock.Timestamp
-	// ChangedBytes is set by a dry run only.
+	// ChangedBytes is set by a dry run with CountChanges.
 	ChangedBytes uint64
 	Err          error
 }

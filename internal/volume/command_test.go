@@ -1,0 +1,226 @@
+package volume_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/volumetest"
+)
+
+func getError[T any](_ T, err error) error { return err }
+
+// callTwice requires that command succeeds twice with the same result.
+func callTwice[T any](t *testing.T, command func() (T, error)) T {
+	t.Helper()
+	first, err := command()
+	require.NoError(t, err)
+	second, err := command()
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+	return first
+}
+
+func TestRejectedCommandsFenceNobody(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target, instant := f.createOverwrittenDisk("data")
+	f.createVolume("younger", volumeBytes)
+	before, err := f.manager.List(f.ctx, volume.ListRequest{IncludeDeleted: true})
+	require.NoError(t, err)
+	m, ctx := f.manager, f.ctx
+	stale := volume.Precondition{Volume: before[0].ID, Epoch: before[0].Epoch - 1}
+	restore := func(to volume.Instant, force bool, names ...string) error {
+		return getError(m.Restore(ctx, volume.RestoreRequest{Names: names, To: to, Force: force}))
+	}
+	for expected, errs := range map[error][]error{
+		volume.ErrInvalidArgument: {
+			getError(m.Create(ctx, volume.CreateRequest{Name: "Not/Valid", SizeBytes: 1})),
+			getError(m.Create(ctx, volume.CreateRequest{Name: "new"})),
+			getError(m.Create(ctx, volume.CreateRequest{Name: "new", SizeBytes: 1<<64 - 1})),
+			getError(m.Create(ctx, volume.CreateRequest{Name: "new", SizeBytes: 1, Retention: time.Second})),
+			getError(m.Clone(ctx, volume.CloneRequest{Source: "data", Name: "new", SizeBytes: 1})),
+			getError(m.Resize(ctx, "data", volumeBytes/2)),
+			getError(m.Map(ctx, "data", volumeBytes, volume.Instant{})),
+			getError(m.SetLabels(ctx, "data", map[string]string{"": "value"}, nil)),
+			getError(m.ReadHistory(ctx, volume.HistoryRequest{Name: "data", Bucket: 1})),
+			m.Purge(ctx, "data"),
+			restore(volume.Instant{}, true, "data"),
+		},
+		volume.ErrNotFound: {
+			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Node: "unknown", Force: true})),
+			restore(instant, true, "data", "unknown"),
+			restore(volume.Instant{Snapshot: "unknown"}, true, "data"),
+		},
+		volume.ErrExists: {
+			getError(m.Create(ctx, volume.CreateRequest{Name: "data", SizeBytes: 1})),
+			getError(m.Clone(ctx, volume.CloneRequest{Source: "data", Name: "younger"})),
+		},
+		volume.ErrAttached: {
+			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[1].Name})),
+			m.Delete(ctx, volume.DeleteRequest{Name: "data"}),
+			restore(f.readInstant(), false, "younger", "data"),
+		},
+		volume.ErrTimeOutOfRange: {
+			restore(volume.Instant{Time: f.readTime().Add(time.Hour)}, true, "data"),
+			restore(instant, true, "data", "younger"),
+		},
+		volume.ErrPreconditionFailed: {
+			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Force: true, Precondition: stale})),
+			m.Detach(ctx, volume.DetachRequest{Name: "data", Precondition: stale}),
+			m.Delete(ctx, volume.DeleteRequest{Name: "data", Force: true, Precondition: stale}),
+			getError(m.Restore(ctx, volume.RestoreRequest{
+				Names: []string{"data"}, To: instant, Force: true, Preconditions: map[string]volume.Precondition{"data": stale},
+			})),
+		},
+		volume.ErrShortensRetention: {getError(m.SetRetention(ctx, "data", time.Minute, false))},
+	} {
+		for index, err := range errs {
+			require.ErrorIs(t, err, expected, "case %d", index)
+		}
+	}
+	require.NoError(t, m.Detach(ctx, volume.DetachRequest{Name: "data", Node: f.Nodes[1].Name}))
+	after, err := m.List(ctx, volume.ListRequest{IncludeDeleted: true})
+	require.NoError(t, err)
+	before[0].LogNodes = after[0].LogNodes // The writer may replace its segment at any time.
+	require.Equal(t, before, after)
+	target.requireData(0, generateBlock(2))
+	target.writeData(0, generateBlock(3))
+	f.collectGarbage()
+}
+
+func TestCommandsAreSafeToRepeat(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	m, ctx := f.manager, f.ctx
+	info := callTwice(t, func() (volume.Info, error) {
+		return m.Create(ctx, volume.CreateRequest{Name: "data", SizeBytes: 5000, Labels: map[string]string{"a": "1"}})
+	})
+	require.EqualValues(t, 2*block.Size, info.SizeBytes)
+	require.Equal(t, volume.DefaultRetention, info.Retention)
+	info = callTwice(t, func() (volume.Info, error) {
+		return m.SetLabels(ctx, "data", map[string]string{"b": "2"}, []string{"a"})
+	})
+	require.Equal(t, map[string]string{"b": "2"}, info.Labels)
+
+	attachment := callTwice(t, func() (volume.Attachment, error) {
+		return m.Attach(ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[0].Name})
+	})
+	withDevice := callTwice(t, func() (volume.Attachment, error) {
+		return m.Attach(ctx, volume.AttachRequest{Name: "data", Device: true})
+	})
+	require.Equal(t, attachment.URI, withDevice.URI)
+	require.NotEmpty(t, withDevice.Device)
+	require.True(t, f.getRecord("data").Attachment.Device)
+
+	callTwice(t, func() (uint64, error) {
+		info, err := m.Resize(ctx, "data", volumeBytes)
+		return info.SizeBytes, err
+	})
+	f.openDisk(attachment, nil).writeData(volumeBytes-1, []byte{1})
+	callTwice(t, func() (volume.Info, error) { return m.Clone(ctx, volume.CloneRequest{Source: "data", Name: "copy"}) })
+	callTwice(t, func() (volume.Snapshot, error) { return m.CreateSnapshot(ctx, "data", "first", volume.Instant{}) })
+	require.ErrorIs(t, getError(m.CreateSnapshot(ctx, "data", "first", f.readInstant())), volume.ErrExists)
+	view := callTwice(t, func() (volume.Attachment, error) {
+		return m.AttachAt(ctx, volume.AttachAtRequest{Name: "data", At: volume.Instant{Snapshot: "first"}})
+	})
+	require.Equal(t, []volume.Attachment{view}, callTwice(t, func() ([]volume.Attachment, error) { return m.ListViews(ctx, "data") }))
+	require.ErrorIs(t, f.openDisk(view, nil).tryWrite(0, []byte{1}), datapath.ErrReadOnly)
+	for range 2 {
+		require.NoError(t, m.DetachView(ctx, "data", 0))
+		require.NoError(t, m.DeleteSnapshot(ctx, "data", "first"))
+		require.NoError(t, m.Detach(ctx, volume.DetachRequest{Name: "data"}))
+		require.NoError(t, m.Delete(ctx, volume.DeleteRequest{Name: "data"}))
+	}
+	f.waitUntil("the exports are gone", func() bool { return f.GetBackend(attachment) == nil && f.GetBackend(view) == nil })
+	callTwice(t, func() (volume.Info, error) { return m.Undelete(ctx, "data") })
+}
+
+func TestRestoreOfSeveralVolumes(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	disks := []disk{f.createDisk("data"), f.createDisk("log")}
+	for _, target := range disks {
+		target.writeData(0, generateBlock(1))
+	}
+	var reported []volume.RestoreResult
+	request := volume.RestoreRequest{Names: []string{"data", "log", "data"}, To: f.readInstant(), Force: true, DryRun: true, CountChanges: true}
+	for index, target := range disks {
+		target.writeData(0, generateData(2, (index+1)*block.Size))
+	}
+	results, err := f.manager.Restore(f.ctx, request)
+	require.NoError(t, err)
+	require.Len(t, results, len(disks))
+	for index, target := range disks {
+		require.EqualValues(t, (index+1)*block.Size, results[index].ChangedBytes)
+		target.writeData(0, generateBlock(3))
+	}
+
+	request.DryRun, request.OnResult = false, func(result volume.RestoreResult) { reported = append(reported, result) }
+	results, err = f.manager.Restore(f.ctx, request)
+	require.NoError(t, err)
+	require.ElementsMatch(t, results, reported)
+	for _, result := range results {
+		require.Nil(t, f.getRecord(result.Name).Attachment)
+		f.attachVolume(result.Name, 1).requireData(0, append(generateBlock(1), make([]byte, block.Size)...))
+	}
+}
+
+func TestResizeIsPartOfTheHistory(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	created := volume.Instant{Time: f.createVolume("data", block.Size).EarliestTime}
+	require.NoError(t, getError(f.manager.Resize(f.ctx, "data", 2*block.Size)))
+	f.attachVolume("data", 0).writeData(block.Size, generateBlock(1))
+	require.Len(t, f.readAt("data", created), block.Size)
+	f.restoreVolume("data", created)
+	requireSameBytes(t, make([]byte, 2*block.Size), f.attachVolume("data", 0).readAll())
+}
+
+func TestHistoryAndDiff(t *testing.T) {
+	f := newFixture(t, volumetest.Options{ClockErrors: []time.Duration{20 * time.Millisecond}})
+	target := f.createDisk("data")
+	require.False(t, callTwice(t, func() (bool, error) { return f.manager.HasHeldData(f.ctx, "data") }))
+	empty := f.readInstant()
+	target.writeData(0, generateData(1, 3*block.Size))
+	target.writeData(8*block.Size, generateBlock(2))
+	require.True(t, callTwice(t, func() (bool, error) { return f.manager.HasHeldData(f.ctx, "data") }))
+
+	var ranges []volume.Range
+	require.NoError(t, f.manager.Diff(f.ctx, "data", empty, volume.Instant{}, block.Size, func(changed volume.Range) bool {
+		ranges = append(ranges, changed)
+		return true
+	}))
+	require.Equal(t, []volume.Range{{Offset: block.Size, Length: 2 * block.Size}, {Offset: 8 * block.Size, Length: block.Size}}, ranges)
+
+	require.NoError(t, getError(f.manager.CreateSnapshot(f.ctx, "data", "written", f.readInstant())))
+	f.restoreVolume("data", empty)
+	history, err := f.manager.ReadHistory(f.ctx, volume.HistoryRequest{Name: "data", Bucket: time.Hour})
+	require.NoError(t, err)
+	require.EqualValues(t, 4*block.Size, history.Buckets[0].WrittenBytes)
+	var kinds []timeindex.EventKind
+	for _, event := range history.Events {
+		kinds = append(kinds, event.Kind)
+	}
+	require.ElementsMatch(t, []timeindex.EventKind{
+		timeindex.EventCreate, timeindex.EventAttach, timeindex.EventClockBound, timeindex.EventSnapshot, timeindex.EventDetach, timeindex.EventRestore,
+	}, kinds)
+}
+
+func TestSnapshotsDoNotChangeTheVolumeRecord(t *testing.T) {
+	const snapshotCount = 1500
+	f := newFixture(t, volumetest.Options{})
+	f.createOverwrittenDisk("data")
+	f.detachVolume("data")
+	before := f.getRecord("data")
+	for index := range snapshotCount {
+		require.NoError(t, getError(f.manager.CreateSnapshot(f.ctx, "data", fmt.Sprint("snapshot-", index), volume.Instant{})))
+	}
+	require.Equal(t, before, f.getRecord("data"))
+	snapshots, err := f.manager.ListSnapshots(f.ctx, "")
+	require.NoError(t, err)
+	require.Len(t, snapshots, snapshotCount)
+	require.Equal(t, "snapshot-2", snapshots[2].Name)
+}

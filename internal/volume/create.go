@@ -1,0 +1,91 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// Create makes a thin volume that reads as zeros. If an identical request has made the
+// volume already, Create returns that volume.
+func (m *Manager) Create(ctx context.Context, request CreateRequest) (info Info, err error) {
+	defer translateError(&err)
+	volume := catalog.Volume{Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels}
+	if volume.SizeBytes, err = roundSize(request.SizeBytes); err != nil {
+		return Info{}, err
+	}
+	return m.createVolume(ctx, volume, nil, timeindex.Event{Kind: timeindex.EventCreate, Detail: fmt.Sprintf("%d bytes", volume.SizeBytes)})
+}
+
+// Clone makes a writable copy of a volume at an instant, while the source keeps running.
+// If an identical request has made the clone and it was never attached, Clone returns it.
+func (m *Manager) Clone(ctx context.Context, request CloneRequest) (info Info, err error) {
+	err = m.useView(ctx, request.Source, request.At, catalog.PinClone, func(source pinnedState, view *timeindex.View) error {
+		sizeBytes, err := roundSize(cmp.Or(request.SizeBytes, view.SizeBytes()))
+		if err != nil {
+			return err
+		}
+		if sizeBytes < view.SizeBytes() {
+			return fmt.Errorf("%w: size %d is less than the source's size %d", ErrInvalidArgument, sizeBytes, view.SizeBytes())
+		}
+		volume := catalog.Volume{
+			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
+			Origin:  fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot),
+			Imports: source.pin.Imports,
+		}
+		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
+		info, err = m.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID))
+		return err
+	})
+	return info, err
+}
+
+// createVolume stores volume with the content of source, or with zeros if source is nil.
+func (m *Manager) createVolume(
+	ctx context.Context, volume catalog.Volume, source *timeindex.View, event timeindex.Event, options ...catalog.Option,
+) (Info, error) {
+	err := cmp.Or(wrapInvalidArgument(cmp.Or(id.ValidateName(volume.Name), labels.Validate(volume.Labels))), checkRetention(volume.Retention))
+	if err != nil {
+		return Info{}, err
+	}
+	now := m.config.Clock.ReadInterval().Earliest
+	volume.ID, volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = id.NewRandom[id.Volume](), now, now, now
+	event.Time = now
+	change := timeindex.Change{Time: now, SizeBytes: volume.SizeBytes, RestoreTo: source, Events: []timeindex.Event{event}}
+	err = m.destage.CreateRoot(ctx, volume.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+		volume.Root = root
+		_, err := m.config.Catalog.CreateVolume(ctx, volume, append([]catalog.Option{requireFloor}, options...)...)
+		return err
+	})
+	if errors.Is(err, catalog.ErrExists) {
+		return m.getIdenticalVolume(ctx, volume)
+	}
+	return NewInfo(volume), err
+}
+
+// getIdenticalVolume returns the existing volume of requested.Name if the same request made it, or ErrExists.
+func (m *Manager) getIdenticalVolume(ctx context.Context, requested catalog.Volume) (Info, error) {
+	existing, err := m.getVolume(ctx, requested.Name)
+	switch {
+	case err != nil:
+		return Info{}, err
+	case isPurged(existing):
+		return Info{}, fmt.Errorf("%w: deleted volume %q still has snapshots; delete them, or choose another name", ErrExists, existing.Name)
+	case existing.DeletedAt != 0:
+		return Info{}, fmt.Errorf("%w: deleted volume %q is still recoverable; undelete or purge it, or choose another name", ErrExists, existing.Name)
+	case existing.Origin != requested.Origin || existing.Origin != "" && existing.Epoch != 0:
+		return Info{}, fmt.Errorf("%w: volume %q already exists with other content; choose another name", ErrExists, existing.Name)
+	case existing.SizeBytes != requested.SizeBytes || existing.Retention != requested.Retention || !maps.Equal(existing.Labels, requested.Labels):
+		return Info{}, fmt.Errorf("%w: volume %q already exists with size %d, retention %s and %d labels; choose another name",
+			ErrExists, existing.Name, existing.SizeBytes, existing.Retention, len(existing.Labels))
+	}
+	return NewInfo(existing), nil
+}

@@ -1,0 +1,71 @@
+package datapath
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// guaranteedBytes is the share of a volume however much the others use.
+	guaranteedBytes = 2 << 20
+	// nanosecondsPerByte is the pace at three quarters of a share: 500 MB/s.
+	nanosecondsPerByte = 2
+	// minPacingSleep is the resolution of Go's timers. Shorter delays accumulate.
+	minPacingSleep = time.Millisecond
+	maxPacingDelay = 100 * time.Millisecond
+)
+
+// Budget divides the log budget of a node among its volumes.
+//
+// A volume's share is the part of the node's budget that is still free. N saturated
+// volumes thus settle at 1/(N+1) of the budget each, and leave as much to the others.
+// A volume below its share may exceed it by one request, so a blocked volume waits
+// only for its own destage, and a large request cannot starve.
+type Budget struct {
+	limits       Limits
+	usedBytes    atomic.Int64
+	delaySeconds prometheus.Counter
+}
+
+// NewBudget returns an unused budget. registerer may be nil.
+func NewBudget(limits Limits, registerer prometheus.Registerer) *Budget {
+	factory := promauto.With(registerer)
+	b := &Budget{limits: limits, delaySeconds: factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_backpressure_seconds_total", Help: "Time that writes waited for the log budget.",
+	})}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_volume_unpublished_bytes", Help: "Log budget that this node's writers use.",
+	}, func() float64 { return float64(b.usedBytes.Load()) })
+	return b
+}
+
+func (b *Budget) getShare() int64 {
+	return min(max(b.limits.NodeBytes-b.usedBytes.Load(), guaranteedBytes), b.limits.VolumeBytes)
+}
+
+// getBatchLimit keeps a batch small enough that its destage starts before pacing does.
+func (b *Budget) getBatchLimit() int64 { return min(b.limits.BatchBytes, b.getShare()/4) }
+
+// pacer slows the writes of a volume to the rate of its destage. Without it, a saturated
+// volume would alternate between full speed and a stall as long as a publish.
+type pacer struct {
+	next time.Time
+}
+
+// reserveDelay returns how long a request must sleep, given share/2 < usedBytes < share.
+// The delay per byte grows from zero without bound over that range, so the usage settles
+// where admission and destage have the same rate, and that rate need not be measured.
+func (p *pacer) reserveDelay(now time.Time, requestBytes, usedBytes, share int64) time.Duration {
+	pressure := float64(usedBytes-share/2) / float64(share-usedBytes)
+	if earliest := now.Add(-minPacingSleep); p.next.Before(earliest) {
+		p.next = earliest
+	}
+	p.next = p.next.Add(min(time.Duration(pressure*nanosecondsPerByte*float64(requestBytes)), maxPacingDelay))
+	if delay := p.next.Sub(now); delay >= minPacingSleep {
+		return delay
+	}
+	return 0
+}

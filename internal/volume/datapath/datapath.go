@@ -1,0 +1,84 @@
+// Package datapath serves the reads and writes of the volumes attached to a node.
+//
+// A write is compressed on the caller's goroutine, stamped and sequenced under one lock,
+// and acknowledged on the goroutine that receives the log's quorum. Hashing, puts and
+// publishing run behind the acknowledgement.
+//
+// Invariants:
+//   - Stamps increase strictly with the sequence, and are never before the issue of a write.
+//   - A request is acknowledged after it is durable and cluster time has passed its stamp,
+//     unless the catalog records that stamp as ambiguous.
+//   - A request becomes visible to reads atomically, just before it is acknowledged.
+//   - A read succeeds only if the lease is valid after its data was selected.
+//   - A write never waits for a read, and the lock is never held during I/O or hashing.
+package datapath
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/writelog"
+)
+
+// MaxRequestSize is the largest length of a write in bytes.
+const MaxRequestSize = 32 << 20
+
+var (
+	// ErrFenced reports that the volume has a newer epoch than its writer.
+	ErrFenced = errors.New("writer is fenced")
+	// ErrClosed reports a request after Close or Abort.
+	ErrClosed = fmt.Errorf("volume is no longer attached: %w", syscall.ESHUTDOWN)
+	// ErrNoSpace reports a write that was refused because the block pool is full.
+	ErrNoSpace = fmt.Errorf("block pool is full: %w", syscall.ENOSPC)
+	// ErrInvalidRange reports a request that is outside the volume or longer than MaxRequestSize.
+	ErrInvalidRange = fmt.Errorf("invalid range: %w", syscall.EINVAL)
+	// ErrReadOnly reports a write to a PastView.
+	ErrReadOnly = fmt.Errorf("view of a past instant: %w", syscall.EROFS)
+)
+
+// Limits bounds the unpublished writes of a node, as counted by record.EstimateMemory.
+type Limits struct {
+	// NodeBytes is the log budget of all volumes together.
+	NodeBytes int64
+	// VolumeBytes is the log budget of one volume. It bounds the work of a takeover.
+	VolumeBytes int64
+	// BatchBytes and BatchAge start the destage of a volume's writes, whichever is reached first.
+	// BatchAge sets the catalog's write rate: one transaction per BatchAge for each slow volume.
+	BatchBytes int64
+	BatchAge   time.Duration
+	// FullPoolTimeout is how long a full pool delays writes before it refuses them.
+	FullPoolTimeout time.Duration
+}
+
+// DefaultLimits suits a node that hosts a volume with 50,000 writes per second.
+var DefaultLimits = Limits{
+	NodeBytes:       512 << 20,
+	VolumeBytes:     128 << 20,
+	BatchBytes:      8 << 20,
+	BatchAge:        20 * time.Second,
+	FullPoolTimeout: 5 * time.Second,
+}
+
+// Config holds what the writers of one node share.
+type Config struct {
+	Catalog *catalog.Catalog
+	Log     *writelog.Client
+	Destage *destage.Service
+	Clock   clock.Cluster
+	Budget  *Budget
+	Logger  *slog.Logger
+}
+
+func checkRange(offset block.Offset, length, sizeBytes uint64) error {
+	if uint64(offset) > sizeBytes || length > sizeBytes-uint64(offset) {
+		return fmt.Errorf("%w: offset %d, length %d, volume size %d", ErrInvalidRange, offset, length, sizeBytes)
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package datapath
+
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/volume/tail"
+)
+
+// PastView is a read-only block device of an image, whose root the caller keeps pinned.
+// It is safe for concurrent use.
+type PastView struct {
+	ctx       context.Context
+	image     tail.Image
+	readahead readahead
+}
+
+// NewPastView returns a view of image. ctx bounds its readahead.
+func NewPastView(ctx context.Context, image tail.Image) *PastView {
+	return &PastView{ctx: ctx, image: image}
+}
+
+// GetSize returns the size that the volume had, in bytes.
+func (v *PastView) GetSize() uint64 { return v.image.View.SizeBytes() }
+
+// IsReadOnly reports true.
+func (v *PastView) IsReadOnly() bool { return true }
+
+// StartWrite fails with ErrReadOnly.
+func (v *PastView) StartWrite(_ block.Offset, _ []byte, done func(error)) { done(ErrReadOnly) }
+
+// StartZero fails with ErrReadOnly.
+func (v *PastView) StartZero(_ block.Offset, _ uint64, done func(error)) { done(ErrReadOnly) }
+
+// Dispatch does nothing.
+func (v *PastView) Dispatch() {}
+
+// Read fills buffer.
+func (v *PastView) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+	if err := checkRange(offset, uint64(len(buffer)), v.GetSize()); err != nil || len(buffer) == 0 {
+		return err
+	}
+	v.readahead.observeRead(v.ctx, v.image, offset, len(buffer))
+	return tail.NewRead(offset, buffer).Finish(ctx, v.image)
+}
+
+// ListExtents is as for Writer.
+func (v *PastView) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
+	if err := checkRange(offset, length, v.GetSize()); err != nil {
+		return err
+	}
+	return visitExtents(offset, length, visit, func(offset, end block.Offset) ([]extent, error) {
+		return collectExtents(ctx, v.image, offset, end)
+	})
+}

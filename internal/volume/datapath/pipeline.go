@@ -1,0 +1,261 @@
+package datapath
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/tail"
+)
+
+// Destage is a pipeline. The active batch is frozen when it is full or old. Several
+// goroutines hash and put frozen batches, and runPublisher publishes every stored prefix
+// of them in one transaction, so the number of transactions adapts to the catalog's latency.
+
+// publisherJob is an operation that needs exclusive use of the publisher.
+type publisherJob struct {
+	run    func() error
+	result chan error
+}
+
+// barrier is a position in the order of writes. All later writes have a greater stamp.
+type barrier struct {
+	sequence id.Sequence
+	stamp    clock.Timestamp
+}
+
+// Flush publishes all writes that started before the call, and then change, at a stamp
+// after those writes. It also adopts the changes that other nodes made to the volume record.
+func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
+	position, err := w.freezeStartedWrites(ctx)
+	if err != nil {
+		return err
+	}
+	err = w.waitUntil(ctx, func() bool { return w.published >= position.sequence })
+	if err != nil {
+		return err
+	}
+	change.Index.Time, change.Index.TrimBefore = position.stamp, min(change.Index.TrimBefore, position.stamp)
+	return w.runPublisherJob(ctx, func() error {
+		if err := w.publisher.Reload(w.ctx); err != nil {
+			return err
+		}
+		return w.publisher.Publish(w.ctx, nil, change)
+	})
+}
+
+func (w *Writer) freezeStartedWrites(ctx context.Context) (barrier, error) {
+	w.mutex.Lock()
+	position := barrier{sequence: w.sequenced, stamp: w.takeStamp()}
+	w.mutex.Unlock()
+	w.Dispatch()
+	return position, w.waitUntil(ctx, func() bool {
+		if w.acknowledged < position.sequence {
+			return false
+		}
+		w.freezeBatch()
+		return true
+	})
+}
+
+// runFlusher flushes when the log wants closed segments to be dropped.
+func (w *Writer) runFlusher() {
+	for {
+		select {
+		case <-w.ctx.Done():
+			return
+		case <-w.flushNeeded:
+			w.retryUntilStopped("flush", func() error { return w.Flush(w.ctx, destage.Change{}) })
+		}
+	}
+}
+
+// startBatchTimer requires w.mutex. The jitter spreads the publishes of volumes that start together.
+func (w *Writer) startBatchTimer() {
+	age := w.config.Budget.limits.BatchAge
+	w.batchTimer = time.AfterFunc(age*3/4+rand.N(age/2+1), func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.freezeBatch()
+	})
+}
+
+// stopBatchTimer requires w.mutex.
+func (w *Writer) stopBatchTimer() {
+	if w.batchTimer != nil {
+		w.batchTimer.Stop()
+	}
+}
+
+// freezeFullBatch requires w.mutex.
+func (w *Writer) freezeFullBatch() {
+	if w.active.GetMemoryBytes() >= w.config.Budget.getBatchLimit() {
+		w.freezeBatch()
+	}
+}
+
+// freezeBatch requires w.mutex.
+func (w *Writer) freezeBatch() {
+	if w.active.IsEmpty() || w.ctx.Err() != nil {
+		return
+	}
+	w.stopBatchTimer()
+	w.startStore(w.active)
+	w.active = new(tail.Batch)
+}
+
+// startStore requires w.mutex.
+func (w *Writer) startStore(batch *tail.Batch) {
+	w.image.Batches = append(slices.Clip(w.image.Batches), batch)
+	w.workers.Go(func() {
+		if w.storeSlots.Acquire(w.ctx, 1) != nil {
+			return
+		}
+		defer w.storeSlots.Release(1)
+		w.retryUntilStopped("store batch", func() error { return w.storeBatch(batch) })
+	})
+}
+
+func (w *Writer) storeBatch(batch *tail.Batch) error {
+	base := w.getImage()
+	position := slices.Index(base.Batches, batch)
+	if position < 0 {
+		return nil // Another node has published the batch.
+	}
+	base.Batches = base.Batches[:position]
+	stored, err := w.config.Destage.StoreBatch(w.ctx, batch, base)
+	if err != nil {
+		// The next attempt needs a newer view if this one was collected.
+		return errors.Join(err, w.reloadVolume(w.ctx))
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if slices.Contains(w.image.Batches, batch) {
+		w.stored[batch] = stored
+		w.batchStored.notify()
+	}
+	return nil
+}
+
+func (w *Writer) getImage() tail.Image {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.image
+}
+
+// retryUntilStopped repeats operation until it succeeds or the writer stops.
+func (w *Writer) retryUntilStopped(step string, operation func() error) {
+	_ = retry.UntilSuccess(w.ctx, func() error { // The only error is the end of w.ctx.
+		err := operation()
+		if err != nil && w.ctx.Err() == nil {
+			w.logger.Warn("destage failed and will be retried", "step", step, "error", err)
+		}
+		return err
+	})
+}
+
+func (w *Writer) runPublisher() {
+	for w.ctx.Err() == nil {
+		select {
+		case <-w.ctx.Done():
+		case job := <-w.publisherJobs:
+			job.result <- w.usePublisher(job.run)
+		case <-w.batchStored:
+			w.mutex.Lock()
+			var change destage.Change
+			change.Index.Events = w.clock.takeBoundEvents(w.config.Clock.ReadInterval().Earliest)
+			w.mutex.Unlock()
+			w.retryUntilStopped("publish", func() error {
+				return w.usePublisher(func() error { return w.publisher.Publish(w.ctx, w.listStoredPrefix(), change) })
+			})
+		case <-w.mergeReady:
+			w.retryUntilStopped("publish merges", func() error {
+				return w.usePublisher(func() error { return w.publisher.PublishMerges(w.ctx, w.listStoredPrefix()) })
+			})
+		}
+	}
+}
+
+func (w *Writer) runPublisherJob(ctx context.Context, run func() error) error {
+	job := publisherJob{run: run, result: make(chan error, 1)}
+	select {
+	case w.publisherJobs <- job:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-w.ctx.Done():
+		return context.Cause(w.ctx)
+	}
+	select {
+	case err := <-job.result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (w *Writer) reloadVolume(ctx context.Context) error {
+	return w.runPublisherJob(ctx, func() error { return w.publisher.Reload(w.ctx) })
+}
+
+// usePublisher runs operation and installs the publisher's state, which may change on failure too.
+func (w *Writer) usePublisher(operation func() error) error {
+	err := operation()
+	if errors.Is(err, ErrFenced) || errors.Is(err, catalog.ErrNotFound) {
+		w.cancel(err)
+	}
+	if installErr := w.installPublishedState(); installErr != nil {
+		return installErr
+	}
+	if err != nil && w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	return err
+}
+
+// installPublishedState switches reads to the published view, and releases the batches in it.
+func (w *Writer) installPublishedState() error {
+	volume, image := w.publisher.GetVolume(), w.publisher.GetImage()
+	w.log.NotePublished(volume)
+	// A root from another node may hold writes that this writer has yet to acknowledge.
+	// Reading older batches on top of those would mix two states.
+	return w.waitUntil(w.ctx, func() bool {
+		if w.acknowledged < volume.PublishedSequence {
+			return false
+		}
+		for _, batch := range w.image.Batches {
+			if batch.GetLastSequence() > volume.PublishedSequence {
+				image.Batches = append(image.Batches, batch)
+				continue
+			}
+			w.addUsage(-batch.GetMemoryBytes())
+			delete(w.stored, batch)
+		}
+		if len(image.Batches) > 0 && w.stored[image.Batches[0]] != nil {
+			w.batchStored.notify()
+		}
+		w.image, w.published = image, volume.PublishedSequence
+		w.sizeBytes.Store(volume.SizeBytes)
+		w.broadcastChange()
+		return true
+	})
+}
+
+func (w *Writer) listStoredPrefix() []*destage.StoredBatch {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	var prefix []*destage.StoredBatch
+	for _, batch := range w.image.Batches {
+		if w.stored[batch] == nil {
+			break
+		}
+		prefix = append(prefix, w.stored[batch])
+	}
+	return prefix
+}

@@ -1,0 +1,41 @@
+package datapath
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+func TestReadaheadCoversInterleavedStreamsOnce(t *testing.T) {
+	const length, streamBytes, volumeEnd = 128 << 10, 32 << 20, 2 * (32 << 20)
+	var detector readahead
+	isPrefetched := map[block.Index]bool{}
+	for index := range block.Offset(streamBytes / length) {
+		for _, start := range []block.Offset{0, streamBytes} {
+			offset := start + (index^1)*length // Adjacent reads arrive swapped.
+			require.True(t, index <= minSequentialReads || isPrefetched[offset.Index()], "offset %d", offset)
+			first, end := detector.reserveWindow(offset, length, volumeEnd)
+			require.LessOrEqual(t, end.Offset(), min(offset+2*length+maxWindowBytes, volumeEnd))
+			for target := first; target < min(end, (start+streamBytes).Index()); target++ {
+				require.False(t, isPrefetched[target])
+				isPrefetched[target] = true
+			}
+			if first < end {
+				detector.releaseWindow()
+			}
+		}
+	}
+}
+
+func TestReadaheadIgnoresRandomReads(t *testing.T) {
+	const volumeEnd = 1 << 30
+	var detector readahead
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100_000 {
+		first, end := detector.reserveWindow(block.Index(random.IntN(volumeEnd/block.Size)).Offset(), block.Size, volumeEnd)
+		require.Equal(t, first, end)
+	}
+}

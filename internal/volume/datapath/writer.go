@@ -1,0 +1,239 @@
+package datapath
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/tail"
+	"github.com/varve-storage/varve/internal/writelog"
+)
+
+// Writer is the one writer of a volume in one epoch. It is safe for concurrent use.
+type Writer struct {
+	config    Config
+	logger    *slog.Logger
+	volumeID  id.Volume
+	epoch     id.Epoch
+	sizeBytes atomic.Uint64
+	log       *writelog.Writer
+	readahead readahead
+
+	// ctx ends when the writer stops. Its cause is the error of all later requests.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// stopped is closed when the goroutines in workers have ended and all requests have failed.
+	stopped chan struct{}
+	workers sync.WaitGroup
+
+	// publisher belongs to the goroutine runPublisher.
+	publisher     *destage.Publisher
+	publisherJobs chan publisherJob
+	storeSlots    *semaphore.Weighted
+	batchStored   signal
+	mergeReady    signal
+	flushNeeded   signal
+	stampPending  signal
+
+	// completionMutex serializes acknowledgements and guards completions. It precedes mutex.
+	completionMutex sync.Mutex
+	completions     []func(error)
+
+	mutex sync.Mutex
+	// refusal is the error of new writes.
+	refusal   error
+	lastStamp clock.Timestamp
+	clock     clockState
+	// The sequences satisfy published <= acknowledged <= durable <= sequenced.
+	sequenced, durable, acknowledged, published id.Sequence
+	pending                                     []request
+	// image holds the published view and the frozen batches. active holds the later writes.
+	image      tail.Image
+	active     *tail.Batch
+	batchTimer *time.Timer
+	stored     map[*tail.Batch]*destage.StoredBatch
+	usedBytes  int64
+	pacer      pacer
+	// changed is closed at the next acknowledgement or publish. It is nil while nothing waits.
+	changed chan struct{}
+}
+
+// signal wakes one goroutine. Notifications before the wake-up coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// OpenWriter starts the writer of volume.Epoch. All segments of volume must be closed.
+// It loads the index and the log tail, and then calls waitForLease, which must return
+// once no earlier writer can hold a read lease.
+func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitForLease func(context.Context) error) (*Writer, error) {
+	w := &Writer{
+		config: config, logger: config.Logger.With("volume", volume.Name, "epoch", volume.Epoch),
+		volumeID: volume.ID, epoch: volume.Epoch,
+		stopped: make(chan struct{}), publisherJobs: make(chan publisherJob),
+		storeSlots:  semaphore.NewWeighted(destage.StoreConcurrency),
+		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), stampPending: newSignal(),
+		active: new(tail.Batch), stored: map[*tail.Batch]*destage.StoredBatch{},
+	}
+	var err error
+	options := destage.PublisherOptions{Check: w.checkEpoch, OnMergeReady: w.mergeReady.notify}
+	if w.publisher, err = config.Destage.OpenPublisher(ctx, volume, options); err != nil {
+		return nil, err
+	}
+	w.ctx, w.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	if err := w.openLog(ctx, waitForLease); err != nil {
+		w.cancel(err)
+		w.publisher.Close()
+		return nil, err
+	}
+	w.workers.Go(w.runFlusher)
+	w.workers.Go(w.runCommitWaiter)
+	go func() {
+		w.runPublisher()
+		w.releaseResources()
+	}()
+	return w, nil
+}
+
+func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context) error) error {
+	batches, err := w.publisher.ReadTail(ctx, w.config.Log)
+	if err != nil {
+		return err
+	}
+	if err := waitForLease(ctx); err != nil {
+		return err
+	}
+	volume := w.publisher.GetVolume()
+	w.log, err = w.config.Log.OpenWriter(ctx, volume, writelog.Callbacks{
+		OnDurable:       w.acknowledgeRequests,
+		OnFenced:        func(cause error) { w.cancel(fmt.Errorf("%w: %w", ErrFenced, cause)) },
+		OnDestageNeeded: w.flushNeeded.notify,
+	})
+	if err != nil {
+		return err
+	}
+	w.sizeBytes.Store(volume.SizeBytes)
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.image, w.sequenced, w.lastStamp = w.publisher.GetImage(), volume.PublishedSequence, volume.PublishedTime
+	for _, batch := range batches {
+		w.sequenced, w.lastStamp = batch.GetLastSequence(), max(w.lastStamp, batch.GetLastStamp())
+		w.addUsage(batch.GetMemoryBytes())
+		w.startStore(batch)
+	}
+	w.durable, w.acknowledged, w.published = w.sequenced, w.sequenced, volume.PublishedSequence
+	return nil
+}
+
+func (w *Writer) checkEpoch(volume catalog.Volume) error { return CheckEpoch(volume, w.epoch) }
+
+// CheckEpoch returns ErrFenced unless volume has the expected epoch.
+func CheckEpoch(volume catalog.Volume, expected id.Epoch) error {
+	if volume.Epoch != expected {
+		return fmt.Errorf("%w: volume %q has epoch %d, expected %d", ErrFenced, volume.Name, volume.Epoch, expected)
+	}
+	return nil
+}
+
+// GetSize returns the size of the volume in bytes.
+func (w *Writer) GetSize() uint64 { return w.sizeBytes.Load() }
+
+// IsReadOnly reports false.
+func (w *Writer) IsReadOnly() bool { return false }
+
+// Stopped returns a channel that is closed once the writer is closed, aborted or fenced.
+func (w *Writer) Stopped() <-chan struct{} { return w.stopped }
+
+// Close completes the started writes, surrenders the lease, and publishes the whole log
+// followed by change. The writer is stopped whatever the result.
+func (w *Writer) Close(ctx context.Context, change destage.Change) error {
+	defer w.Abort()
+	w.mutex.Lock()
+	w.refusal = ErrClosed
+	w.mutex.Unlock()
+	if _, err := w.freezeStartedWrites(ctx); err != nil {
+		return err
+	}
+	if err := w.log.Close(ctx); err != nil {
+		return err
+	}
+	return w.Flush(ctx, change)
+}
+
+// Abort stops the writer at once. After it returns, no read succeeds. The log stays
+// open, for a later recovery.
+func (w *Writer) Abort() {
+	w.cancel(ErrClosed)
+	<-w.stopped
+}
+
+func (w *Writer) releaseResources() {
+	cause := context.Cause(w.ctx)
+	w.mutex.Lock()
+	failed := w.pending
+	w.refusal, w.pending = cause, nil
+	w.stopBatchTimer()
+	w.addUsage(-w.usedBytes)
+	w.mutex.Unlock()
+	for _, request := range failed {
+		request.done(cause)
+	}
+	w.log.Abort()
+	w.workers.Wait()
+	w.publisher.Close()
+	close(w.stopped)
+}
+
+// addUsage requires w.mutex.
+func (w *Writer) addUsage(byteCount int64) {
+	w.usedBytes += byteCount
+	w.config.Budget.usedBytes.Add(byteCount)
+}
+
+// broadcastChange requires w.mutex.
+func (w *Writer) broadcastChange() {
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+}
+
+// waitUntil waits until condition, which runs under w.mutex, holds.
+func (w *Writer) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		w.mutex.Lock()
+		if condition() {
+			w.mutex.Unlock()
+			return nil
+		}
+		if w.changed == nil {
+			w.changed = make(chan struct{})
+		}
+		changed := w.changed
+		w.mutex.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-w.ctx.Done():
+			return context.Cause(w.ctx)
+		}
+	}
+}

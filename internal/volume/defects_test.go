@@ -1,0 +1,26 @@
+//go:build defects
+
+package volume_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/volume/volumetest"
+)
+
+func TestDefectRestoreOffByOneIsDetected(t *testing.T) {
+	defect.Enable(t, defect.RestoreOffByOne)
+	f := newSerialFixture(t, volumetest.Options{})
+	load := startCounterLoad(f.createDisk("data"), 0)
+	load.waitForWrites(20)
+	require.NoError(t, load.stopWrites())
+	bounds := load.sampleBounds()
+	f.restoreVolume("data", bounds.instant)
+	content := f.attachVolume("data", 0).readAll()
+	_, err := bounds.checkPrefix(content)
+	require.Error(t, err)
+	prefixBounds{acknowledged: bounds.acknowledged - 1, issued: bounds.acknowledged - 1}.requirePrefix(t, content)
+}

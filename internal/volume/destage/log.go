@@ -1,0 +1,70 @@
+package destage
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/volume/tail"
+	"github.com/varve-storage/varve/internal/writelog"
+)
+
+// recoveredBatchBytes splits a recovered tail, so that several cores hash it.
+const recoveredBatchBytes = 4 << 20
+
+// ReadTail reads the unpublished records of the volume's closed segments. The batches
+// end on request boundaries, and directly follow the publisher's image.
+func (p *Publisher) ReadTail(ctx context.Context, log *writelog.Client) (batches []*tail.Batch, err error) {
+	err = p.retryOnNewRoot(ctx, func() (err error) {
+		batches, err = p.readTailOnce(ctx, log)
+		return err
+	})
+	return batches, err
+}
+
+func (p *Publisher) readTailOnce(ctx context.Context, log *writelog.Client) ([]*tail.Batch, error) {
+	var batches []*tail.Batch
+	needsBatch := true
+	err := log.ReadRecords(ctx, p.volume, p.volume.PublishedSequence+1, func(record writelog.Record) error {
+		if needsBatch {
+			batches = append(batches, new(tail.Batch))
+		}
+		batch := batches[len(batches)-1]
+		err := batch.Append(record.Sequence, record.Payload)
+		needsBatch = !record.Continued && batch.GetMemoryBytes() >= recoveredBatchBytes
+		return err
+	})
+	return batches, err
+}
+
+// PublishTail publishes the records of the volume's closed segments, without a writer.
+func (p *Publisher) PublishTail(ctx context.Context, log *writelog.Client) error {
+	previous := p.volume
+	defer func() { log.FreeRecords(previous, p.volume) }()
+	return p.retryOnNewRoot(ctx, func() error {
+		batches, err := p.readTailOnce(ctx, log)
+		if err != nil {
+			return err
+		}
+		stored, err := p.storeBatches(ctx, batches)
+		if err != nil {
+			return err
+		}
+		return p.Publish(ctx, stored, Change{})
+	})
+}
+
+func (p *Publisher) storeBatches(ctx context.Context, batches []*tail.Batch) ([]*StoredBatch, error) {
+	stored := make([]*StoredBatch, len(batches))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(StoreConcurrency)
+	for index, batch := range batches {
+		base := p.GetImage()
+		base.Batches = batches[:index]
+		group.Go(func() (err error) {
+			stored[index], err = p.service.StoreBatch(ctx, batch, base)
+			return err
+		})
+	}
+	return stored, group.Wait()
+}

@@ -1,0 +1,251 @@
+package destage
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/tail"
+	"github.com/varve-storage/varve/internal/writelog"
+)
+
+// maxGeneration is the generation of an empty set of blocks, which no floor refuses.
+const maxGeneration id.Generation = math.MaxUint64
+
+// Change is what a publish does besides appending writes.
+type Change struct {
+	// Index must have no Entries. Its Time becomes the volume's PublishedTime, and
+	// a SizeBytes below the volume's size has no effect.
+	Index timeindex.Change
+	// Mutate, if set, checks and edits the volume record in the publish's transaction.
+	Mutate  func(*catalog.Volume) error
+	Options []catalog.Option
+}
+
+func (c Change) isEmpty() bool {
+	return c.Mutate == nil && len(c.Index.Events) == 0 && c.Index.SizeBytes == 0 && c.Index.RestoreTo == nil && c.Index.TrimBefore == 0
+}
+
+// PublisherOptions configures a Publisher. All fields are optional.
+type PublisherOptions struct {
+	// Check must accept every volume record that the publisher reads or changes.
+	Check func(catalog.Volume) error
+	// OnMergeReady enables background merges. It must not block, and should cause a call of PublishMerges.
+	OnMergeReady func()
+	// ExtraImports are the imports of a view that the volume will be restored to.
+	ExtraImports []id.Move
+}
+
+// Publisher publishes the roots of one volume, and adopts those that other nodes
+// publish. It is not safe for concurrent use.
+type Publisher struct {
+	service *Service
+	options PublisherOptions
+	volume  catalog.Volume
+	index   *timeindex.Index
+}
+
+// OpenPublisher opens the index of volume. The caller must close the result.
+func (s *Service) OpenPublisher(ctx context.Context, volume catalog.Volume, options PublisherOptions) (*Publisher, error) {
+	if options.Check == nil {
+		options.Check = func(catalog.Volume) error { return nil }
+	}
+	p := &Publisher{service: s, options: options}
+	if p.adoptVolume(ctx, volume) == nil {
+		return p, nil
+	}
+	// The root may have been superseded and collected since volume was read.
+	if err := p.Reload(ctx); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// Close stops background merges.
+func (p *Publisher) Close() { p.index.Close() }
+
+// GetVolume returns the newest volume record that the publisher has seen.
+func (p *Publisher) GetVolume() catalog.Volume { return p.volume }
+
+// GetImage returns the published state.
+func (p *Publisher) GetImage() tail.Image {
+	return tail.Image{View: p.index.GetView(), Reader: p.service.OpenReader(p.volume.Imports)}
+}
+
+// Reload reads the volume record and adopts its root.
+func (p *Publisher) Reload(ctx context.Context) error {
+	volume, err := p.service.config.Catalog.GetVolume(ctx, p.volume.ID)
+	if err != nil {
+		return err
+	}
+	return p.adoptVolume(ctx, volume)
+}
+
+func (p *Publisher) adoptVolume(ctx context.Context, volume catalog.Volume) error {
+	p.volume.ID = volume.ID
+	if err := p.options.Check(volume); err != nil {
+		return err
+	}
+	if p.index == nil || volume.Root != p.volume.Root || !slices.Equal(volume.Imports, p.volume.Imports) {
+		index, err := p.service.OpenIndex(ctx, volume.Root, MergeImports(volume.Imports, p.options.ExtraImports))
+		if err != nil {
+			return err
+		}
+		if p.index != nil {
+			p.index.Close()
+		}
+		if p.index = index; p.options.OnMergeReady != nil {
+			index.StartMerging(p.options.OnMergeReady)
+		}
+	}
+	p.volume = volume
+	return nil
+}
+
+// MergeImports returns imports followed by the elements of added that it lacks.
+func MergeImports(imports, added []id.Move) []id.Move {
+	for _, move := range added {
+		if !slices.Contains(imports, move) {
+			imports = append(slices.Clip(imports), move)
+		}
+	}
+	return imports
+}
+
+// Publish appends the unpublished writes of consecutive batches to the history, applies
+// change, and drops the published log segments. If all that changes nothing, it makes no transaction.
+func (p *Publisher) Publish(ctx context.Context, batches []*StoredBatch, change Change) error {
+	if len(batches) == 0 && change.isEmpty() && !hasPublishedSegments(p.volume) {
+		return nil
+	}
+	return p.publishUntilAccepted(ctx, batches, change)
+}
+
+// PublishMerges is Publish for batches and the output of background merges.
+func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) error {
+	return p.publishUntilAccepted(ctx, batches, Change{})
+}
+
+// RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
+func (p *Publisher) RunMerges(ctx context.Context) error {
+	for p.index.NeedsMerge() {
+		if err := p.retryOnNewRoot(ctx, func() error { return p.index.Merge(pool.WithReserve(ctx)) }); err != nil {
+			return err
+		}
+		if err := p.PublishMerges(ctx, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredBatch, change Change) error {
+	return p.retryOnNewRoot(ctx, func() error {
+		for {
+			if err := p.publishOnce(ctx, batches, change); !errors.Is(err, catalog.ErrBelowFloor) {
+				return err
+			}
+			if err := p.service.renewBatches(ctx, batches); err != nil {
+				return err
+			}
+		}
+	})
+}
+
+// retryOnNewRoot repeats a failed operation if another node has published in the meantime.
+// That shows as a conflict, as a collected page or block, or as freed log records.
+func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func() error) error {
+	for {
+		err := operation()
+		if err == nil {
+			return nil
+		}
+		previous := p.volume
+		if err := p.Reload(ctx); err != nil {
+			return err
+		}
+		if hasSameRoot(previous, p.volume) {
+			return err
+		}
+	}
+}
+
+func (p *Publisher) publishOnce(ctx context.Context, batches []*StoredBatch, change Change) error {
+	start := time.Now()
+	entries, generation := collectEntries(batches, p.volume.PublishedSequence)
+	change.Index.Entries = entries
+	if change.Index.SizeBytes <= p.volume.SizeBytes {
+		change.Index.SizeBytes = 0
+	}
+	indexChange := change.Index
+	if indexChange.TrimBefore != 0 && !p.index.NeedsTrim(indexChange.TrimBefore) {
+		indexChange.TrimBefore = 0
+	}
+	return p.service.updateIndex(ctx, p.index, indexChange, func(update *timeindex.Update) error {
+		options := append(slices.Clip(change.Options), catalog.RequireFloorAtMost(min(generation, update.MinGeneration)))
+		mutate := func(volume *catalog.Volume) error { return p.applyUpdate(volume, update, change) }
+		updated, err := p.service.config.Catalog.UpdateVolume(ctx, p.volume, mutate, options...)
+		if err != nil {
+			return err
+		}
+		p.volume = updated
+		p.service.entryCount.Add(float64(len(entries)))
+		p.service.publishSeconds.Observe(time.Since(start).Seconds())
+		return nil
+	})
+}
+
+func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update, change Change) error {
+	if err := p.options.Check(*volume); err != nil {
+		return err
+	}
+	// The record has update.Root already if the reply to this transaction was lost.
+	if !hasSameRoot(*volume, p.volume) && volume.Root != update.Root {
+		return catalog.ErrRootChanged
+	}
+	if entries := change.Index.Entries; len(entries) > 0 {
+		last := entries[len(entries)-1]
+		volume.PublishedSequence = max(volume.PublishedSequence, last.Sequence)
+		volume.PublishedTime = max(volume.PublishedTime, last.Time)
+	}
+	volume.Root = update.Root
+	volume.PublishedTime = max(volume.PublishedTime, change.Index.Time)
+	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
+	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
+	writelog.DropPublishedSegments(volume)
+	if change.Mutate == nil {
+		return nil
+	}
+	return change.Mutate(volume)
+}
+
+// collectEntries returns the entries after published, and the lowest generation of their batches.
+func collectEntries(batches []*StoredBatch, published id.Sequence) ([]timeindex.Entry, id.Generation) {
+	var parts [][]timeindex.Entry
+	generation := maxGeneration
+	for _, stored := range batches {
+		first := sort.Search(len(stored.entries), func(index int) bool { return stored.entries[index].Sequence > published })
+		if first < len(stored.entries) {
+			parts, generation = append(parts, stored.entries[first:]), min(generation, stored.generation)
+		}
+	}
+	return slices.Concat(parts...), generation
+}
+
+func hasSameRoot(a, b catalog.Volume) bool {
+	return a.Root == b.Root && a.PublishedSequence == b.PublishedSequence
+}
+
+func hasPublishedSegments(volume catalog.Volume) bool {
+	segmentCount := len(volume.Segments)
+	volume.Segments = slices.Clone(volume.Segments)
+	writelog.DropPublishedSegments(&volume)
+	return len(volume.Segments) < segmentCount
+}

@@ -1,0 +1,64 @@
+package destage
+
+import (
+	"context"
+	"errors"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// OpenIndex opens the time index at root. The caller must close it.
+func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
+	blocks := struct {
+		pool.Reader
+		pool.Writer
+	}{s.OpenReader(imports), s.config.Pool}
+	return s.config.Index.Open(ctx, blocks, root)
+}
+
+// CreateRoot applies change to an empty index. commit must store the root in a
+// transaction that includes requireFloor; it runs again if that check fails.
+func (s *Service) CreateRoot(
+	ctx context.Context, imports []id.Move, change timeindex.Change, commit func(root block.Hash, requireFloor catalog.Option) error,
+) error {
+	index, err := s.OpenIndex(ctx, block.Hash{}, imports)
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	for {
+		err := s.updateIndex(ctx, index, change, func(update *timeindex.Update) error {
+			return commit(update.Root, catalog.RequireFloorAtMost(update.MinGeneration))
+		})
+		if !errors.Is(err, catalog.ErrBelowFloor) {
+			return err
+		}
+	}
+}
+
+// updateIndex prepares change, and installs it in index if commit succeeds. After
+// catalog.ErrBelowFloor, later puts have the current generation.
+func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, change timeindex.Change, commit func(*timeindex.Update) error) error {
+	update, err := callWithReserveFallback(ctx, s, func(ctx context.Context) (*timeindex.Update, error) {
+		return index.Prepare(ctx, change)
+	})
+	if err != nil {
+		return err
+	}
+	if err = commit(update); err == nil {
+		index.Commit(update)
+		return nil
+	}
+	index.Discard(update)
+	if errors.Is(err, catalog.ErrBelowFloor) {
+		s.floorRefusalCount.Inc()
+		if err := s.config.Pool.RefreshGeneration(ctx); err != nil {
+			return err
+		}
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+// Package destage moves a volume's log records into the block pool and the time index,
+// and publishes the resulting roots in the catalog.
+//
+// Invariants:
+//   - A publish is a compare-and-swap on the previous root and the published sequence, so
+//     any number of nodes may destage one volume, and each record enters the history once.
+//   - The transaction of a publish checks that every block put for it has a generation
+//     at or above the GC floor. A refused publish puts its blocks again.
+//   - An acknowledged write is destaged even if the pool is full, into its reserve.
+package destage
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// Pool is the block pool. *pool.Client satisfies it.
+type Pool interface {
+	pool.Reader
+	pool.Writer
+	RefreshGeneration(context.Context) error
+}
+
+// Config configures a Service.
+type Config struct {
+	Catalog *catalog.Catalog
+	Pool    Pool
+	Index   *timeindex.Store
+	// OpenReader returns the reader of a root with imports. It defaults to Pool.
+	OpenReader func(imports []id.Move) pool.Reader
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Service holds what the publishers of one node share.
+type Service struct {
+	config Config
+	// fullSince is nil while the pool accepts puts outside its reserve.
+	fullSince  atomic.Pointer[time.Time]
+	becameFull chan struct{}
+
+	publishSeconds    prometheus.Observer
+	entryCount        prometheus.Counter
+	floorRefusalCount prometheus.Counter
+	isPoolFull        prometheus.Gauge
+}
+
+// NewService returns a Service. Run must run while it is in use.
+func NewService(config Config) *Service {
+	factory := promauto.With(config.Registerer)
+	return &Service{
+		config:     config,
+		becameFull: make(chan struct{}, 1),
+		publishSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "varve_volume_publish_seconds", Help: "Time to put the index pages of a root and publish it.",
+		}),
+		entryCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "varve_volume_published_entries_total", Help: "History entries that this node published.",
+		}),
+		floorRefusalCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "varve_volume_floor_refusals_total", Help: "Publishes that were repeated because the GC floor had risen.",
+		}),
+		isPoolFull: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "varve_volume_pool_full", Help: "1 while a full pool delays or refuses this node's writes.",
+		}),
+	}
+}
+
+// OpenReader returns the reader of the blocks of a root.
+func (s *Service) OpenReader(imports []id.Move) pool.Reader {
+	if len(imports) == 0 || s.config.OpenReader == nil {
+		return s.config.Pool
+	}
+	return s.config.OpenReader(imports)
+}

@@ -1,0 +1,63 @@
+package destage
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/tail"
+)
+
+// StoreConcurrency is the number of batches of one volume that are hashed and put at once.
+const StoreConcurrency = 4
+
+// StoredBatch is a batch whose blocks are in the pool.
+type StoredBatch struct {
+	entries []timeindex.Entry
+	// blocks is kept until the publish, which may have to put it again.
+	blocks     []block.Block
+	generation id.Generation
+}
+
+// StoreBatch hashes the writes of batch and puts their blocks. base is the state before batch.
+func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image) (*StoredBatch, error) {
+	entries, blocks, err := batch.Resolve(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	stored := &StoredBatch{entries: entries, blocks: blocks}
+	return stored, s.putBlocks(ctx, stored)
+}
+
+func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch) error {
+	if len(stored.blocks) == 0 {
+		stored.generation = maxGeneration
+		return nil
+	}
+	generation, err := callWithReserveFallback(ctx, s, func(ctx context.Context) (id.Generation, error) {
+		return s.config.Pool.Put(ctx, stored.blocks)
+	})
+	if err == nil {
+		stored.generation = generation
+	}
+	return err
+}
+
+// renewBatches puts the batches again whose generation is below the GC floor.
+func (s *Service) renewBatches(ctx context.Context, batches []*StoredBatch) error {
+	state, err := s.config.Catalog.GetGCState(ctx)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(StoreConcurrency)
+	for _, stored := range batches {
+		if stored.generation < state.Floor {
+			group.Go(func() error { return s.putBlocks(ctx, stored) })
+		}
+	}
+	return group.Wait()
+}

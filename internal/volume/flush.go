@@ -1,0 +1,113 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/destage"
+)
+
+// flushRequest asks for a barrier, optionally followed by a resize or a trim.
+type flushRequest struct {
+	Volume id.Volume
+	// Epoch selects the writer. flushVolume sets it.
+	Epoch     id.Epoch
+	SizeBytes uint64
+	// TrimBefore is valid only while the volume has Retention.
+	TrimBefore clock.Timestamp
+	Retention  time.Duration
+}
+
+// flushVolume publishes every write that was acknowledged before the call, and then the
+// change of request. The writer does that if it answers, and otherwise this node does.
+// Neither way ends an attachment.
+func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
+	for {
+		volume, err := m.config.Catalog.GetVolume(ctx, request.Volume)
+		if err != nil {
+			return err
+		}
+		request.Epoch, err = volume.Epoch, errNoWriter
+		if volume.Attachment != nil {
+			_, err = callNode[empty](ctx, m, volume.Attachment.Node, writerTimeout, flushMethod, request)
+		}
+		if isWriterAbsent(err) {
+			err = m.flushWithoutWriter(ctx, volume, request)
+		}
+		if !isFenced(err) {
+			return err
+		}
+	}
+}
+
+func (m *Manager) flushWriter(ctx context.Context, request flushRequest) error {
+	attachment, writer, err := m.findWriter(ctx, request.Volume, request.Epoch)
+	if err != nil {
+		return err
+	}
+	err = writer.Flush(ctx, m.newChange(request))
+	if isFenced(err) || errors.Is(err, datapath.ErrClosed) {
+		return errNoWriter
+	}
+	if err == nil && request.SizeBytes != 0 {
+		_, err = attachment.exportWriter(false)
+	}
+	return err
+}
+
+func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume, request flushRequest) error {
+	isBarrierOnly := request.SizeBytes == 0 && request.TrimBefore == 0
+	if isBarrierOnly && len(volume.Segments) == 0 {
+		return nil
+	}
+	recovered, err := m.config.Log.Recover(ctx, volume)
+	if err != nil {
+		return err
+	}
+	publisher, err := m.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
+	if err != nil {
+		return err
+	}
+	defer publisher.Close()
+	if isBarrierOnly {
+		return nil
+	}
+	change := m.newChange(request)
+	// A writer that is only cut off may still append writes with any stamp after PublishedTime.
+	change.Index.Time = publisher.GetVolume().PublishedTime
+	if volume.Attachment == nil {
+		change.Index.Time = max(change.Index.Time, m.config.Clock.ReadInterval().Earliest)
+	}
+	change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
+	if err := publisher.Publish(ctx, nil, change); err != nil || request.TrimBefore == 0 {
+		return err
+	}
+	return publisher.RunMerges(ctx)
+}
+
+func (m *Manager) newChange(request flushRequest) destage.Change {
+	var change destage.Change
+	switch {
+	case request.SizeBytes != 0:
+		change.Index.SizeBytes = request.SizeBytes
+		change.Index.Events = m.newEvents(timeindex.EventResize, fmt.Sprintf("%d bytes", request.SizeBytes))
+		change.Mutate = func(volume *catalog.Volume) error { return checkMutable(*volume, Precondition{}) }
+	case request.TrimBefore != 0:
+		change.Index.TrimBefore = request.TrimBefore
+		change.Options = []catalog.Option{m.retention.RequireNoHold(errClusterHeld)}
+		change.Mutate = func(volume *catalog.Volume) error {
+			if !isTrimmable(*volume) || volume.Retention != request.Retention {
+				return fmt.Errorf("%w: the settings of volume %q changed during a trim", ErrHeld, volume.Name)
+			}
+			return nil
+		}
+	}
+	return change
+}

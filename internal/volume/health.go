@@ -1,0 +1,68 @@
+package volume
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+// Health summarizes the volumes of the cluster.
+type Health struct {
+	VolumeCount, AttachedCount int
+	// LogicalBytes is the sum of the sizes of the volumes that are not deleted.
+	LogicalBytes uint64
+	ClusterHold  bool
+	// Problems is empty if every log record has three copies.
+	Problems []Problem
+}
+
+// Problem is a reason why the log of a volume is not healthy.
+type Problem struct {
+	Volume      string
+	Description string
+	// Nodes are the nodes that cause the problem.
+	Nodes []id.Node
+}
+
+// GetHealth reads all volume records and compares their logs with the membership.
+func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
+	state, err := m.retention.ReadState(ctx)
+	if err != nil {
+		return Health{}, err
+	}
+	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	members := m.config.Members.GetSnapshot()
+	health := Health{ClusterHold: state.Hold}
+	for _, volume := range volumes {
+		if volume.DeletedAt == 0 {
+			health.VolumeCount++
+			health.LogicalBytes += volume.SizeBytes
+		}
+		if volume.Attachment != nil {
+			health.AttachedCount++
+		}
+		if problem, exists := findProblem(volume, members); exists {
+			health.Problems = append(health.Problems, problem)
+		}
+	}
+	return health, err
+}
+
+func findProblem(volume catalog.Volume, members *membership.Snapshot) (problem Problem, exists bool) {
+	problem = Problem{Volume: volume.Name, Description: "its writer has yet to publish a log segment whose members are down or have restarted"}
+	for _, segment := range volume.Segments {
+		for _, member := range segment.Members {
+			if !isRunning(member, members) && !slices.Contains(problem.Nodes, member.Node) {
+				problem.Nodes = append(problem.Nodes, member.Node)
+			}
+		}
+	}
+	if hasOrphanedLog(volume, members) {
+		problem.Description = "its log has no writer, and members that are down or have restarted; " +
+			"if this persists, start them or run `varve node remove --destroyed`"
+	}
+	return problem, len(problem.Nodes) > 0
+}

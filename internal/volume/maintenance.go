@@ -1,0 +1,163 @@
+package volume
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	// coordinatorKey selects the node that scans the volumes: "volume" in ASCII.
+	coordinatorKey = 0x766f6c756d65
+	// scanTimePerVolume stretches the scan interval, to a minute at 10,000 volumes.
+	scanTimePerVolume = 6 * time.Millisecond
+	// maxScansPerInterval limits the scans that membership changes cause.
+	maxScansPerInterval = 20
+
+	recoveryConcurrency = 256
+	trimConcurrency     = 32
+	// A volume is trimmed once this share of its retention, or maxTrimDelay, has expired.
+	trimDelayDivisor = 8
+	maxTrimDelay     = time.Hour
+
+	// pinOwnerTimeout is how long the pins of a node that is down are kept.
+	pinOwnerTimeout = time.Minute
+)
+
+// maintainer finds the work that no command or writer does: the logs of dead writers,
+// expired history, and the pins of dead processes. One node scans the catalog, and hands
+// each volume's work to the volume's owner. Two scanning nodes only duplicate work.
+type maintainer struct {
+	manager *Manager
+	tasks   sync.WaitGroup
+	// Recoveries have their own queue, so that they never wait behind a long merge.
+	recoveries, trims taskQueue
+	// orphanedSince holds the time at which each pin was first seen without its owner.
+	orphanedSince map[id.Pin]time.Time
+}
+
+// taskQueue runs a bounded number of tasks, and holds at most one for each volume.
+type taskQueue struct {
+	slots  *semaphore.Weighted
+	queued sync.Map
+}
+
+func newMaintainer(manager *Manager) *maintainer {
+	return &maintainer{
+		manager:    manager,
+		recoveries: taskQueue{slots: semaphore.NewWeighted(recoveryConcurrency)},
+		trims:      taskQueue{slots: semaphore.NewWeighted(trimConcurrency)},
+	}
+}
+
+// run scans after each membership change and periodically, while this node is the coordinator.
+func (t *maintainer) run(ctx context.Context) error {
+	defer t.tasks.Wait()
+	config := t.manager.config
+	for {
+		changed := config.Members.Changed()
+		members := config.Members.GetSnapshot()
+		interval := config.MaintenanceInterval
+		t.manager.retention.ObserveTime()
+		if members.SelectOwner(coordinatorKey) == config.Self {
+			volumeCount, err := t.scanVolumes(ctx, members)
+			t.manager.logFailure(ctx, err, "cannot scan volumes")
+			t.manager.logFailure(ctx, t.removeOrphanedPins(ctx, members), "cannot remove orphaned pins")
+			interval = max(interval, time.Duration(volumeCount)*scanTimePerVolume)
+		}
+		select {
+		case <-time.After(interval):
+		case <-changed:
+		case <-ctx.Done():
+		}
+		if err := retry.Sleep(ctx, interval/maxScansPerInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapshot) (volumeCount int, err error) {
+	state, err := t.manager.retention.SaveState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	volumes, err := t.manager.config.Catalog.ListVolumes(ctx)
+	for _, volume := range volumes {
+		horizon := state.GetHorizon(volume.Retention)
+		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)
+		switch {
+		case hasOrphanedLog(volume, members):
+			t.startTask(ctx, &t.recoveries, volume, 0)
+		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
+			t.startTask(ctx, &t.trims, volume, horizon)
+		}
+	}
+	return len(volumes), err
+}
+
+func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume catalog.Volume, horizon clock.Timestamp) {
+	if _, isQueued := queue.queued.LoadOrStore(volume.ID, nil); isQueued {
+		return
+	}
+	t.tasks.Go(func() {
+		defer queue.queued.Delete(volume.ID)
+		if queue.slots.Acquire(ctx, 1) != nil {
+			return
+		}
+		defer queue.slots.Release(1)
+		t.manager.logFailure(ctx, t.manager.maintainVolume(ctx, volume, horizon), "volume maintenance failed and will be retried")
+	})
+}
+
+// removeOrphanedPins is safe whatever members says, because a command publishes only
+// while its pin exists. It waits one interval, in case members lags behind a restart.
+func (t *maintainer) removeOrphanedPins(ctx context.Context, members *membership.Snapshot) error {
+	config := t.manager.config
+	pins, err := config.Catalog.ListPins(ctx)
+	if err != nil {
+		return err
+	}
+	previous := t.orphanedSince
+	t.orphanedSince = map[id.Pin]time.Time{}
+	for _, pin := range pins {
+		switch since, wasOrphaned := previous[pin.ID]; {
+		case !isOrphanedPin(pin, members):
+		case !wasOrphaned:
+			t.orphanedSince[pin.ID] = time.Now()
+		case time.Since(since) < config.MaintenanceInterval:
+			t.orphanedSince[pin.ID] = since
+		default:
+			if err := config.Catalog.RemovePin(ctx, pin.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isOrphanedPin(pin catalog.Pin, members *membership.Snapshot) bool {
+	if pin.Owner == (catalog.Member{}) {
+		return false
+	}
+	node, exists := members.GetNode(pin.Owner.Node)
+	return !exists || node.Boot != pin.Owner.Boot || !node.Up && time.Since(node.DownSince) > pinOwnerTimeout
+}
+
+// hasOrphanedLog reports whether a volume has log segments that no running writer will publish.
+func hasOrphanedLog(volume catalog.Volume, members *membership.Snapshot) bool {
+	attachment := volume.Attachment
+	return len(volume.Segments) > 0 && (attachment == nil || !isRunning(catalog.Member{Node: attachment.Node, Boot: attachment.Boot}, members))
+}
+
+func isRunning(process catalog.Member, members *membership.Snapshot) bool {
+	node, exists := members.GetNode(process.Node)
+	return exists && node.Up && node.Boot == process.Boot
+}

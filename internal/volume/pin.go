@@ -1,0 +1,141 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// pinnedState is one instant of a volume in a pinned root.
+type pinnedState struct {
+	volume catalog.Volume
+	pin    catalog.Pin
+	time   clock.Timestamp
+	// isNewest means that the state is the last one of the root.
+	isNewest bool
+}
+
+// pinState pins a root that has the state of a volume at an instant. releasePin must follow.
+func (m *Manager) pinState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (state pinnedState, err error) {
+	if at.Time != 0 && at.Snapshot != "" {
+		return state, fmt.Errorf("%w: both time %s and snapshot %q are set", ErrInvalidArgument, at.Time, at.Snapshot)
+	}
+	volume, err := m.getVolume(ctx, name)
+	if err != nil {
+		return state, err
+	}
+	pin := catalog.Pin{
+		ID: id.NewRandom[id.Pin](), Volume: volume.ID, Purpose: purpose,
+		Owner: catalog.Member{Node: m.config.Self, Boot: m.config.Boot},
+	}
+	if at.Snapshot != "" {
+		state, err = m.pinSnapshot(ctx, volume, at.Snapshot, pin)
+	} else {
+		state, err = m.pinTime(ctx, volume, at.Time, pin)
+	}
+	if err != nil {
+		m.releasePin(pin)
+	}
+	return state, err
+}
+
+func (m *Manager) pinSnapshot(ctx context.Context, volume catalog.Volume, name string, pin catalog.Pin) (pinnedState, error) {
+	snapshot, err := m.getSnapshot(ctx, volume, name)
+	if err != nil {
+		return pinnedState{}, err
+	}
+	pin.Root, pin.Imports = snapshot.Root, snapshot.Imports
+	pin, err = m.config.Catalog.CreatePin(ctx, pin, catalog.RequireSnapshot(snapshot))
+	return pinnedState{volume: volume, pin: pin, time: snapshot.Time, isNewest: true}, err
+}
+
+// pinTime pins the state at instant, or the present state if instant is zero.
+func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant clock.Timestamp, pin catalog.Pin) (pinnedState, error) {
+	now := m.config.Clock.ReadInterval().Latest
+	if err := checkInstant(volume, instant, now); err != nil {
+		return pinnedState{}, err
+	}
+	// The barrier must start after every acknowledgement that precedes the instant.
+	if err := clock.WaitUntilPast(ctx, m.config.Clock, cmp.Or(instant, now)); err != nil {
+		return pinnedState{}, err
+	}
+	if instant == 0 || instant > volume.PublishedTime {
+		if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID}); err != nil {
+			return pinnedState{}, err
+		}
+	}
+	pin, volume, err := m.config.Catalog.PinVolume(ctx, pin)
+	if err != nil {
+		return pinnedState{}, err
+	}
+	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
+	return state, checkInstant(volume, instant, now)
+}
+
+// checkInstant accepts a restorable instant, or zero for the present.
+func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
+	if err := checkNotDeleted(volume); err != nil || instant == 0 {
+		return err
+	}
+	newError := func(reason string) error {
+		return fmt.Errorf("%w: %s is %s; volume %q has history from %s to %s", ErrTimeOutOfRange, instant, reason, volume.Name, volume.EarliestTime, now)
+	}
+	if instant > now {
+		return newError("in the future")
+	}
+	if instant < volume.EarliestTime {
+		return newError("before the retention window")
+	}
+	for _, ambiguous := range volume.AmbiguousTimes {
+		if ambiguous.Earliest <= instant && instant <= ambiguous.Latest {
+			return newError(fmt.Sprintf("ambiguous, because cluster time stepped back from %s to %s", ambiguous.Latest, ambiguous.Earliest))
+		}
+	}
+	return nil
+}
+
+// releasePin deletes pin in the background, so that a canceled command does not leak it.
+func (m *Manager) releasePin(pin catalog.Pin) {
+	m.startTask(func() {
+		m.logFailure(m.ctx, m.config.Catalog.RemovePin(m.ctx, pin.ID), "cannot delete pin", "pin", pin.ID)
+	})
+}
+
+// openView returns the view of state, which is readable while the pin exists.
+func (m *Manager) openView(ctx context.Context, state pinnedState) (*timeindex.View, error) {
+	index, err := m.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
+	if err != nil {
+		return nil, err
+	}
+	defer index.Close()
+	if state.isNewest {
+		return index.GetView(), nil
+	}
+	if defect.IsEnabled(defect.RestoreOffByOne) {
+		return getViewBeforeLastWrite(ctx, index, state.volume.EarliestTime, state.time)
+	}
+	return index.GetViewAt(ctx, state.time)
+}
+
+// useView calls use with the state of a volume at an instant, which is pinned during the call.
+func (m *Manager) useView(
+	ctx context.Context, name string, at Instant, purpose catalog.PinPurpose, use func(pinnedState, *timeindex.View) error,
+) (err error) {
+	defer translateError(&err)
+	state, err := m.pinState(ctx, name, at, purpose)
+	if err != nil {
+		return err
+	}
+	defer m.releasePin(state.pin)
+	view, err := m.openView(ctx, state)
+	if err != nil {
+		return err
+	}
+	return use(state, view)
+}

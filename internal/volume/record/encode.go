@@ -1,0 +1,59 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/clock"
+)
+
+// EncodeWrite returns the records of one write, without a time. They do not alias data.
+func EncodeWrite(offset block.Offset, data []byte) [][]byte {
+	scratch := bufferpool.Get(min(MaxSize, headerSize+len(data)+(len(data)/block.Size+2)*blockOverhead))
+	defer scratch.Release()
+	var payloads [][]byte
+	for len(data) > 0 {
+		length := min(len(data), maxBlockCount*block.Size-int(offset%block.Size))
+		payloads = append(payloads, bytes.Clone(appendDataRecord(scratch.Bytes[:0], offset, data[:length])))
+		offset, data = offset+block.Offset(length), data[length:]
+	}
+	return payloads
+}
+
+// EncodeZero returns the record that zeroes a range, without a time.
+func EncodeZero(offset block.Offset, length uint64) []byte {
+	return appendHeader(make([]byte, 0, headerSize), kindZero, offset, length)
+}
+
+// SetTime stores the stamp of a record. Compression thus runs before sequencing, outside its lock.
+func SetTime(payload []byte, stamp clock.Timestamp) {
+	binary.LittleEndian.PutUint64(payload[timeField:], uint64(stamp))
+}
+
+func appendHeader(payload []byte, kind byte, offset block.Offset, length uint64) []byte {
+	payload = append(payload, formatVersion, kind)
+	payload = binary.LittleEndian.AppendUint64(payload, 0)
+	payload = binary.LittleEndian.AppendUint64(payload, uint64(offset))
+	return binary.LittleEndian.AppendUint64(payload, length)
+}
+
+func appendDataRecord(payload []byte, offset block.Offset, data []byte) []byte {
+	payload = appendHeader(payload, kindData, offset, uint64(len(data)))
+	for len(data) > 0 {
+		extent := getFirstExtent(offset, uint64(len(data)))
+		content := data[:extent.countBytes()]
+		prefixOffset := len(payload)
+		payload = binary.LittleEndian.AppendUint16(payload, 0)
+		switch {
+		case extent.IsPartial():
+			payload = append(payload, content...)
+		case !block.IsZeroContent(content):
+			payload = block.AppendEncoded(payload, content)
+		}
+		binary.LittleEndian.PutUint16(payload[prefixOffset:], uint16(len(payload)-prefixOffset-lengthPrefixSize))
+		offset, data = offset+block.Offset(len(content)), data[len(content):]
+	}
+	return payload
+}

@@ -1,0 +1,75 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/labels"
+)
+
+// Resize grows a volume to sizeBytes, rounded up to whole blocks. It may be attached.
+func (m *Manager) Resize(ctx context.Context, name string, sizeBytes uint64) (info Info, err error) {
+	defer translateError(&err)
+	if sizeBytes, err = roundSize(sizeBytes); err != nil {
+		return Info{}, err
+	}
+	volume, err := m.getVolume(ctx, name)
+	if err = cmp.Or(err, checkMutable(volume, Precondition{})); err != nil {
+		return Info{}, err
+	}
+	if sizeBytes < volume.SizeBytes {
+		return Info{}, fmt.Errorf("%w: size %d is less than the size %d of volume %q; a volume can only grow", ErrInvalidArgument, sizeBytes, volume.SizeBytes, name)
+	}
+	// A repeated request still reaches the writer, whose export may not have grown yet.
+	if sizeBytes > volume.SizeBytes || volume.Attachment != nil {
+		if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, SizeBytes: sizeBytes}); err != nil {
+			return Info{}, err
+		}
+	}
+	return m.Get(ctx, name)
+}
+
+// SetRetention changes the retention of a volume. A shorter one destroys history, so it needs allowShorten.
+func (m *Manager) SetRetention(ctx context.Context, name string, retention time.Duration, allowShorten bool) (Info, error) {
+	if err := checkRetention(retention); err != nil {
+		return Info{}, err
+	}
+	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+		if retention < volume.Retention && !allowShorten {
+			return fmt.Errorf("%w: volume %q has retention %s, requested %s", ErrShortensRetention, name, volume.Retention, retention)
+		}
+		volume.Retention = retention
+		return checkMutable(*volume, Precondition{})
+	})
+}
+
+// SetHold suspends or resumes the expiry of a volume's history. The volume may be deleted.
+func (m *Manager) SetHold(ctx context.Context, name string, hold bool) (Info, error) {
+	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+		volume.Hold = hold
+		return nil
+	})
+}
+
+// SetClusterHold is SetHold for all volumes. It is independent of their own holds.
+func (m *Manager) SetClusterHold(ctx context.Context, hold bool) error {
+	return m.retention.SetHold(ctx, hold)
+}
+
+// SetLabels deletes the labels in remove, and then adds or replaces those in set.
+func (m *Manager) SetLabels(ctx context.Context, name string, set map[string]string, remove []string) (Info, error) {
+	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+		if volume.Labels == nil {
+			volume.Labels = map[string]string{}
+		}
+		for _, key := range remove {
+			delete(volume.Labels, key)
+		}
+		maps.Copy(volume.Labels, set)
+		return cmp.Or(checkMutable(*volume, Precondition{}), wrapInvalidArgument(labels.Validate(volume.Labels)))
+	})
+}

@@ -1,0 +1,101 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// CreateSnapshot names an instant and keeps it beyond the retention. A snapshot has its
+// own root and record, so their number does not affect the volume. If the snapshot exists
+// and at is its instant or the present, CreateSnapshot returns the existing one.
+func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant) (result Snapshot, err error) {
+	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
+		return Snapshot{}, err
+	}
+	err = m.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
+		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
+		change := timeindex.Change{Time: source.time, RestoreTo: view}
+		err := m.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+			snapshot.Root = root
+			requireMutable := catalog.RequireVolume(source.volume, func(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) })
+			return m.config.Catalog.CreateSnapshot(ctx, snapshot, requireFloor, requireMutable, catalog.RequirePin(source.pin.ID))
+		})
+		if errors.Is(err, catalog.ErrExists) {
+			snapshot, err = m.getSnapshot(ctx, source.volume, name)
+			if err == nil && at != (Instant{}) && snapshot.Time != source.time {
+				return fmt.Errorf("%w: snapshot %q of volume %q already exists at %s; delete it, or choose another name", ErrExists, name, volumeName, snapshot.Time)
+			}
+		}
+		result = newSnapshot(volumeName, snapshot)
+		return err
+	})
+	return result, err
+}
+
+// ListSnapshots returns the snapshots of a volume, or of all volumes if volumeName is
+// empty, ordered by volume and time.
+func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snapshot, error) {
+	var (
+		selected catalog.Volume
+		volumes  []catalog.Volume
+		err      error
+	)
+	if volumeName == "" {
+		volumes, err = m.config.Catalog.ListVolumes(ctx)
+	} else {
+		selected, err = m.getVolume(ctx, volumeName)
+		volumes = []catalog.Volume{selected}
+	}
+	if err != nil {
+		return nil, err
+	}
+	names := map[id.Volume]string{}
+	for _, volume := range volumes {
+		names[volume.ID] = volume.Name
+	}
+	records, err := m.config.Catalog.ListSnapshots(ctx, selected.ID)
+	var snapshots []Snapshot
+	for _, record := range records {
+		if name, isListed := names[record.Volume]; isListed {
+			snapshots = append(snapshots, newSnapshot(name, record))
+		}
+	}
+	slices.SortFunc(snapshots, func(a, b Snapshot) int {
+		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Name, b.Name))
+	})
+	return snapshots, err
+}
+
+// DeleteSnapshot deletes a snapshot, if it exists. A hold protects snapshots too.
+func (m *Manager) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
+	defer translateError(&err)
+	volume, err := m.getVolume(ctx, volumeName)
+	if err = cmp.Or(wrapInvalidArgument(id.ValidateName(name)), err); err != nil {
+		return err
+	}
+	err = m.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, m.retention.RequireNoHold(errClusterHeld), catalog.RequireVolume(volume, checkNotHeld))
+	if err != nil || !isPurged(volume) {
+		return err
+	}
+	return m.removeUnusedRecord(ctx, volume)
+}
+
+func (m *Manager) getSnapshot(ctx context.Context, volume catalog.Volume, name string) (catalog.Snapshot, error) {
+	snapshot, err := m.config.Catalog.GetSnapshot(ctx, volume.ID, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return snapshot, fmt.Errorf("snapshot %q of volume %q %w; see `varve snapshot list`", name, volume.Name, ErrNotFound)
+	}
+	return snapshot, err
+}
+
+func newSnapshot(volumeName string, record catalog.Snapshot) Snapshot {
+	return Snapshot{Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes}
+}

@@ -1,0 +1,73 @@
+package tail
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+// Extend returns the image followed by a snapshot of batch, which may grow after the call.
+func (i Image) Extend(batch *Batch) Image {
+	snapshot := *batch
+	snapshot.newest, snapshot.zeroRuns = maps.Clone(batch.newest), slices.Clone(batch.zeroRuns)
+	i.Batches = append(slices.Clip(i.Batches), &snapshot)
+	return i
+}
+
+// ListExtents visits consecutive allocated and unallocated ranges that cover the blocks
+// [first, end), until visit returns false. Adjacent ranges may have the same state.
+func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit func(end block.Index, isAllocated bool) bool) error {
+	shouldContinue := true
+	for _, boundary := range i.listBoundaries(first, end) {
+		if isAllocated, isWritten := i.getUnpublishedState(first); isWritten {
+			shouldContinue = visit(boundary, isAllocated)
+		} else {
+			err := i.View.ListExtents(ctx, first, uint64(boundary-first), func(start block.Index, count uint64, isAllocated bool) bool {
+				shouldContinue = visit(start+block.Index(count), isAllocated)
+				return shouldContinue
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if !shouldContinue {
+			break
+		}
+		first = boundary
+	}
+	return nil
+}
+
+// listBoundaries returns, in ascending order, end and the blocks in (first, end) at
+// which an unpublished write starts or ends.
+func (i Image) listBoundaries(first, end block.Index) []block.Index {
+	boundaries := []block.Index{end}
+	for _, batch := range i.Batches {
+		for _, write := range batch.writes {
+			for _, boundary := range [...]block.Index{write.Block, write.GetEndBlock()} {
+				if first < boundary && boundary < end {
+					boundaries = append(boundaries, boundary)
+				}
+			}
+		}
+	}
+	slices.Sort(boundaries)
+	return slices.Compact(boundaries)
+}
+
+// getUnpublishedState counts a partly written block as allocated, because its content is not known.
+func (i Image) getUnpublishedState(target block.Index) (isAllocated, isWritten bool) {
+	for _, batch := range slices.Backward(i.Batches) {
+		batch.visitWrites(target, func(extent record.Extent, _ []byte) {
+			isAllocated = isAllocated || extent.IsPartial() || !extent.IsZero()
+			isWritten = true
+		})
+		if isWritten {
+			break
+		}
+	}
+	return isAllocated, isWritten
+}

@@ -1,0 +1,158 @@
+package tail
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+// Image is an immutable state of a volume: a published view and the writes after it.
+type Image struct {
+	View   *timeindex.View
+	Reader pool.Reader
+	// Batches is ordered oldest first.
+	Batches []*Batch
+}
+
+// Read is one read in progress. It collects the writes that determine its range,
+// newest first, and takes the remaining blocks from an Image.
+type Read struct {
+	offset block.Offset
+	buffer []byte
+	// isCovered marks the blocks for which sources has a whole-block write.
+	isCovered []bool
+	sources   []source
+	hashes    []block.Hash
+	targets   []block.Index
+	content   [block.Size]byte
+}
+
+// source is an unpublished write that contributes to the block target.
+type source struct {
+	target  block.Index
+	extent  record.Extent
+	payload []byte
+}
+
+var (
+	reads       = sync.Pool{New: func() any { return new(Read) }}
+	zeroContent [block.Size]byte
+)
+
+// NewRead starts a read into a non-empty buffer. Finish must follow, once.
+func NewRead(offset block.Offset, buffer []byte) *Read {
+	r := reads.Get().(*Read)
+	blockCount := int((offset+block.Offset(len(buffer))-1).Index()-offset.Index()) + 1
+	r.offset, r.buffer = offset, buffer
+	r.isCovered = append(r.isCovered[:0], make([]bool, blockCount)...)
+	return r
+}
+
+// AddBatch collects the writes of a batch that is older than those added before. It
+// copies no data and keeps no reference to batch, which may grow after the call.
+func (r *Read) AddBatch(batch *Batch) {
+	if batch.IsEmpty() {
+		return
+	}
+	for index, isCovered := range r.isCovered {
+		if isCovered {
+			continue
+		}
+		target := r.offset.Index() + block.Index(index)
+		r.isCovered[index] = batch.visitWrites(target, func(extent record.Extent, payload []byte) {
+			r.sources = append(r.sources, source{target: target, extent: extent, payload: payload})
+		})
+	}
+}
+
+// Finish fills the buffer from the collected writes and image, which precedes them.
+func (r *Read) Finish(ctx context.Context, image Image) error {
+	defer r.release()
+	for _, batch := range slices.Backward(image.Batches) {
+		r.AddBatch(batch)
+	}
+	if err := r.readPublished(ctx, image); err != nil {
+		return err
+	}
+	for _, source := range slices.Backward(r.sources) {
+		if err := r.applySource(source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Read) release() {
+	clear(r.sources)
+	r.buffer, r.sources = nil, r.sources[:0]
+	reads.Put(r)
+}
+
+func (r *Read) readPublished(ctx context.Context, image Image) error {
+	if !slices.Contains(r.isCovered, false) {
+		return nil
+	}
+	r.hashes = append(r.hashes[:0], make([]block.Hash, len(r.isCovered))...)
+	if err := image.View.Lookup(ctx, r.offset.Index(), r.hashes); err != nil {
+		return err
+	}
+	r.targets = r.targets[:0]
+	for index, hash := range r.hashes {
+		switch target := r.offset.Index() + block.Index(index); {
+		case r.isCovered[index]:
+		case hash.IsZero():
+			r.copyOverlap(target.Offset(), zeroContent[:])
+		default:
+			r.hashes[len(r.targets)] = hash
+			r.targets = append(r.targets, target)
+		}
+	}
+	if len(r.targets) == 0 {
+		return nil
+	}
+	return image.Reader.GetMany(ctx, r.hashes[:len(r.targets)], func(index int, content []byte) {
+		r.copyOverlap(r.targets[index].Offset(), content)
+	})
+}
+
+func (r *Read) applySource(source source) error {
+	data := source.extent.GetData(source.payload)
+	switch {
+	case source.extent.IsZero():
+		data = zeroContent[source.extent.Start:source.extent.End]
+	case !source.extent.IsPartial():
+		if err := decodeBlock(&r.content, data); err != nil {
+			return err
+		}
+		data = r.content[:]
+	}
+	r.copyOverlap(source.target.Offset()+block.Offset(source.extent.Start), data)
+	return nil
+}
+
+// copyOverlap copies the part of data, which is at offset in the volume, that the read covers.
+func (r *Read) copyOverlap(offset block.Offset, data []byte) {
+	start := max(offset, r.offset)
+	if end := min(offset+block.Offset(len(data)), r.offset+block.Offset(len(r.buffer))); start < end {
+		copy(r.buffer[start-r.offset:], data[start-offset:end-offset])
+	}
+}
+
+// decodeBlock decodes the data of a whole-block extent into content.
+func decodeBlock(content *[block.Size]byte, encoded block.Encoded) error {
+	if len(encoded) == 0 {
+		clear(content[:])
+		return nil
+	}
+	decoded, err := encoded.AppendContent(content[:0])
+	if err == nil && len(decoded) != block.Size {
+		return fmt.Errorf("%w: block of length %d, expected %d", record.ErrMalformed, len(decoded), block.Size)
+	}
+	return err
+}

@@ -1,0 +1,51 @@
+package volumetest
+
+import (
+	"sync"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// Exporter is a volume.Exporter that hands the backends to a test. It is safe for concurrent use.
+type Exporter struct {
+	mutex    sync.Mutex
+	backends map[id.Attachment]volume.Backend
+	failure  error
+}
+
+// Export implements volume.Exporter.
+func (e *Exporter) Export(export volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.failure != nil {
+		return volume.ExportInfo{}, e.failure
+	}
+	e.backends[export.Attachment] = backend
+	info := volume.ExportInfo{URI: "test:" + export.Attachment.String()}
+	if export.Device {
+		info.Device = "device:" + export.Attachment.String()
+	}
+	return info, nil
+}
+
+// Unexport implements volume.Exporter.
+func (e *Exporter) Unexport(attachment id.Attachment) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.backends, attachment)
+}
+
+// GetBackend returns nil if attachment is not exported.
+func (e *Exporter) GetBackend(attachment id.Attachment) volume.Backend {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.backends[attachment]
+}
+
+// SetFailure makes Export return err, or succeed if err is nil.
+func (e *Exporter) SetFailure(err error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.failure = err
+}
