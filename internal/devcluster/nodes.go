@@ -24,6 +24,8 @@ const (
 	readinessPath = "/readyz"  // It answers once the node serves I/O.
 )
 
+const rejoinTimeout = 5 * time.Second
+
 // ErrNodeExited reports that a node's process ended while it was expected to start.
 var ErrNodeExited = errors.New("the process exited")
 
@@ -98,13 +100,42 @@ func (e *Environment) StartAll(ctx context.Context, launcher Launcher) error {
 	return err
 }
 
-// StartNode starts or resumes one node and waits until its process responds, whatever the state of the others.
+// StartNode starts or resumes one node, and succeeds once its process responds, whatever the state of the others.
+//
+// A restarted voter counts toward the catalog's quorum only after it has rejoined. So that the caller
+// can stop another node next, StartNode also waits up to rejoinTimeout for that, if a quorum is running.
 func (e *Environment) StartNode(ctx context.Context, name id.Node, launcher Launcher) error {
 	node, err := e.GetNode(name)
-	if err == nil {
-		_, err = e.ensureResponding(ctx, node, launcher, livenessPath)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := e.ensureResponding(ctx, node, launcher, livenessPath); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
+	defer cancel()
+	for {
+		status, err := e.GetStatus()
+		if err != nil {
+			return err
+		}
+		if status.countRunning(func(other Node) bool { return other == node }) == 0 {
+			return e.describeStartFailure(node, ErrNodeExited)
+		}
+		otherVoters := status.countRunning(func(other Node) bool { return other != node && other.Cluster == node.Cluster && other.Voter })
+		if otherVoters <= config.VoterCount/2 || probeNode(ctx, node, readinessPath) || retry.Sleep(ctx, pollInterval) != nil {
+			return nil
+		}
+	}
+}
+
+func (s Status) countRunning(matches func(Node) bool) (count int) {
+	for _, node := range s.Nodes {
+		if node.Running && matches(node.Node) {
+			count++
+		}
+	}
+	return count
 }
 
 // KillNode sends SIGKILL to a node and waits until its process has exited.
@@ -184,17 +215,21 @@ func (e *Environment) ensureResponding(ctx context.Context, node Node, launcher 
 				return started, fmt.Errorf("start node %s: %w", node.Name, err)
 			}
 		}
-		if probeURL(ctx, "http://"+node.MetricsAddress+probePath) && current.getState() == stateRunning {
+		if probeNode(ctx, node, probePath) && current.getState() == stateRunning {
 			return started, nil
 		}
 	}
-	tail, tailErr := readLogTail(directory)
-	return started, errors.Join(
-		fmt.Errorf("node %s did not start: %w; %s ends with:\n%s", node.Name, err, filepath.Join(directory, logFileName), tail), tailErr)
+	return started, e.describeStartFailure(node, err)
 }
 
-func probeURL(ctx context.Context, url string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func (e *Environment) describeStartFailure(node Node, cause error) error {
+	directory := e.getNodeDirectory(node)
+	tail, err := readLogTail(directory)
+	return errors.Join(fmt.Errorf("node %s did not start: %w; %s ends with:\n%s", node.Name, cause, filepath.Join(directory, logFileName), tail), err)
+}
+
+func probeNode(ctx context.Context, node Node, path string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.MetricsAddress+path, nil)
 	if err != nil {
 		return false
 	}
