@@ -31,3 +31,6 @@ Former holders need stored state in any case, so hashing would not have saved th
 - The first wiring used the store's capacity as the weight. That includes free space, which follows other programs' files, so a
   restart could have moved partitions. The weight is the size of the file systems.
 - Every node receives every table. Changes accumulate for 10 ms per node, and partial delistings for 20 times as long.
+  On seven processes with 16,384 partitions that alone made 17 tables in one start. With at least 5 s between partial delistings
+  and releases spaced by the partition count, two empty nodes joined five in 7.5, 4.9 and 3.9 s and 3 to 5 tables, against 7.2, 7.7
+  and 6.1 s and 7 to 8 tables (alternating runs, load average 80 to 100).

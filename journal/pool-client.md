@@ -37,6 +37,10 @@ A hedge costs a copy and a handoff, and no write waits for a put, so puts hedge 
 peers, and at least 200 ms. A block is hedged only once it has one acknowledgement. With at most two faulty nodes one always
 comes, while a stall of a shared disk would otherwise turn three copies into five at the worst moment.
 
+That was not enough. The mean started at zero and rose by 1/16 of each sample, so a uniformly slow cluster (a build with the race
+detector) stored 118 to 128 MB for 32 MiB instead of 102. The mean now starts at 200 ms and rises by 1/4.
+`TestUniformlySlowOwnersAreNotHedged` fails without that. A sudden general slowdown still causes some hedges.
+
 Servers hash what they receive. Wrong content under a hash would otherwise be acknowledged as three good copies.
 
 ## A mistake

@@ -26,8 +26,9 @@ const (
 	// before a new table, since every node receives each table.
 	batchDelayPerNode = 10 * time.Millisecond
 	// partialDelistFactor times the batch delay is the interval of tables that
-	// delist only some of the former holders.
-	partialDelistFactor = 20
+	// delist only some of the former holders. Each table interrupts running repairs.
+	partialDelistFactor   = 20
+	minPartialDelistDelay = 5 * time.Second
 )
 
 // ControllerConfig configures a Controller.
@@ -162,7 +163,7 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	}
 	next = table.delistReleased(releases)
 	canDelist := next.CountFormerHolders() < table.CountFormerHolders()
-	delistAt := trackDeadline(&c.delistSince, canDelist, now, partialDelistFactor*batchDelay)
+	delistAt := trackDeadline(&c.delistSince, canDelist, now, max(partialDelistFactor*batchDelay, minPartialDelistDelay))
 	if canDelist && (next.CountFormerHolders() == 0 || !now.Before(delistAt)) {
 		return next, time.Time{}, nil
 	}

@@ -72,6 +72,8 @@ func NewClient(config ClientConfig) *Client {
 		// No write waits for a put, and a needless hedge costs a copy and its handoff.
 		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
 	}
+	// Before any sample, a slow cluster must not look like three faulty owners.
+	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
 	for index := range c.fetches {
 		c.fetches[index].byHash = map[block.Hash]*fetch{}
 	}

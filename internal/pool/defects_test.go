@@ -11,12 +11,12 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 )
 
-func TestDefectAcceptStaleTable(t *testing.T) {
+func TestSeededDefectsAcceptStaleTable(t *testing.T) {
 	defect.Enable(t, defect.AcceptStaleTable)
 	require.True(t, putUnderStaleTable(t))
 }
 
-func TestDefectSearchOneRound(t *testing.T) {
+func TestSeededDefectsSearchOneRound(t *testing.T) {
 	defect.Enable(t, defect.SearchOneRound)
 	require.ErrorIs(t, getDuringHandoff(t), pool.ErrNotFound)
 }

@@ -77,10 +77,12 @@ func (p *hedgePolicy) getDelay() time.Duration {
 	return min(max(time.Duration(p.factor*p.meanLatency.Load()), p.minDelay), p.maxDelay)
 }
 
-// recordLatency updates a moving average. Concurrent calls may lose a sample.
+// recordLatency updates a moving average that rises faster than it falls, so that
+// a rise in load causes few hedges. Concurrent calls may lose a sample.
 func (p *hedgePolicy) recordLatency(latency time.Duration) {
 	mean := p.meanLatency.Load()
-	p.meanLatency.Store(mean + (int64(min(latency, p.getDelay()))-mean)/16)
+	deviation := int64(min(latency, p.getDelay())) - mean
+	p.meanLatency.Store(mean + max(deviation/4, deviation/16))
 }
 
 // routing joins one table with one membership snapshot. It is immutable.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,29 @@ func TestPutUsesSparesWhenTwoOwnersFail(t *testing.T) {
 	for _, stored := range blocks {
 		require.ElementsMatch(t, holders[2:], f.ListCopies(stored.Hash))
 	}
+}
+
+func TestUniformlySlowOwnersAreNotHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		f.hooks.Store(&storeHooks{beforePut: func(name id.Node) error {
+			time.Sleep(time.Duration(400+150*slices.Index(holders, name)) * time.Millisecond)
+			return nil
+		}})
+		var puts errgroup.Group
+		for seed := range uint64(40) {
+			puts.Go(func() error {
+				_, err := f.GetNode("n0").Client.Put(f.ctx, pooltest.GenerateBlocks(seed, 1))
+				return err
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, puts.Wait())
+		time.Sleep(10 * time.Second)
+		for _, spare := range holders[3:] {
+			require.Zero(t, f.GetNode(spare).Store.GetUsage().BlockCount)
+		}
+	})
 }
 
 func TestPutWaitsForThirdCopy(t *testing.T) {

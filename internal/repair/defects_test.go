@@ -8,12 +8,12 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 )
 
-func TestDefectHandOffToOneOwner(t *testing.T) {
+func TestSeededDefectsHandOffToOneOwner(t *testing.T) {
 	defect.Enable(t, defect.HandOffToOneOwner)
 	checkSpareKeepsUnconfirmedCopy(t, false)
 }
 
-func TestDefectDropDespiteNewerStamp(t *testing.T) {
+func TestSeededDefectsDropDespiteNewerStamp(t *testing.T) {
 	defect.Enable(t, defect.DropDespiteNewerStamp)
 	checkStampRaisedDuringHandoff(t, 1)
 }

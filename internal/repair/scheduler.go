@@ -22,6 +22,9 @@ const (
 	// releaseDelayPerNode times the node count is the time between two releases of
 	// one node, which limits a cluster to 100 catalog writes per second.
 	releaseDelayPerNode = 10 * time.Millisecond
+	// releaseDelayPerPartition adds to it, because each release costs its author
+	// and the controller a pass over all partitions.
+	releaseDelayPerPartition = 30 * time.Microsecond
 )
 
 // task is one attempt at a work item. Its context ends when a newer view gives the item new work.
@@ -164,8 +167,9 @@ func (s *Service) publishReleases(ctx context.Context) error {
 			}
 			published = release
 		}
-		nodeCount := len(s.config.Tables.GetTable().GetNodes())
-		if err := retry.Sleep(ctx, time.Duration(nodeCount)*releaseDelayPerNode); err != nil {
+		table := s.config.Tables.GetTable()
+		delay := time.Duration(len(table.GetNodes()))*releaseDelayPerNode + time.Duration(table.GetPartitionCount())*releaseDelayPerPartition
+		if err := retry.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}
