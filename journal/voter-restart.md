@@ -4,7 +4,7 @@
 
 Raft assumes that a member keeps what it has synced. Here any two machines may return with an empty or older disk. Take a
 commit on voters 0, 1 and 2, and revert 1 and 2: voters 1 to 4 are a majority that lacks it. With the seeded defect
-`skip-log-comparison`, which is a plain etcd restart, `TestCommitIsLostWithoutLogComparison` does lose the volume.
+`skip-log-comparison`, which is a plain etcd restart, `TestSeededDefectsLoseCommit` does lose the volume.
 
 ## Options while a quorum runs
 

@@ -8,7 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 )
 
-func TestCommitIsLostWithoutLogComparison(t *testing.T) {
+func TestSeededDefectsLoseCommit(t *testing.T) {
 	t.Setenv("VARVE_DEFECT", string(defect.SkipLogComparison))
 	startMajorityWithoutCommit(t).requireVolumes()
 }

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+// restoreLostCatalog erases the catalog of a stopped cluster, restores it and starts the cluster.
+func restoreLostCatalog(t *testing.T, cluster *harness.Cluster, backupPath string) {
+	t.Helper()
+	for _, node := range cluster.ListNodes(t) {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "catalog")))
+		cluster.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory)
+	}
+	cluster.StartAllNodes(t)
+}
+
+func TestCatalogBackupSurvivesGarbageCollection(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	cluster, backupPath, content := harness.StartCluster(t), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
+	cluster.CreateAndAttachVolume(t, "saved", size).WriteBytes(t, 0, content)
+	cluster.Run(t, "volume", "detach", "saved")
+	attachment := cluster.AttachVolume(t, "saved")
+	cluster.RequireFailure(t, 1, "cluster", "backup", "--out", filepath.Join(backupPath, "missing", "file"))
+	cluster.Run(t, "cluster", "backup", "--out", backupPath)
+
+	attachment.WriteBytes(t, 0, harness.GenerateBytes(size))
+	cluster.Run(t, "volume", "detach", "saved")
+	cluster.CreateVolume(t, "later", size)
+	cluster.Run(t, "cluster", "gc")
+	dataDirectory := cluster.ListNodes(t)[0].DataDirectory
+	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", backupPath, "--data-dir", dataDirectory), "in use")
+	cluster.StopAllNodes(t)
+	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", cluster.ConfigPath, "--data-dir", dataDirectory), "not a valid catalog backup")
+
+	restoreLostCatalog(t, cluster, backupPath)
+	cluster.RequireFailure(t, 1, "volume", "show", "later")
+	require.JSONEq(t, `{"released_backup_count": 1}`, cluster.Run(t, "cluster", "release-backups", "--json"))
+	cluster.Run(t, "cluster", "gc")
+	cluster.Run(t, "cluster", "scrub")
+	attachment = cluster.AttachVolume(t, "saved")
+	attachment.RequireContent(t, 0, content)
+
+	// These writes reuse the sequence numbers of the lost ones.
+	content = harness.GenerateBytes(size)
+	attachment.WriteBytes(t, 0, content)
+	cluster.KillNodes(t, "a-0", "a-1", "a-2", "a-3", "a-4")
+	cluster.StartAllNodes(t)
+	cluster.AttachVolume(t, "saved", "--force").RequireContent(t, 0, content)
+}
+
+func TestSalvagedCatalogKeepsUnpublishedWrites(t *testing.T) {
+	t.Parallel()
+	const size = 1 << 20
+	cluster, backupPath, content := harness.StartCluster(t), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
+	cluster.CreateAndAttachVolume(t, "saved", size, "--node", "a-1").WriteBytes(t, 0, content)
+	cluster.KillNodes(t, "a-1", "a-2", "a-3", "a-4")
+	cluster.StopAllNodes(t)
+	cluster.Run(t, "cluster", "salvage", "--data-dir", cluster.GetNode(t, "a-0").DataDirectory, "--out", backupPath)
+	restoreLostCatalog(t, cluster, backupPath)
+	cluster.AttachVolume(t, "saved", "--force").RequireContent(t, 0, content)
+}
