@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,7 +30,8 @@ type disk struct {
 	directory string
 	lock      io.Closer
 	// lastPackID is guarded by appender.turn.
-	lastPackID packID
+	lastPackID   packID
+	corruptCount atomic.Uint64
 
 	mutex sync.Mutex
 	// readFailure excludes the disk until the next Open, or until no disk is left.
@@ -169,7 +171,7 @@ func (d *disk) getWriteFailureTime() time.Time {
 func (d *disk) getStatus() DiskStatus {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	status := DiskStatus{Directory: d.directory}
+	status := DiskStatus{Directory: d.directory, CorruptCount: d.corruptCount.Load()}
 	if d.readFailure != nil {
 		status.Failure = "unreadable: " + d.readFailure.Error()
 	} else if d.writeFailure != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -247,6 +248,38 @@ func TestOneFailedDiskOfSeveral(t *testing.T) {
 			requireConsistentCounters(t, store)
 		})
 	}
+}
+
+func TestScrubNamesFailedAndCorruptDisks(t *testing.T) {
+	var injector faultInjector
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()), "/unused")), makeBlocks(0, 1)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if strings.HasPrefix(operation.Path, "/unused") {
+			return unix.EIO
+		}
+		return nil
+	})
+	require.Eventually(t, func() bool {
+		_, err := store.Scrub(t.Context())
+		return err == nil
+	}, time.Minute, time.Millisecond)
+	require.NotEmpty(t, store.GetUsage().Disks[1].Failure)
+
+	putBlocks(t, store, blocks, 1)
+	corruptRecord(t, store, blocks[0].Hash, recordHeaderSize+10)
+	_, err := store.Scrub(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, store.GetUsage().Disks[0].CorruptCount)
+}
+
+func TestDiskRotationContinuesAfterRestart(t *testing.T) {
+	config := makeConfig(vfs.NewMem(), "/second")
+	for seed := range 2 {
+		store := openStore(t, config)
+		putBlocks(t, store, makeBlocks(seed, 1), 1)
+		require.NoError(t, store.Close())
+	}
+	require.Len(t, listFiles(t, config.FS, "/second", ".pack"), 1)
 }
 
 func TestOnlyDiskFailsAndReturns(t *testing.T) {

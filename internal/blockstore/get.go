@@ -142,6 +142,11 @@ func (e *engine) discardEntries(entries []indexEntry) error {
 	if _, err := e.deleteEntries(entries); err != nil {
 		return err
 	}
+	for _, entry := range entries {
+		if p := e.getPack(entry.location.pack); p != nil && p.disk != nil {
+			p.disk.corruptCount.Add(1)
+		}
+	}
 	first, last := slices.MinFunc(entries, compareEntryHashes), slices.MaxFunc(entries, compareEntryHashes)
 	e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", first.Hash, "pack", first.location.pack)
 	e.metrics.lostBlocks.Add(float64(len(entries)))

@@ -183,7 +183,7 @@ func (e *engine) matchPacks(found []*pack) error {
 	}
 	lastID := lastIndexedID
 	for _, p := range found {
-		lastID = max(lastID, p.id)
+		lastID, p.disk.lastPackID = max(lastID, p.id), max(p.disk.lastPackID, p.id)
 	}
 	for _, p := range found {
 		known := e.getPack(p.id)

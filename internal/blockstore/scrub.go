@@ -11,6 +11,11 @@ import (
 // against its hash, and discards the corrupt copies.
 func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
 	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		for _, d := range e.disks { // A disk without packs can fail too.
+			if err := e.probeDisk(d); err != nil {
+				return err
+			}
+		}
 		// The barrier excludes a new pack that the appender would remove after a failed first write.
 		e.checkpointBarrier.Lock()
 		packs := e.listPacks()

@@ -139,6 +139,8 @@ type DiskStatus struct {
 	Directory string
 	// Failure is empty unless the disk is unreadable or its last write failed.
 	Failure string
+	// CorruptCount is the number of corrupt copies found on the disk since Open.
+	CorruptCount uint64
 }
 
 // ScrubResult counts the records that Scrub read and the copies that it discarded.

@@ -84,6 +84,9 @@ func (p *process) reportBlockStore(result *report) {
 	for _, disk := range usage.Disks {
 		if disk.Failure != "" {
 			result.Warnings = append(result.Warnings, fmt.Sprintf("disk %s has failed: %s", disk.Directory, disk.Failure))
+		} else if disk.CorruptCount > 0 {
+			result.Warnings = append(result.Warnings, fmt.Sprintf(
+				"disk %s has returned %d corrupt copies since the node started; repair replaces them, but check the disk", disk.Directory, disk.CorruptCount))
 		}
 	}
 	const advice = "add nodes or disks, or run `varve cluster gc`"
