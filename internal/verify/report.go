@@ -19,7 +19,7 @@ var ErrViolated = errors.New("a promise was violated")
 type Report struct {
 	ClockUncertaintySeconds float64                    `json:"clock_uncertainty_seconds"`
 	Promises                map[Promise]*PromiseResult `json:"promises"`
-	Requests                map[Kind]*RequestCounts    `json:"requests"`
+	Requests                map[Kind]RequestCounts     `json:"requests"`
 	Timings
 }
 
@@ -40,7 +40,7 @@ type RequestCounts struct {
 func newReport(records []Record, volumes map[string]*volumeHistory, clockUncertainty time.Duration) *Report {
 	report := &Report{
 		ClockUncertaintySeconds: clockUncertainty.Seconds(), Timings: measureTimings(volumes),
-		Promises: map[Promise]*PromiseResult{}, Requests: map[Kind]*RequestCounts{},
+		Promises: map[Promise]*PromiseResult{}, Requests: map[Kind]RequestCounts{},
 	}
 	for _, promise := range allPromises {
 		report.Promises[promise] = &PromiseResult{}
@@ -55,15 +55,15 @@ func newReport(records []Record, volumes map[string]*volumeHistory, clockUncerta
 
 func (r *Report) countResponse(operation *Operation) {
 	counts := r.Requests[operation.Kind]
-	if counts == nil {
-		counts = &RequestCounts{FailureCounts: map[string]int{}}
-		r.Requests[operation.Kind] = counts
+	if counts.FailureCounts == nil {
+		counts.FailureCounts = map[string]int{}
 	}
 	if operation.isSuccessful() {
 		counts.SuccessCount++
 	} else if operation.Code != "" {
 		counts.FailureCounts[operation.Code]++
 	}
+	r.Requests[operation.Kind] = counts
 }
 
 func (r *Report) countCheck(promise Promise) { r.Promises[promise].CheckCount++ }

@@ -1,0 +1,86 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/test/e2e/harness"
+	"github.com/varve-storage/varve/test/faults/testbed"
+)
+
+// runCampaign divides totalCount among parallel clusters. Four consecutive seeds cover five and seven nodes in both data modes.
+func runCampaign(t *testing.T, totalCount int, run func(t *testing.T, cluster *testbed.Cluster, config verify.Config, count int)) {
+	for index := range *clusterCount {
+		seed := *firstSeed + uint64(index)
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			options := testbed.Options{NodeCount: []int{7, 5}[seed%2]}
+			if testbed.HasNamespaces() {
+				options.DataMode = []testbed.DataMode{testbed.DataJournal, testbed.DataOrdered}[seed/2%2]
+			}
+			cluster := testbed.StartCluster(t, options)
+			config := cluster.NewWorkloadConfig(cluster.Nodes...)
+			config.Seed, config.Actions = seed, verify.ListActions()
+			run(t, cluster, config, (totalCount+*clusterCount-1) / *clusterCount)
+		})
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+		config.GCInterval = 10 * time.Second
+		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		for injector.FaultCount < faultCount {
+			injector.RunRound()
+			workload.RequireRunning()
+		}
+		report := workload.RequirePromises()
+		cluster.RequireCleanScrub()
+		for promise, result := range report.Promises {
+			require.Positive(t, result.CheckCount, "the workload never exercised %s", promise)
+		}
+		t.Logf("result: %d faults: %v", injector.FaultCount, injector.CountsByName)
+	})
+}
+
+func TestGarbageCollectionUnderFaults(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, *gcCycleCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, cycleCount int) {
+		// About half of these contents are garbage at any time, so writes keep reviving blocks that a collection is about to delete.
+		config.Retention, config.SharedContentCount, config.GCInterval = 5*time.Second, 2000, time.Millisecond
+		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		for workload.CheckRecord().Requests[verify.KindGC].SuccessCount < cycleCount || injector.FaultCount == 0 {
+			injector.RunRound()
+			workload.RequireRunning()
+		}
+		usedBytes := cluster.WaitUntilHealthy().PhysicalBytes
+		retainedCount := cluster.RequireCleanScrub().CheckedBlockCount
+		require.Positive(t, retainedCount)
+		report := workload.RequirePromises()
+
+		// The workload has deleted its volumes, so every block expires.
+		status := collectGarbageUntil(t, cluster, func(status *varvev1.ClusterStatus) bool {
+			return status.UniqueBytes == 0 && cluster.MeasurePackBytes() <= int64(4096*len(cluster.Nodes))
+		})
+		t.Logf("result: %d collections, %d faults, %d blocks in the last scrub; pool files shrank from %d to %d bytes",
+			report.Requests[verify.KindGC].SuccessCount, injector.FaultCount, retainedCount, usedBytes, status.PhysicalBytes)
+	})
+}
+
+func collectGarbageUntil(t *testing.T, cluster *testbed.Cluster, condition func(*varvev1.ClusterStatus) bool) *varvev1.ClusterStatus {
+	t.Helper()
+	return cluster.WaitForStatus("garbage collection has returned the space", func(status *varvev1.ClusterStatus) bool {
+		if status.Healthy && condition(status) {
+			return true
+		}
+		_, err := cluster.Client.CollectGarbage(harness.NewContext(t), &varvev1.CollectGarbageRequest{})
+		require.NoError(t, err)
+		return false
+	})
+}

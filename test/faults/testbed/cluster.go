@@ -1,0 +1,173 @@
+package testbed
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+// Options describes a cluster. The zero value is five nodes of the ordinary binary.
+type Options struct {
+	Name      string
+	NodeCount int
+	// Binary and Environment apply to the nodes.
+	Binary      string
+	Environment []string
+	// NodeArguments are appended to `varve node run`.
+	NodeArguments []string
+	// DataMode, if set, gives each node a file system of its own, which CutPower needs.
+	DataMode DataMode
+}
+
+// Cluster is a running cluster. Its methods end the test on failure, so they must run on the test's goroutine.
+type Cluster struct {
+	// CLI runs commands against the cluster. Its `varve dev` methods do not apply.
+	CLI    *harness.Cluster
+	Client *client.Client
+	Nodes  []*Node
+
+	t       testing.TB
+	options Options
+	// directory holds the configuration, node logs and records. It is kept if the test fails.
+	directory, socketDirectory string
+	subnet                     string
+}
+
+// StartCluster starts a cluster and waits until it is healthy.
+func StartCluster(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.Name, options.Binary = cmp.Or(options.Name, "a"), cmp.Or(options.Binary, harness.GetBinary(t))
+	c := &Cluster{t: t, options: options, subnet: allocateSubnet()}
+	c.createDirectories()
+	for range cmp.Or(options.NodeCount, config.VoterCount) {
+		c.AddNode()
+	}
+	initOptions := config.InitOptions{Name: options.Name, PartitionCount: 256}
+	for _, node := range c.Nodes[:config.VoterCount] {
+		initOptions.Voters = append(initOptions.Voters, node.host+nodePort)
+	}
+	join, clusterConfig, err := config.NewCluster(initOptions)
+	require.NoError(t, err)
+	require.NoError(t, config.InitCluster(c.directory, join, clusterConfig))
+	c.CLI = &harness.Cluster{ConfigPath: filepath.Join(c.directory, config.ClientFileName)}
+	c.CLI.Environment = []string{"VARVE_CONFIG=" + c.CLI.ConfigPath}
+	c.Client, err = client.New(clusterConfig)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Client.Close()) })
+	c.StartNodes(c.Nodes...)
+	c.WaitUntilHealthy()
+	return c
+}
+
+func (c *Cluster) createDirectories() {
+	var err error
+	c.directory, err = os.MkdirTemp("", "varve-faults-")
+	require.NoError(c.t, err)
+	c.socketDirectory, err = os.MkdirTemp("/tmp", "varve-faults-sockets-") // TMPDIR can be too long for a socket path.
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() {
+		require.NoError(c.t, os.RemoveAll(c.socketDirectory))
+		if c.t.Failed() {
+			c.t.Logf("the records and the node logs, with goroutine dumps, are in %s", c.directory)
+		} else {
+			require.NoError(c.t, os.RemoveAll(c.directory))
+		}
+	})
+}
+
+// AddNode adds a node that is not yet started.
+func (c *Cluster) AddNode() *Node {
+	name := fmt.Sprintf("%s-%d", c.options.Name, len(c.Nodes))
+	node := &Node{Name: name, host: fmt.Sprintf("%s.%d", c.subnet, len(c.Nodes)+1), directory: filepath.Join(c.directory, name)}
+	node.DataDirectory = filepath.Join(node.directory, "disk", "data")
+	require.NoError(c.t, os.MkdirAll(node.directory, 0o700))
+	c.t.Cleanup(func() { require.NoError(c.t, os.RemoveAll(node.directory)) })
+	if HasNamespaces() {
+		node.createNamespace(c.t, c.subnet+".254")
+	}
+	if c.options.DataMode != "" {
+		node.fileSystem = c.CreateFileSystem(node, "disk", c.options.DataMode)
+	}
+	c.t.Cleanup(func() { c.stopFinally(node) })
+	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+func (c *Cluster) stopFinally(node *Node) {
+	if node.command == nil {
+		return
+	}
+	if node.hasExited() {
+		c.t.Errorf("node %s exited by itself with %s; see %s", node.Name, node.command.ProcessState, node.getLogPath())
+	} else if c.t.Failed() {
+		c.SignalNodes(syscall.SIGCONT, node)
+		c.endNodes(syscall.SIGQUIT, []*Node{node})
+	} else {
+		c.KillNodes(node)
+	}
+}
+
+// Logf adds a line to the test's log, with the time in the format of counterexamples.
+func (c *Cluster) Logf(format string, arguments ...any) {
+	c.t.Helper()
+	c.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+// WaitForStatus returns the first cluster status that satisfies condition. It fails the test if a node crashes.
+func (c *Cluster) WaitForStatus(description string, condition func(*varvev1.ClusterStatus) bool) (status *varvev1.ClusterStatus) {
+	c.t.Helper()
+	var err error
+	isSatisfied := false
+	defer func() {
+		if !isSatisfied {
+			c.Logf("last status: problems %q, warnings %q, error %v", status.GetProblems(), status.GetWarnings(), err)
+		}
+	}()
+	harness.WaitUntil(c.t, description, func() bool {
+		c.requireNoCrash()
+		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
+		defer cancel()
+		status, err = c.Client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		isSatisfied = err == nil && condition(status)
+		return isSatisfied
+	})
+	return status
+}
+
+// WaitUntilHealthy waits until the cluster reports three copies of everything, and every started node as up.
+func (c *Cluster) WaitUntilHealthy() *varvev1.ClusterStatus {
+	c.t.Helper()
+	return c.WaitForStatus("the cluster is healthy", func(status *varvev1.ClusterStatus) bool {
+		return status.Healthy && !slices.ContainsFunc(c.Nodes, func(node *Node) bool {
+			return node.command != nil && node.FindStatus(status).GetState() != "up"
+		})
+	})
+}
+
+// RequireCleanScrub scrubs until a scrub covers the whole cluster, and requires that no retained block is missing.
+func (c *Cluster) RequireCleanScrub() (result *varvev1.ScrubResponse) {
+	c.t.Helper()
+	harness.WaitUntil(c.t, "a scrub is complete", func() bool {
+		c.WaitUntilHealthy()
+		var err error
+		result, err = c.Client.Scrub(harness.NewContext(c.t), &varvev1.ScrubRequest{})
+		require.NoError(c.t, err)
+		require.Zero(c.t, result.LostBlockCount, "scrub: %v", result)
+		c.Logf("scrub: %v", result)
+		return len(result.Warnings) == 0 && len(result.Problems) == 0 && result.UnavailableBlockCount == 0
+	})
+	return result
+}

@@ -1,0 +1,85 @@
+package testbed
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+const (
+	shutdownRequest      = 0x8004587d // EXT4_IOC_SHUTDOWN
+	shutdownWithoutFlush = 2          // EXT4_GOING_FLAGS_NOLOGFLUSH
+)
+
+// DataMode is the value of ext4's mount option "data". It determines which unsynced writes CutPower discards.
+type DataMode string
+
+const (
+	// DataOrdered loses unsynced buffered writes, but no direct ones: a loop device has no volatile cache.
+	DataOrdered DataMode = "ordered"
+	// DataJournal buffers direct writes too. It loses all writes since the last sync of any file.
+	DataJournal DataMode = "journal"
+)
+
+// FileSystem is ext4 on a loop device. Unlike a killed process, it can lose unsynced writes.
+type FileSystem struct {
+	MountPoint string
+	mode       DataMode
+}
+
+// CreateFileSystem mounts a new file system in the directory of node until the test ends.
+func (c *Cluster) CreateFileSystem(node *Node, name string, mode DataMode) FileSystem {
+	RequireNamespaces(c.t)
+	f := FileSystem{filepath.Join(node.directory, name), mode}
+	require.NoError(c.t, os.Mkdir(f.MountPoint, 0o700))
+	runProgram(c.t, "", testenv.RequireProgram(c.t, "mkfs.ext4"), "-q", "-N", "8192", "-J", "size=16", f.getImagePath(), "2G")
+	f.mountImage(c.t)
+	c.t.Cleanup(func() { require.NoError(c.t, unix.Unmount(f.MountPoint, unix.MNT_DETACH)) })
+	return f
+}
+
+func (f FileSystem) getImagePath() string { return f.MountPoint + ".img" }
+
+func (f FileSystem) mountImage(t testing.TB) {
+	runProgram(t, "", "mount", "-t", "ext4", "-o", "loop,discard,data="+string(f.mode), f.getImagePath(), f.MountPoint)
+}
+
+// ShutDown makes all further I/O fail, and keeps unsynced pages and journal entries from reaching the device.
+func (f FileSystem) ShutDown(t testing.TB) {
+	root, err := os.Open(f.MountPoint)
+	require.NoError(t, err)
+	var inner, outer unix.Stat_t
+	require.NoError(t, errors.Join(unix.Fstat(int(root.Fd()), &inner), unix.Stat(filepath.Dir(f.MountPoint), &outer)))
+	require.NotEqual(t, outer.Dev, inner.Dev, "%s is not mounted", f.MountPoint)
+	require.NoError(t, errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, shutdownWithoutFlush), root.Close()))
+}
+
+// remountImage retries the unmount, because a child that another test has just forked holds this process's descriptors.
+func (f FileSystem) remountImage(t testing.TB) {
+	var err error
+	harness.WaitUntil(t, "the file system is not busy", func() bool {
+		err = unix.Unmount(f.MountPoint, 0)
+		return !errors.Is(err, unix.EBUSY)
+	})
+	require.NoError(t, err)
+	f.mountImage(t)
+}
+
+// CutPower kills nodes and discards their unsynced writes.
+func (c *Cluster) CutPower(nodes ...*Node) {
+	require.NotEmpty(c.t, c.options.DataMode, "CutPower needs Options.DataMode")
+	c.KillNodes(nodes...)
+	for _, node := range nodes {
+		node.fileSystem.ShutDown(c.t)
+	}
+	for _, node := range nodes {
+		node.fileSystem.remountImage(c.t)
+	}
+}
