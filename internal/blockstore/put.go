@@ -136,10 +136,10 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 			}
 		}
 	}
-	keepFreeBytes := e.limits.reserveBytes
-	if options.UseReserve || storedCount == 0 {
-		keepFreeBytes /= 2
+	if storedCount == 0 {
+		options.Reserve = IndexReserve
 	}
+	keepFreeBytes := e.limits.getKeepFreeBytes(options.Reserve)
 	if err := errors.Join(e.discardEntries(corrupt), e.commitChanges(records, changes, keepFreeBytes)); err != nil {
 		return nil, err
 	}

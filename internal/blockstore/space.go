@@ -15,7 +15,7 @@ const unknownDiskBytes = 64 << 30
 // spaceLimits are derived from the capacity at recovery.
 type spaceLimits struct {
 	capacityBytes uint64
-	// reserveBytes stays free after ordinary puts. PutOptions.UseReserve and stamp
+	// reserveBytes stays free after ordinary puts. PutOptions.Reserve and stamp
 	// raises may use one half. The other is for compaction, the index and GC marks.
 	reserveBytes    uint64
 	packBytes       uint64
@@ -35,6 +35,18 @@ func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
 		packBytes:     cmp.Or(config.PackBytes, min(256<<20, max(reserve/4/uint64(len(disks)), block.Size))),
 		// 1.5 bytes per uncompressed block hold the Bloom filters. The cache allocates on demand.
 		indexCacheBytes: max(16<<20, capacity/block.Size*3/2),
+	}
+}
+
+// getKeepFreeBytes returns the part of the reserve that a put with access to reserve must not use.
+func (l spaceLimits) getKeepFreeBytes(reserve Reserve) uint64 {
+	switch reserve {
+	case TailReserve:
+		return l.reserveBytes * 5 / 8
+	case IndexReserve:
+		return l.reserveBytes / 2
+	default:
+		return l.reserveBytes
 	}
 }
 
@@ -103,6 +115,16 @@ func (e *engine) listPackUsage() []packUsage {
 		usages = append(usages, packUsage{p, live, size, subtractSaturating(size, liveBytes)})
 	}
 	return usages
+}
+
+// GetAvailableBytes returns how much puts with access to reserve can add. Unlike GetUsage, it does not visit the packs.
+func (s *Store) GetAvailableBytes(reserve Reserve) (uint64, error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return 0, err
+	}
+	defer e.release()
+	return e.getAvailableBytes(e.limits.getKeepFreeBytes(reserve)), nil
 }
 
 // GetUsage reads counters and the free space of the file systems, and no block or index data.

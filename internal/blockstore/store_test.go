@@ -91,7 +91,8 @@ func TestFullStoreKeepsReserveAndRecovers(t *testing.T) {
 	blocks := fillStore(0, PutOptions{})
 	require.True(t, store.GetUsage().Full)
 	putBlocks(t, store, blocks[:100], 2)
-	require.NotEmpty(t, fillStore(1e6, PutOptions{UseReserve: true}))
+	require.NotEmpty(t, fillStore(1e6, PutOptions{Reserve: TailReserve}))
+	require.NotEmpty(t, fillStore(3e6, PutOptions{Reserve: IndexReserve}))
 	require.LessOrEqual(t, store.GetUsage().FileBytes, uint64(8<<20))
 	require.NoError(t, checkBlocks(store, blocks, 1))
 
@@ -106,7 +107,7 @@ func TestFreeSpaceOfFileSystemLimitsPuts(t *testing.T) {
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 800 << 20, AvailBytes: 75 << 20})
 	store := openStore(t, makeConfig(fs))
 	require.ErrorIs(t, store.Put(t.Context(), makeBlocks(0, 1), 1, PutOptions{}), ErrFull)
-	require.NoError(t, store.Put(t.Context(), makeBlocks(0, 1), 1, PutOptions{UseReserve: true}))
+	require.NoError(t, store.Put(t.Context(), makeBlocks(0, 1), 1, PutOptions{Reserve: IndexReserve}))
 }
 
 func TestScanAndSummarizeMatchModel(t *testing.T) {

@@ -46,9 +46,20 @@ type Config struct {
 
 // PutOptions modifies a put.
 type PutOptions struct {
-	// UseReserve lets the put use half of the reserve. It is for restore, trimming and delete.
-	UseReserve bool
+	Reserve Reserve
 }
+
+// Reserve selects the part of a store's reserve that a put may use.
+type Reserve uint8
+
+const (
+	// NoReserve is for ordinary puts.
+	NoReserve Reserve = iota
+	// TailReserve is for writes that were acknowledged before the pool became full.
+	TailReserve
+	// IndexReserve is for index pages. It exceeds TailReserve, so that trimming, which frees space, always has room.
+	IndexReserve
+)
 
 // StampedBlock is a block with the GC stamp to store it under.
 type StampedBlock struct {

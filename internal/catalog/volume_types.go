@@ -41,6 +41,8 @@ type Volume struct {
 	PublishedTime clock.Timestamp
 	// AmbiguousTimes are the disjoint ranges that cluster time passed twice, because it stepped back.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
+	// LastRestore is zero if the volume was never restored.
+	LastRestore VolumeRestore
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
@@ -78,4 +80,11 @@ type AttachedVolume struct {
 	Name       string
 	Epoch      id.Epoch
 	Attachment Attachment
+}
+
+// VolumeRestore identifies a restore, so that a repetition of it can be recognized.
+type VolumeRestore struct {
+	To, UndoTime clock.Timestamp
+	// Sequence is the last write before the restore.
+	Sequence id.Sequence
 }

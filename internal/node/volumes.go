@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -40,7 +41,8 @@ func (p *process) openVolumes() error {
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter,
-		Logger: p.logger, Registerer: p.registry,
+		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
+		Logger:           p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -51,7 +51,7 @@ func (s hookedStore) Get(hash block.Hash, buffer []byte) (block.Encoded, error) 
 }
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
-	if hook := s.fixture.hooks.Load().beforePut; hook != nil && !options.UseReserve {
+	if hook := s.fixture.hooks.Load().beforePut; hook != nil && options.Reserve == blockstore.NoReserve {
 		if err := hook(s.name); err != nil {
 			return err
 		}

@@ -19,6 +19,7 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -53,14 +54,16 @@ type (
 	backgroundKey struct{}
 )
 
-// WithReserve lets puts use the space that a full pool reserves for restore,
-// trimming and delete.
-func WithReserve(ctx context.Context) context.Context {
-	return context.WithValue(ctx, reserveKey{}, true)
+// WithReserve lets puts use a part of the space that a full pool reserves.
+func WithReserve(ctx context.Context, reserve blockstore.Reserve) context.Context {
+	return context.WithValue(ctx, reserveKey{}, reserve)
 }
 
-// HasReserve reports whether ctx derives from WithReserve.
-func HasReserve(ctx context.Context) bool { return ctx.Value(reserveKey{}) != nil }
+// GetReserve returns the argument of WithReserve, or blockstore.NoReserve.
+func GetReserve(ctx context.Context) blockstore.Reserve {
+	reserve, _ := ctx.Value(reserveKey{}).(blockstore.Reserve)
+	return reserve
+}
 
 // WithBackground marks gets that no user waits for. They use the bulk lane,
 // hedge late and do not fill the cache.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -32,25 +33,21 @@ const (
 	// MaxHashesPerGet keeps a reply of index pages within transport.MaxMessageSize.
 	MaxHashesPerGet = 96
 
-	lengthSize     = 4
-	putHeaderSize  = 8 + 8 + 1
-	flagUseReserve = 1
+	lengthSize    = 4
+	putHeaderSize = 8 + 8 + 1
 )
 
 // putHeader is what all blocks of one put message have in common.
 type putHeader struct {
 	version    id.TableVersion
 	generation id.Generation
-	useReserve bool
+	reserve    blockstore.Reserve
 }
 
 func appendPutHeader(message []byte, header putHeader) []byte {
 	message = binary.LittleEndian.AppendUint64(message, uint64(header.version))
 	message = binary.LittleEndian.AppendUint64(message, uint64(header.generation))
-	if header.useReserve {
-		return append(message, flagUseReserve)
-	}
-	return append(message, 0)
+	return append(message, byte(header.reserve))
 }
 
 func getPutSize(added block.Block) int { return block.HashSize + lengthSize + len(added.Encoded) }
@@ -62,13 +59,13 @@ func appendPutBlock(message []byte, added block.Block) []byte {
 
 // decodePut returns blocks that alias message.
 func decodePut(message []byte) (putHeader, []block.Block, error) {
-	if len(message) < putHeaderSize || message[putHeaderSize-1]&^flagUseReserve != 0 {
+	if len(message) < putHeaderSize || blockstore.Reserve(message[putHeaderSize-1]) > blockstore.IndexReserve {
 		return putHeader{}, nil, fmt.Errorf("%w: invalid put header", errMalformed)
 	}
 	header := putHeader{
 		version:    id.TableVersion(binary.LittleEndian.Uint64(message)),
 		generation: id.Generation(binary.LittleEndian.Uint64(message[8:])),
-		useReserve: message[putHeaderSize-1] == flagUseReserve,
+		reserve:    blockstore.Reserve(message[putHeaderSize-1]),
 	}
 	blocks := make([]block.Block, 0, len(message)/block.Size+1)
 	for message = message[putHeaderSize:]; len(message) > 0; {

@@ -6,10 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 )
 
 func FuzzDecodePut(f *testing.F) {
-	valid := appendPutBlock(appendPutHeader(nil, putHeader{version: 3, generation: 7, useReserve: true}), block.New([]byte("content")))
+	valid := appendPutBlock(appendPutHeader(nil, putHeader{version: 3, generation: 7, reserve: blockstore.IndexReserve}), block.New([]byte("content")))
 	for length := range len(valid) + 1 {
 		f.Add(valid[:length])
 	}

@@ -60,7 +60,7 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (id.Gener
 	}
 	attempt := &putAttempt{
 		client: c, routing: routing, blocks: blocks,
-		header:          putHeader{version: routing.table.Version, generation: generation, useReserve: HasReserve(ctx)},
+		header:          putHeader{version: routing.table.Version, generation: generation, reserve: GetReserve(ctx)},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),
 		failures:        map[placement.NodeIndex]targetFailure{},

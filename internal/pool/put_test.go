@@ -117,7 +117,7 @@ func TestPutFailsOnlyWhenThreeTargetsAreFull(t *testing.T) {
 	setFull(holders[:3])
 	_, err := f.GetNode("n0").Client.Put(f.ctx, blocks)
 	require.ErrorIs(t, err, pool.ErrFull)
-	_, err = f.GetNode("n0").Client.Put(pool.WithReserve(f.ctx), blocks)
+	_, err = f.GetNode("n0").Client.Put(pool.WithReserve(f.ctx, blockstore.TailReserve), blocks)
 	require.NoError(t, err)
 }
 

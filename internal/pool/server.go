@@ -125,7 +125,7 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]by
 		// A failed put may have stored some blocks. A canceled one could still
 		// complete in the store after the next table was installed.
 		defer s.reportSparePuts(table, blocks)
-		options := blockstore.PutOptions{UseReserve: header.useReserve}
+		options := blockstore.PutOptions{Reserve: header.reserve}
 		return s.config.Store.Put(context.WithoutCancel(ctx), blocks, header.generation, options)
 	})
 	if errors.Is(err, blockstore.ErrFull) {

@@ -105,8 +105,14 @@ func newDetachedError(name string) error {
 // Detach ends the attachment of a volume, if it has one. A writer that does not answer is fenced.
 func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 	volume, err := m.getVolume(ctx, request.Name)
-	if err != nil || volume.Attachment == nil || request.Node != "" && request.Node != volume.Attachment.Node {
+	if err != nil {
 		return err
+	}
+	if volume.Attachment == nil {
+		return m.resumeFence(ctx, volume)
+	}
+	if request.Node != "" && request.Node != volume.Attachment.Node {
+		return nil
 	}
 	if err := checkMutable(volume, request.Precondition); err != nil {
 		return err
@@ -115,17 +121,19 @@ func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 	if !isWriterAbsent(err) {
 		return err
 	}
+	var ended catalog.Volume
 	errAttachmentEnded := errors.New("attachment has ended")
 	_, err = m.Fence(ctx, volume, func(current *catalog.Volume) error {
 		if current.Attachment == nil || current.Attachment.ID != volume.Attachment.ID {
+			ended = *current
 			return errAttachmentEnded
 		}
 		return nil
 	})
 	if errors.Is(err, errAttachmentEnded) {
-		return nil
+		return m.resumeFence(ctx, ended)
 	}
-	return err
+	return ignoreFullPool(err)
 }
 
 func (m *Manager) detachLocally(ctx context.Context, target writerID) error {

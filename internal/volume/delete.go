@@ -12,8 +12,11 @@ import (
 // whole history, and Undelete recovers it, until its retention has elapsed.
 func (m *Manager) Delete(ctx context.Context, request DeleteRequest) error {
 	volume, err := m.getVolume(ctx, request.Name)
-	if err != nil || volume.DeletedAt != 0 {
+	if err != nil {
 		return err
+	}
+	if volume.DeletedAt != 0 {
+		return m.resumeFence(ctx, volume)
 	}
 	_, err = m.Fence(ctx, volume, func(volume *catalog.Volume) error {
 		if volume.DeletedAt != 0 {
@@ -23,7 +26,7 @@ func (m *Manager) Delete(ctx context.Context, request DeleteRequest) error {
 		volume.DeletedAt = m.config.Clock.ReadInterval().Latest
 		return err
 	})
-	return err
+	return ignoreFullPool(err)
 }
 
 // Undelete recovers a deleted volume. It does nothing if the volume is not deleted.

@@ -39,6 +39,14 @@ func translateError(err *error) {
 	}
 }
 
+// ignoreFullPool is for operations that are complete even if the log tail waits for space.
+func ignoreFullPool(err error) error {
+	if translateError(&err); errors.Is(err, ErrPoolFull) {
+		return nil
+	}
+	return err
+}
+
 // isFenced reports whether err means that the volume has a newer epoch or no record.
 func isFenced(err error) bool {
 	return errors.Is(err, datapath.ErrFenced) || errors.Is(err, writelog.ErrFenced) || errors.Is(err, catalog.ErrNotFound)

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -72,6 +73,9 @@ func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 		return err
 	}
 	publisher, err := m.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
+	if errors.Is(err, pool.ErrFull) && request.TrimBefore != 0 { // The trim may free the space that the tail waits for.
+		publisher, err = m.destage.OpenPublisher(ctx, recovered, requireEpoch(volume.Epoch))
+	}
 	if err != nil {
 		return err
 	}

@@ -66,6 +66,8 @@ type Config struct {
 	OpenReader func(imports []id.Move) pool.Reader
 	// Limits defaults to datapath.DefaultLimits.
 	Limits datapath.Limits
+	// MeasurePoolSpace, if set, returns the bytes that this node's block store has left for log tails.
+	MeasurePoolSpace func() (uint64, error)
 	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.
 	MaintenanceInterval time.Duration
 	Logger              *slog.Logger
@@ -110,7 +112,7 @@ func NewManager(config Config) *Manager {
 		config: config,
 		datapath: datapath.Config{
 			Catalog: config.Catalog, Log: config.Log, Destage: service, Clock: config.Clock,
-			Budget: datapath.NewBudget(config.Limits, config.Registerer), Logger: config.Logger,
+			Budget: datapath.NewBudget(config.Limits, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
 		},
 		destage:     service,
 		retention:   retention.NewClock(config.Catalog, config.Clock, config.Local),

@@ -23,6 +23,8 @@ type volumeModel struct {
 	content  []byte
 	instants []volume.Instant
 	history  map[volume.Instant][]byte
+	// lastRestore is zero if a write has followed it.
+	lastRestore volume.RestoreResult
 }
 
 func drawRange(t *rapid.T) (offset, end int) {
@@ -50,6 +52,7 @@ func (m *volumeModel) WritePipelined(t *rapid.T) {
 		}
 	}
 	m.disk.Dispatch()
+	m.lastRestore = volume.RestoreResult{}
 	for range count {
 		require.NoError(t, m.fixture.waitForResult(results))
 	}
@@ -86,7 +89,12 @@ func (m *volumeModel) RestoreInstant(t *rapid.T) {
 	instant := m.drawInstant(t)
 	result := m.fixture.restoreVolume(m.name, instant)
 	m.disk.requireFenced()
-	m.recordInstant(volume.Instant{Time: result.UndoTime})
+	if instant.Time == m.lastRestore.RestoredTo {
+		require.Equal(t, m.lastRestore.UndoTime, result.UndoTime)
+	} else {
+		m.recordInstant(volume.Instant{Time: result.UndoTime})
+	}
+	m.lastRestore = result
 	m.content, m.disk = bytes.Clone(m.history[instant]), m.fixture.attachVolume(m.name, 0)
 }
 

@@ -116,12 +116,18 @@ func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, tar
 
 	now := m.config.Clock.ReadInterval()
 	stamp := max(volume.PublishedTime+1, now.Latest)
-	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: fmt.Sprintf("to %s; undo with %s", target.source.time, stamp-1)}
+	restore := catalog.VolumeRestore{To: target.source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence}
+	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.
+	if last := volume.LastRestore; last.To == restore.To && last.Sequence == restore.Sequence && last.UndoTime >= volume.EarliestTime {
+		restore = last
+	}
+	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: fmt.Sprintf("to %s; undo with %s", restore.To, restore.UndoTime)}
 	isAmbiguous := false
 	err = publisher.Publish(ctx, nil, destage.Change{
 		Index:   timeindex.Change{Time: stamp, RestoreTo: view, Events: []timeindex.Event{event}},
 		Options: []catalog.Option{catalog.RequirePin(pin.ID)},
 		Mutate: func(volume *catalog.Volume) error {
+			volume.LastRestore = restore
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)
 			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, stamp)
 			return nil
@@ -130,7 +136,7 @@ func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, tar
 	if err != nil {
 		return err
 	}
-	target.result.UndoTime = stamp - 1
+	target.result.UndoTime = restore.UndoTime
 	if isAmbiguous {
 		return nil
 	}

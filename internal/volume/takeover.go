@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -98,6 +99,7 @@ func (m *Manager) surrenderLease(ctx context.Context, writer writerID) error {
 // Fence detaches a volume without its writer's consent, and returns its record once the
 // whole log is published and no writer can serve a read. mutate checks and edits the
 // record in the transaction that raises the epoch; if it fails, nothing has changed.
+// After ErrPoolFull the writer is fenced, but its log is not published.
 func (m *Manager) Fence(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (fenced catalog.Volume, err error) {
 	defer translateError(&err)
 	var events []timeindex.Event
@@ -112,13 +114,27 @@ func (m *Manager) Fence(ctx context.Context, volume catalog.Volume, mutate func(
 	if err != nil || len(taken.volume.Segments) == 0 && !taken.volume.LeaseOutstanding && events == nil {
 		return taken.volume, err
 	}
+	return m.completeFence(ctx, taken, events)
+}
+
+// resumeFence completes a Fence of a detached volume that was interrupted after it raised
+// the epoch. Until then, the old writer may still acknowledge writes and serve reads.
+func (m *Manager) resumeFence(ctx context.Context, volume catalog.Volume) error {
+	if volume.Attachment != nil || !volume.LeaseOutstanding || isPurged(volume) {
+		return nil
+	}
+	_, err := m.completeFence(ctx, takeover{volume: volume}, nil)
+	return ignoreFullPool(err)
+}
+
+func (m *Manager) completeFence(ctx context.Context, taken takeover, events []timeindex.Event) (catalog.Volume, error) {
 	volume, waitForLease, err := m.closeLog(ctx, taken)
 	if err != nil {
 		return catalog.Volume{}, err
 	}
 	publisher, err := m.publishTail(ctx, volume, requireEpoch(volume.Epoch))
 	if err != nil {
-		return catalog.Volume{}, err
+		return catalog.Volume{}, cmp.Or(waitForLease(ctx), err)
 	}
 	defer publisher.Close()
 	if err := waitForLease(ctx); err != nil {

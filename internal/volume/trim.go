@@ -36,7 +36,7 @@ func (m *Manager) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
 		err = m.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
 	case len(volume.Segments) > 0:
-		err = m.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
+		err = ignoreFullPool(m.flushOnOwner(ctx, flushRequest{Volume: volume.ID}))
 	}
 	translateError(&err)
 	// A volume that a command changed in the meantime is left to the next pass.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
@@ -213,7 +214,7 @@ func TestFullPoolRefusesOnlyNewData(t *testing.T) {
 	target.writeData(0, generateBlock(1))
 	instant := f.readInstant()
 	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
-		if pool.HasReserve(ctx) {
+		if pool.GetReserve(ctx) != blockstore.NoReserve {
 			return nil
 		}
 		return pool.ErrFull

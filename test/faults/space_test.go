@@ -18,7 +18,7 @@ func TestFullPoolRefusesWritesAndKeepsHistory(t *testing.T) {
 	cluster := testbed.StartCluster(t, testbed.Options{NodeArguments: []string{"--capacity", selectSize("64MiB", "512MiB")}})
 	cli := cluster.CLI
 	kept := fillVolume(t, cluster, "kept", 4<<20)
-	fillVolume(t, cluster, "obsolete", selectSize(32<<20, 256<<20), "--retention", "5s")
+	obsolete := fillVolume(t, cluster, "obsolete", selectSize(32<<20, 256<<20), "--retention", "5s")
 	beforeOverwrite := time.Now()
 	overwritten := harness.GenerateBytes(len(kept.content))
 	keptAttachment := cli.AttachVolume(t, kept.name)
@@ -43,12 +43,12 @@ func TestFullPoolRefusesWritesAndKeepsHistory(t *testing.T) {
 	kept.requireContent(t, cluster.Nodes[0])
 
 	cli.Run(t, "volume", "delete", "obsolete")
-	var freedBytes uint64
+	var freedBytes, deletedCopyCount uint64
 	harness.WaitUntil(t, "the space of the deleted volume is free", func() bool {
 		result, err := cluster.Client.CollectGarbage(harness.NewContext(t), &varvev1.CollectGarbageRequest{})
 		require.NoError(t, err)
-		freedBytes += result.FreedBytes
-		return freedBytes > 32<<20
+		freedBytes, deletedCopyCount = freedBytes+result.FreedBytes, deletedCopyCount+result.DeletedCopyCount
+		return min(freedBytes, deletedCopyCount*block.Size) >= 3*uint64(len(obsolete.content))
 	})
 
 	for range 3 {

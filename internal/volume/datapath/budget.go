@@ -11,6 +11,8 @@ import (
 const (
 	// guaranteedBytes is the share of a volume however much the others use.
 	guaranteedBytes = 2 << 20
+	// poolBytesPerBudgetByte allows for three copies, their index entries and some imbalance.
+	poolBytesPerBudgetByte = 4
 	// nanosecondsPerByte is the pace at three quarters of a share: 500 MB/s.
 	nanosecondsPerByte = 2
 	// minPacingSleep is the resolution of Go's timers. Shorter delays accumulate.
@@ -25,25 +27,42 @@ const (
 // A volume below its share may exceed it by one request, so a blocked volume waits
 // only for its own destage, and a large request cannot starve.
 type Budget struct {
-	limits       Limits
-	usedBytes    atomic.Int64
-	delaySeconds prometheus.Counter
+	limits    Limits
+	usedBytes atomic.Int64
+	// nodeBytes is limits.NodeBytes, or less if the pool has little space.
+	nodeBytes        atomic.Int64
+	measurePoolSpace func() (uint64, error)
+	delaySeconds     prometheus.Counter
 }
 
-// NewBudget returns an unused budget. registerer may be nil.
-func NewBudget(limits Limits, registerer prometheus.Registerer) *Budget {
+// NewBudget returns an unused budget. measurePoolSpace returns the bytes that this node's block
+// store has left for log tails. It and registerer may be nil.
+func NewBudget(limits Limits, measurePoolSpace func() (uint64, error), registerer prometheus.Registerer) *Budget {
 	factory := promauto.With(registerer)
-	b := &Budget{limits: limits, delaySeconds: factory.NewCounter(prometheus.CounterOpts{
+	b := &Budget{limits: limits, measurePoolSpace: measurePoolSpace, delaySeconds: factory.NewCounter(prometheus.CounterOpts{
 		Name: "varve_volume_backpressure_seconds_total", Help: "Time that writes waited for the log budget.",
 	})}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_volume_unpublished_bytes", Help: "Log budget that this node's writers use.",
 	}, func() float64 { return float64(b.usedBytes.Load()) })
+	b.nodeBytes.Store(limits.NodeBytes)
+	b.adaptToPoolSpace()
 	return b
 }
 
+// adaptToPoolSpace keeps the budget so small that the pool has room for the tails of all nodes,
+// provided that the nodes fill evenly.
+func (b *Budget) adaptToPoolSpace() {
+	if b.measurePoolSpace == nil {
+		return
+	}
+	if spaceBytes, err := b.measurePoolSpace(); err == nil { // A failed store says nothing about the others.
+		b.nodeBytes.Store(min(b.limits.NodeBytes, int64(spaceBytes/poolBytesPerBudgetByte)))
+	}
+}
+
 func (b *Budget) getShare() int64 {
-	return min(max(b.limits.NodeBytes-b.usedBytes.Load(), guaranteedBytes), b.limits.VolumeBytes)
+	return min(max(b.nodeBytes.Load()-b.usedBytes.Load(), guaranteedBytes), b.limits.VolumeBytes)
 }
 
 // getBatchLimit keeps a batch small enough that its destage starts before pacing does.

@@ -9,7 +9,7 @@ import (
 
 func TestSaturatedVolumesLeaveAShareFree(t *testing.T) {
 	const volumeCount, requestBytes = 15, 64 << 10
-	budget := NewBudget(DefaultLimits, nil)
+	budget := NewBudget(DefaultLimits, nil, nil)
 	var usedBytes [volumeCount]int64
 	for range DefaultLimits.NodeBytes / requestBytes {
 		for index := range usedBytes {

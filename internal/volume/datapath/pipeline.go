@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/tail"
@@ -38,17 +39,38 @@ func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
 	if err != nil {
 		return err
 	}
-	err = w.waitUntil(ctx, func() bool { return w.published >= position.sequence })
-	if err != nil {
+	err = w.waitUntilPublished(ctx, position.sequence)
+	// A trim may free the space that the tail waits for.
+	skipsTail := errors.Is(err, pool.ErrFull) && change.Index.TrimBefore != 0
+	if err != nil && !skipsTail {
 		return err
 	}
-	change.Index.Time, change.Index.TrimBefore = position.stamp, min(change.Index.TrimBefore, position.stamp)
 	return w.runPublisherJob(ctx, func() error {
 		if err := w.publisher.Reload(w.ctx); err != nil {
 			return err
 		}
+		if change.Index.Time = position.stamp; skipsTail {
+			change.Index.Time = w.publisher.GetVolume().PublishedTime
+		}
+		change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
 		return w.publisher.Publish(w.ctx, nil, change)
 	})
+}
+
+// waitUntilPublished returns pool.ErrFull if the pool refuses a batch during the wait.
+func (w *Writer) waitUntilPublished(ctx context.Context, sequence id.Sequence) error {
+	w.mutex.Lock()
+	refusedCount := w.refusedBatchCount
+	w.mutex.Unlock()
+	isPublished := false
+	err := w.waitUntil(ctx, func() bool {
+		isPublished = w.published >= sequence
+		return isPublished || w.refusedBatchCount > refusedCount
+	})
+	if err == nil && !isPublished {
+		return pool.ErrFull
+	}
+	return err
 }
 
 func (w *Writer) freezeStartedWrites(ctx context.Context) (barrier, error) {
@@ -131,6 +153,13 @@ func (w *Writer) storeBatch(batch *tail.Batch) error {
 	}
 	base.Batches = base.Batches[:position]
 	stored, err := w.config.Destage.StoreBatch(w.ctx, batch, base)
+	w.config.Budget.adaptToPoolSpace()
+	if errors.Is(err, pool.ErrFull) {
+		w.mutex.Lock()
+		w.refusedBatchCount++
+		w.broadcastChange()
+		w.mutex.Unlock()
+	}
 	if err != nil {
 		// The next attempt needs a newer view if this one was collected.
 		return errors.Join(err, w.reloadVolume(w.ctx))

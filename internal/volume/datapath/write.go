@@ -112,7 +112,7 @@ func (w *Writer) waitForBudget(requestBytes int64) error {
 		return w.usedBytes < share
 	}
 	w.mutex.Lock()
-	isAdmitted := tryAdmit()
+	isAdmitted, refusedCount := tryAdmit(), w.refusedBatchCount
 	w.mutex.Unlock()
 	if isAdmitted && delay == 0 {
 		return nil
@@ -125,10 +125,15 @@ func (w *Writer) waitForBudget(requestBytes int64) error {
 		err := w.waitUntil(w.ctx, func() bool {
 			// The share may have shrunk below the size of the active batch.
 			w.freezeFullBatch()
-			return tryAdmit()
+			fullDuration, _ := w.config.Destage.GetFullDuration()
+			isAdmitted = tryAdmit()
+			return isAdmitted || w.refusedBatchCount > refusedCount && fullDuration >= w.config.Budget.limits.FullPoolTimeout
 		})
 		if err != nil {
 			return err
+		}
+		if !isAdmitted {
+			return ErrNoSpace
 		}
 	}
 	return retry.Sleep(w.ctx, delay)

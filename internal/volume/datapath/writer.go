@@ -63,6 +63,8 @@ type Writer struct {
 	stored     map[*tail.Batch]*destage.StoredBatch
 	usedBytes  int64
 	pacer      pacer
+	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
+	refusedBatchCount int
 	// changed is closed at the next acknowledgement or publish. It is nil while nothing waits.
 	changed chan struct{}
 }

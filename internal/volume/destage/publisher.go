@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
@@ -136,7 +137,7 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 // RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
-		if err := p.retryOnNewRoot(ctx, func() error { return p.index.Merge(pool.WithReserve(ctx)) }); err != nil {
+		if err := p.retryOnNewRoot(ctx, func() error { return p.index.Merge(pool.WithReserve(ctx, blockstore.IndexReserve)) }); err != nil {
 			return err
 		}
 		if err := p.PublishMerges(ctx, nil); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
@@ -43,7 +44,7 @@ func (s *Service) CreateRoot(
 // updateIndex prepares change, and installs it in index if commit succeeds. After
 // catalog.ErrBelowFloor, later puts have the current generation.
 func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, change timeindex.Change, commit func(*timeindex.Update) error) error {
-	update, err := callWithReserveFallback(ctx, s, func(ctx context.Context) (*timeindex.Update, error) {
+	update, err := callWithReserveFallback(ctx, s, blockstore.IndexReserve, func(ctx context.Context) (*timeindex.Update, error) {
 		return index.Prepare(ctx, change)
 	})
 	if err != nil {

@@ -6,7 +6,8 @@
 //     any number of nodes may destage one volume, and each record enters the history once.
 //   - The transaction of a publish checks that every block put for it has a generation
 //     at or above the GC floor. A refused publish puts its blocks again.
-//   - An acknowledged write is destaged even if the pool is full, into its reserve.
+//   - An acknowledged write is destaged even if the pool is full, into its reserve. It never
+//     takes the part of the reserve that index pages need.
 package destage
 
 import (

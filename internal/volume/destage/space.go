@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -49,7 +50,7 @@ func (s *Service) putProbeBlock(ctx context.Context) error {
 }
 
 // callWithReserveFallback repeats put with access to the reserve if the pool is full.
-func callWithReserveFallback[T any](ctx context.Context, s *Service, put func(context.Context) (T, error)) (T, error) {
+func callWithReserveFallback[T any](ctx context.Context, s *Service, reserve blockstore.Reserve, put func(context.Context) (T, error)) (T, error) {
 	result, err := put(ctx)
 	if !errors.Is(err, pool.ErrFull) {
 		return result, err
@@ -57,5 +58,5 @@ func callWithReserveFallback[T any](ctx context.Context, s *Service, put func(co
 	if s.fullSince.CompareAndSwap(nil, new(time.Now())) {
 		s.becameFull <- struct{}{} // Run takes each signal before it resets fullSince.
 	}
-	return put(pool.WithReserve(ctx))
+	return put(pool.WithReserve(ctx, reserve))
 }

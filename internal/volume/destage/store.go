@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
@@ -37,7 +38,7 @@ func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch) error {
 		stored.generation = maxGeneration
 		return nil
 	}
-	generation, err := callWithReserveFallback(ctx, s, func(ctx context.Context) (id.Generation, error) {
+	generation, err := callWithReserveFallback(ctx, s, blockstore.TailReserve, func(ctx context.Context) (id.Generation, error) {
 		return s.config.Pool.Put(ctx, stored.blocks)
 	})
 	if err == nil {

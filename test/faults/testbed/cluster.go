@@ -107,15 +107,14 @@ func (c *Cluster) AddNode() *Node {
 }
 
 func (c *Cluster) stopFinally(node *Node) {
-	if node.command == nil {
-		return
-	}
-	if node.hasExited() {
+	switch {
+	case node.command == nil:
+	case node.hasExited():
 		c.t.Errorf("node %s exited by itself with %s; see %s", node.Name, node.command.ProcessState, node.getLogPath())
-	} else if c.t.Failed() {
+	case c.t.Failed():
 		c.SignalNodes(syscall.SIGCONT, node)
 		c.endNodes(syscall.SIGQUIT, []*Node{node})
-	} else {
+	default:
 		c.KillNodes(node)
 	}
 }

@@ -108,7 +108,7 @@ func (i *Injector) runFault(busyNodes []*Node) {
 	i.cluster.Logf("fault %d: %s %v", i.FaultCount, next.name, targets)
 	heal := next.inject(i, targets)
 	// The longest faults outlast the failure detector and the timeout of connections.
-	i.sleepUpTo([]time.Duration{0, 1, 1, 1, 2, 2, 3, 3, 4, 15}[i.random.IntN(10)] * time.Second)
+	i.sleepUpTo(time.Duration([]int{0, 1, 1, 1, 2, 2, 3, 3, 4, 15}[i.random.IntN(10)]) * time.Second)
 	if busyNodes == nil && i.random.IntN(3) == 0 {
 		i.runFault(targets)
 	}

@@ -1,0 +1,89 @@
+package volume_test
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/volumetest"
+)
+
+func TestRepeatedDetachCompletesAnInterruptedFence(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	deposed := f.createDisk("data")
+	f.Nodes[0].CatalogStore.SetUnavailable(true)
+	deposed.writeData(0, generateBlock(1))
+	// This is the first step of a detach, after which its node died.
+	_, err := f.Catalog.UpdateVolume(f.ctx, f.getRecord("data"), func(record *catalog.Volume) error {
+		record.Epoch, record.Attachment = record.Epoch+1, nil
+		return nil
+	})
+	require.NoError(t, err)
+
+	f.detachVolume("data")
+	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
+	defer cancel()
+	require.Error(t, deposed.Read(ctx, 0, make([]byte, block.Size)))
+	require.False(t, f.getRecord("data").LeaseOutstanding)
+}
+
+func TestUndoTimeOfARepeatedRestoreUndoesIt(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createDisk("data")
+	instant := f.readInstant()
+	target.writeData(0, generateBlock(1))
+	f.restoreVolume("data", instant) // Its reply is lost.
+	f.restoreVolume("data", volume.Instant{Time: f.restoreVolume("data", instant).UndoTime})
+	f.attachVolume("data", 0).requireData(0, generateBlock(1))
+
+	f.restoreVolume("data", instant)
+	f.attachVolume("data", 0).writeData(0, generateBlock(2))
+	f.restoreVolume("data", volume.Instant{Time: f.restoreVolume("data", instant).UndoTime})
+	f.attachVolume("data", 0).requireData(0, generateBlock(2))
+}
+
+func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	attached, detached, deleted := f.createDisk("attached"), f.createDisk("detached"), f.createDisk("deleted")
+	for index, target := range []disk{attached, detached} {
+		target.writeData(0, generateBlock(index))
+		target.writeData(0, generateBlock(10))
+	}
+	require.NoError(t, f.manager.ApplyRetention(f.ctx))
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
+		if pool.GetReserve(ctx) == blockstore.IndexReserve {
+			return nil
+		}
+		return pool.ErrFull
+	}})
+	for _, target := range []disk{attached, detached, deleted} {
+		target.writeData(0, generateBlock(11))
+	}
+	attached.writeData(block.Size, generateData(12, int(smallLimits.VolumeBytes)))
+	require.ErrorIs(t, attached.tryWrite(0, generateBlock(13)), syscall.ENOSPC)
+
+	_, err := f.manager.Map(f.ctx, "attached", 0, volume.Instant{})
+	require.ErrorIs(t, err, volume.ErrPoolFull)
+	f.detachVolume("detached")
+	require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "deleted", Force: true}))
+	f.waitUntil("the overwritten blocks are collected", func() bool {
+		f.Clock.Advance(20 * time.Minute)
+		require.NoError(t, f.manager.ApplyRetention(f.ctx))
+		f.collectGarbage()
+		return !f.hasBlock(generateBlock(0)) && !f.hasBlock(generateBlock(1))
+	})
+
+	f.Pool.SetHooks(pooltest.Hooks{})
+	for _, name := range []string{"attached", "detached"} {
+		requireSameBytes(t, generateBlock(11), f.readAt(name, volume.Instant{})[:block.Size])
+	}
+}
