@@ -59,13 +59,14 @@ func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.Rest
 	}
 	results, err := s.Volumes.Restore(ctx, volume.RestoreRequest{
 		Names: []string{request.Name}, To: parseInstant(request.To), Force: request.Force, DryRun: request.DryRun,
-		Preconditions: map[string]volume.Precondition{request.Name: precondition},
+		CountChanges: request.CountChanges, Preconditions: map[string]volume.Precondition{request.Name: precondition},
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &varvev1.RestoreVolumeResponse{
 		RestoredTo: FormatTimestamp(results[0].RestoredTo), UndoTime: FormatTimestamp(results[0].UndoTime),
+		ChangedBytes: results[0].ChangedBytes,
 	}, nil
 }
 

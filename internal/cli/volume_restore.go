@@ -32,6 +32,8 @@ type restoreReport struct {
 	RestoredTo string           `json:"restored_to"`
 	DryRun     bool             `json:"dry_run"`
 	Volumes    []*volumeRestore `json:"volumes"`
+
+	countsChanges bool
 }
 
 type volumeRestore struct {
@@ -40,6 +42,8 @@ type volumeRestore struct {
 	Error   string         `json:"error,omitempty"`
 	// UndoTime is the instant whose restore undoes this one.
 	UndoTime string `json:"undo_time,omitempty"`
+	// ChangedBytes is the size of the blocks that would change. Only --dry-run sets it.
+	ChangedBytes *uint64 `json:"changed_bytes,omitempty"`
 
 	to *varvev1.Instant
 }
@@ -83,7 +87,7 @@ restoring to an instant before it undoes it.
 		if err != nil {
 			return err
 		}
-		report.DryRun = true
+		report.DryRun, report.countsChanges = true, dryRun
 		err = app.runRestorePass(ctx, cluster, report, force)
 		if err == nil && !dryRun {
 			report.DryRun = false
@@ -147,10 +151,15 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 	group.SetLimit(restoreConcurrency)
 	for _, volume := range report.Volumes {
 		group.Go(func() error {
-			request := &varvev1.RestoreVolumeRequest{Name: volume.Name, To: volume.to, Force: force, DryRun: report.DryRun}
+			request := &varvev1.RestoreVolumeRequest{
+				Name: volume.Name, To: volume.to, Force: force, DryRun: report.DryRun, CountChanges: report.countsChanges,
+			}
 			response, err := cluster.RestoreVolume(ctx, request)
 			if response.GetUndoTime() != nil {
 				volume.UndoTime = formatTime(response.UndoTime)
+			}
+			if err == nil && report.countsChanges {
+				volume.ChangedBytes = &response.ChangedBytes
 			}
 			if volume.Outcome = success; err != nil {
 				volume.Outcome, volume.Error = outcomeFailed, describeError(err)
@@ -181,7 +190,11 @@ func (r *restoreReport) printText(w io.Writer) {
 		case outcomeRestored:
 			fmt.Fprintf(w, "%s\trestored; undo with --to %s\n", volume.Name, volume.UndoTime)
 		case outcomeRestorable:
-			fmt.Fprintf(w, "%s\trestorable, not changed\n", volume.Name)
+			fmt.Fprintf(w, "%s\trestorable, not changed", volume.Name)
+			if volume.ChangedBytes != nil {
+				fmt.Fprintf(w, "; %s would change", units.FormatBytes(*volume.ChangedBytes))
+			}
+			fmt.Fprintln(w)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
-func TestDefectRestoreOffByOneIsDetected(t *testing.T) {
+func TestSeededDefectsRestoreOffByOne(t *testing.T) {
 	defect.Enable(t, defect.RestoreOffByOne)
 	f := newSerialFixture(t, volumetest.Options{})
 	load := startCounterLoad(f.createDisk("data"), 0)

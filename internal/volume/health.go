@@ -2,11 +2,11 @@ package volume
 
 import (
 	"context"
-	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
 // Health summarizes the volumes of the cluster.
@@ -53,13 +53,7 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 
 func findProblem(volume catalog.Volume, members *membership.Snapshot) (problem Problem, exists bool) {
 	problem = Problem{Volume: volume.Name, Description: "its writer has yet to publish a log segment whose members are down or have restarted"}
-	for _, segment := range volume.Segments {
-		for _, member := range segment.Members {
-			if !isRunning(member, members) && !slices.Contains(problem.Nodes, member.Node) {
-				problem.Nodes = append(problem.Nodes, member.Node)
-			}
-		}
-	}
+	problem.Nodes = writelog.ListDegradedMembers(volume, members)
 	if hasOrphanedLog(volume, members) {
 		problem.Description = "its log has no writer, and members that are down or have restarted; " +
 			"if this persists, start them or run `varve node remove --destroyed`"

@@ -153,11 +153,9 @@ func isOrphanedPin(pin catalog.Pin, members *membership.Snapshot) bool {
 
 // hasOrphanedLog reports whether a volume has log segments that no running writer will publish.
 func hasOrphanedLog(volume catalog.Volume, members *membership.Snapshot) bool {
-	attachment := volume.Attachment
-	return len(volume.Segments) > 0 && (attachment == nil || !isRunning(catalog.Member{Node: attachment.Node, Boot: attachment.Boot}, members))
-}
-
-func isRunning(process catalog.Member, members *membership.Snapshot) bool {
-	node, exists := members.GetNode(process.Node)
-	return exists && node.Up && node.Boot == process.Boot
+	if len(volume.Segments) == 0 || volume.Attachment == nil {
+		return len(volume.Segments) > 0
+	}
+	node, _ := members.GetNode(volume.Attachment.Node)
+	return !node.Up || node.Boot != volume.Attachment.Boot
 }

@@ -14,8 +14,9 @@ import (
 const (
 	// DefaultRetention is the retention of a volume that is created without one.
 	DefaultRetention = 7 * 24 * time.Hour
-	// MinRetention and MaxRetention bound the retention of a volume.
+	// MinRetention is the shortest retention of a volume.
 	MinRetention = 5 * time.Second
+	// MaxRetention is the longest retention of a volume.
 	MaxRetention = 3650 * 24 * time.Hour
 	// MaxSizeBytes is the largest size of a volume: 1 PiB.
 	MaxSizeBytes = 1 << 50

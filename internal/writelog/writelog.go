@@ -75,16 +75,18 @@ func DropPublishedSegments(volume *catalog.Volume) {
 	})
 }
 
-// IsDegraded reports whether a member of any segment of volume is down or has restarted.
-func IsDegraded(volume catalog.Volume, members *membership.Snapshot) bool {
+// ListDegradedMembers returns the members of the segments of volume that are down or have restarted, sorted by name.
+func ListDegradedMembers(volume catalog.Volume, members *membership.Snapshot) []id.Node {
+	var names []id.Node
 	for _, segment := range volume.Segments {
 		for _, member := range segment.Members {
 			if node, _ := members.GetNode(member.Node); !node.Up || node.Boot != member.Boot {
-				return true
+				names = append(names, member.Node)
 			}
 		}
 	}
-	return false
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func listOpenSegments(volume catalog.Volume) []catalog.Segment {

@@ -117,7 +117,7 @@ func TestIdleWriterReplacesSegment(t *testing.T) {
 				require.Len(t, volume.Segments, 1)
 				require.Len(t, volume.Segments[0].Members, 5)
 				require.NotContains(t, volume.Segments[0].Members, affected)
-				require.False(t, writelog.IsDegraded(volume, f.Members.GetSnapshot()))
+				require.Empty(t, writelog.ListDegradedMembers(volume, f.Members.GetSnapshot()))
 				time.Sleep(time.Minute)
 				require.Equal(t, volume.Revision, f.getVolume().Revision, "an idle writer must not update the catalog")
 			})
@@ -171,7 +171,7 @@ func TestWriterSurvivesThreeEmptyDisks(t *testing.T) {
 		}
 		writer.waitUntilDurable(sequence)
 		f.waitUntil("a destage is requested", func() bool { return writer.destageCount.Load() > 0 })
-		require.True(t, writelog.IsDegraded(f.getVolume(), f.Members.GetSnapshot()))
+		require.NotEmpty(t, writelog.ListDegradedMembers(f.getVolume(), f.Members.GetSnapshot()))
 		require.Equal(t, []string{"a", "b"}, f.takeOver("node1"))
 	})
 }

@@ -799,8 +799,10 @@ type RestoreVolumeRequest struct {
 	// Fence the present writer.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Validate the request and change nothing.
-	DryRun        bool          `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	Precondition  *Precondition `protobuf:"bytes,5,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	DryRun       bool          `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Precondition *Precondition `protobuf:"bytes,5,opt,name=precondition,proto3" json:"precondition,omitempty"`
+	// In a dry run, compute changed_bytes. The time is proportional to the result.
+	CountChanges  bool `protobuf:"varint,6,opt,name=count_changes,json=countChanges,proto3" json:"count_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,11 +872,20 @@ func (x *RestoreVolumeRequest) GetPrecondition() *Precondition {
 	return nil
 }
 
+func (x *RestoreVolumeRequest) GetCountChanges() bool {
+	if x != nil {
+		return x.CountChanges
+	}
+	return false
+}
+
 type RestoreVolumeResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	// Restoring to this instant undoes the restore. Unset in a dry run.
-	UndoTime      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=undo_time,json=undoTime,proto3" json:"undo_time,omitempty"`
+	UndoTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=undo_time,json=undoTime,proto3" json:"undo_time,omitempty"`
+	// The size of the blocks that the restore would change. Set only with count_changes.
+	ChangedBytes  uint64 `protobuf:"varint,3,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +932,13 @@ func (x *RestoreVolumeResponse) GetUndoTime() *timestamppb.Timestamp {
 		return x.UndoTime
 	}
 	return nil
+}
+
+func (x *RestoreVolumeResponse) GetChangedBytes() uint64 {
+	if x != nil {
+		return x.ChangedBytes
+	}
+	return 0
 }
 
 type CloneVolumeRequest struct {
@@ -2073,17 +2091,19 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05views\x18\x04 \x01(\bR\x05views\"\xb8\x01\n" +
+	"\x05views\x18\x04 \x01(\bR\x05views\"\xdd\x01\n" +
 	"\x14RestoreVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12:\n" +
-	"\fprecondition\x18\x05 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\"\x8d\x01\n" +
+	"\fprecondition\x18\x05 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12#\n" +
+	"\rcount_changes\x18\x06 \x01(\bR\fcountChanges\"\xb2\x01\n" +
 	"\x15RestoreVolumeResponse\x12;\n" +
 	"\vrestored_to\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"restoredTo\x127\n" +
-	"\tundo_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bundoTime\"\xb8\x02\n" +
+	"\tundo_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bundoTime\x12#\n" +
+	"\rchanged_bytes\x18\x03 \x01(\x04R\fchangedBytes\"\xb8\x02\n" +
 	"\x12CloneVolumeRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

@@ -31,6 +31,8 @@ type Clock struct {
 	lead time.Duration
 	// continuousSince is the first observation after the last forward step.
 	continuousSince clock.Timestamp
+	// beforeStep is the confirmed range that the last forward step ended.
+	beforeStep clock.Interval
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
@@ -40,21 +42,32 @@ func NewClock(c *catalog.Catalog, cluster clock.Cluster, local clock.Local) *Clo
 
 // ObserveTime samples both clocks. Every node calls it periodically, so that it can confirm
 // the time since the last SaveState when the node that made that call has failed.
-func (c *Clock) ObserveTime() { c.readConfirmedRange() }
+func (c *Clock) ObserveTime() { c.advanceState(&State{}) }
 
-func (c *Clock) readConfirmedRange() (start, end clock.Timestamp) {
+// advanceState samples both clocks, and accounts in state for the time up to the present.
+func (c *Clock) advanceState(state *State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now, monotonic := c.cluster.ReadInterval(), c.local.ReadMonotonic()
+	if c.lastTime == 0 {
+		c.continuousSince, c.lastTime, c.lastMonotonic = now.Earliest, now.Midpoint(), monotonic
+	}
 	elapsed := monotonic.Sub(c.lastMonotonic)
 	c.lead = max(c.lead+now.Midpoint().Sub(c.lastTime)-elapsed-elapsed/driftDivisor, 0)
-	if c.lastTime == 0 || c.lead > maxLead {
+	c.lastTime, c.lastMonotonic = now.Midpoint(), monotonic
+	if c.lead > maxLead {
+		// Assuming that the step happened just now makes no instant seem older than it is.
+		c.beforeStep = clock.Interval{Earliest: c.continuousSince, Latest: now.Earliest.Add(-c.lead)}
 		c.continuousSince, c.lead = now.Earliest, 0
 	}
-	c.lastTime, c.lastMonotonic = now.Midpoint(), monotonic
-	end = now.Earliest.Add(-c.lead)
-	c.continuousSince = min(c.continuousSince, end)
-	return c.continuousSince, end
+	end := now.Earliest.Add(-c.lead)
+	if end < c.continuousSince {
+		c.continuousSince, c.beforeStep = end, clock.Interval{}
+	}
+	if c.beforeStep.Latest > max(state.ConfirmedTime, c.beforeStep.Earliest) {
+		state.confirmRange(c.beforeStep.Earliest, c.beforeStep.Latest)
+	}
+	state.confirmRange(c.continuousSince, end)
 }
 
 // ReadState returns the state at the present instant.
@@ -63,14 +76,14 @@ func (c *Clock) ReadState(ctx context.Context) (State, error) {
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return State{}, err
 	}
-	record.Value.confirmRange(c.readConfirmedRange())
+	c.advanceState(&record.Value)
 	return record.Value, nil
 }
 
 // SaveState is ReadState, and stores the result. One node calls it periodically.
 func (c *Clock) SaveState(ctx context.Context) (State, error) {
 	record, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
-		state.confirmRange(c.readConfirmedRange())
+		c.advanceState(state)
 		return nil
 	})
 	return record.Value, err

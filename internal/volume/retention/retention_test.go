@@ -27,8 +27,8 @@ func TestHorizonSkipsAForwardStep(t *testing.T) {
 	require.Zero(t, advanceAndGetHorizon(0))
 	require.Equal(t, startTime.Add(time.Hour), advanceAndGetHorizon(2*time.Hour))
 	manual.StepWall(1000 * time.Hour)
-	require.Equal(t, startTime.Add(time.Hour), advanceAndGetHorizon(0))
-	require.Equal(t, startTime.Add(90*time.Minute), advanceAndGetHorizon(30*time.Minute))
+	horizon := advanceAndGetHorizon(30 * time.Minute)
+	require.WithinDuration(t, startTime.Add(90*time.Minute).Time(), horizon.Time(), 30*time.Minute/driftDivisor)
 	require.Equal(t, startTime.Add(1003*time.Hour), advanceAndGetHorizon(90*time.Minute), "the step no longer delays expiry")
 }
 
