@@ -34,6 +34,7 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 	} else {
 		attachment, err = s.Volumes.Attach(ctx, volume.AttachRequest{
 			Name: request.Name, Node: node, Device: request.Device, Force: request.Force, Precondition: precondition,
+			TakeoverDelay: request.TakeoverDelay.AsDuration(), ForFormat: request.ForFormat,
 		})
 	}
 	if err != nil {
@@ -91,7 +92,9 @@ func (s *volumeService) DetachVolume(ctx context.Context, request *varvev1.Detac
 	if request.Views {
 		err = s.detachViews(ctx, request.Name, id.Node(request.Node))
 	} else {
-		err = s.Volumes.Detach(ctx, volume.DetachRequest{Name: request.Name, Node: id.Node(request.Node), Precondition: precondition})
+		err = s.Volumes.Detach(ctx, volume.DetachRequest{
+			Name: request.Name, Node: id.Node(request.Node), TakeoverDelay: request.TakeoverDelay.AsDuration(), Precondition: precondition,
+		})
 	}
 	if err != nil {
 		return nil, err

@@ -27,6 +27,8 @@ type Volume struct {
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 	// Hold suspends trimming.
 	Hold bool `cbor:",omitempty"`
+	// Formatting means that every write so far belongs to an unfinished creation of a file system.
+	Formatting bool `cbor:",omitempty"`
 
 	Epoch      id.Epoch
 	Attachment *Attachment `cbor:",omitempty"`

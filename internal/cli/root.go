@@ -77,6 +77,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newClusterCommand(app),
 		newNodeCommand(app),
 		newCredentialCommand(app),
+		newCSICommand(app),
 		newDevCommand(app),
 		newBenchCommand(app),
 		newVerifyCommand(app),

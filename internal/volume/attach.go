@@ -24,6 +24,9 @@ func (m *Manager) Attach(ctx context.Context, request AttachRequest) (Attachment
 	}
 	request.Node = cmp.Or(request.Node, m.config.Self)
 	if !isRepeatedAttach(volume, request) {
+		if request, err = m.applyTakeoverDelay(ctx, volume, request); err != nil {
+			return Attachment{}, err
+		}
 		if err := cmp.Or(m.checkTargetNode(request.Node), checkTakeover(volume, request.Precondition, request.Force)); err != nil {
 			return Attachment{}, err
 		}
@@ -46,6 +49,11 @@ func (m *Manager) attachLocally(ctx context.Context, request AttachRequest) (Att
 		return Attachment{}, err
 	}
 	if isRepeatedAttach(volume, request) {
+		if volume.Formatting && !request.ForFormat {
+			if err := m.FinishFormat(ctx, volume.Name, volume.Attachment.ID); err != nil {
+				return Attachment{}, err
+			}
+		}
 		return m.repeatAttach(ctx, volume, request.Device)
 	}
 	record := catalog.Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Boot: m.config.Boot, Device: request.Device}
@@ -55,7 +63,7 @@ func (m *Manager) attachLocally(ctx context.Context, request AttachRequest) (Att
 				return nil // The reply to this transaction was lost.
 			}
 			err := checkTakeover(*volume, request.Precondition, request.Force)
-			volume.Attachment = &record
+			volume.Attachment, volume.Formatting = &record, volume.Formatting && request.ForFormat
 			return err
 		})
 	})
@@ -116,6 +124,9 @@ func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 	}
 	if err := checkMutable(volume, request.Precondition); err != nil {
 		return err
+	}
+	if request.TakeoverDelay > 0 {
+		return m.fenceDeadWriter(ctx, volume, request.TakeoverDelay)
 	}
 	_, err = callNode[empty](ctx, m, volume.Attachment.Node, writerTimeout, detachMethod, getWriterID(volume))
 	if !isWriterAbsent(err) {

@@ -115,7 +115,11 @@ type AttachRequest struct {
 	// false, and otherwise to the node that receives the request.
 	Node id.Node
 	// Force fences the present writer, also one on Node, and makes a new attachment.
-	Force        bool
+	Force bool
+	// TakeoverDelay, if positive, implies Force if the writer's node has been down for that long.
+	TakeoverDelay time.Duration
+	// ForFormat preserves the state that Manager.BeginFormat recorded.
+	ForFormat    bool
 	Device       bool
 	Precondition Precondition
 }
@@ -144,8 +148,10 @@ type Attachment struct {
 type DetachRequest struct {
 	Name string
 	// Node, if set, makes the request do nothing unless the volume is attached there.
-	Node         id.Node
-	Precondition Precondition
+	Node id.Node
+	// TakeoverDelay, if positive, makes the request fail unless the writer's node has been down for that long.
+	TakeoverDelay time.Duration
+	Precondition  Precondition
 }
 
 // DeleteRequest holds the parameters of Manager.Delete.

@@ -551,7 +551,11 @@ type AttachVolumeRequest struct {
 	At           *Instant      `protobuf:"bytes,5,opt,name=at,proto3" json:"at,omitempty"`
 	Precondition *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// The host name of the caller's machine, for choosing the default node.
-	ClientHost    string `protobuf:"bytes,7,opt,name=client_host,json=clientHost,proto3" json:"client_host,omitempty"`
+	ClientHost string `protobuf:"bytes,7,opt,name=client_host,json=clientHost,proto3" json:"client_host,omitempty"`
+	// If set, fence a writer whose node has been down for this long and does not answer.
+	TakeoverDelay *durationpb.Duration `protobuf:"bytes,8,opt,name=takeover_delay,json=takeoverDelay,proto3" json:"takeover_delay,omitempty"`
+	// The caller writes no user data before BeginFormat has refused or FinishFormat has succeeded.
+	ForFormat     bool `protobuf:"varint,9,opt,name=for_format,json=forFormat,proto3" json:"for_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +637,20 @@ func (x *AttachVolumeRequest) GetClientHost() string {
 		return x.ClientHost
 	}
 	return ""
+}
+
+func (x *AttachVolumeRequest) GetTakeoverDelay() *durationpb.Duration {
+	if x != nil {
+		return x.TakeoverDelay
+	}
+	return nil
+}
+
+func (x *AttachVolumeRequest) GetForFormat() bool {
+	if x != nil {
+		return x.ForFormat
+	}
+	return false
 }
 
 type Attachment struct {
@@ -729,7 +747,9 @@ type DetachVolumeRequest struct {
 	// If set, the request does nothing unless the attachment is on this node.
 	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	// End the read-only views instead of the writer.
-	Views         bool `protobuf:"varint,4,opt,name=views,proto3" json:"views,omitempty"`
+	Views bool `protobuf:"varint,4,opt,name=views,proto3" json:"views,omitempty"`
+	// If set, fail unless the writer's node has been down for this long and does not answer.
+	TakeoverDelay *durationpb.Duration `protobuf:"bytes,5,opt,name=takeover_delay,json=takeoverDelay,proto3" json:"takeover_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +812,111 @@ func (x *DetachVolumeRequest) GetViews() bool {
 	return false
 }
 
+func (x *DetachVolumeRequest) GetTakeoverDelay() *durationpb.Duration {
+	if x != nil {
+		return x.TakeoverDelay
+	}
+	return nil
+}
+
+type FormatRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The request fails with ABORTED unless this is the id of the volume's attachment.
+	AttachmentId  string `protobuf:"bytes,2,opt,name=attachment_id,json=attachmentId,proto3" json:"attachment_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormatRequest) Reset() {
+	*x = FormatRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormatRequest) ProtoMessage() {}
+
+func (x *FormatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormatRequest.ProtoReflect.Descriptor instead.
+func (*FormatRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FormatRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormatRequest) GetAttachmentId() string {
+	if x != nil {
+		return x.AttachmentId
+	}
+	return ""
+}
+
+type BeginFormatResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the volume may hold user data.
+	Allowed       bool `protobuf:"varint,1,opt,name=allowed,proto3" json:"allowed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginFormatResponse) Reset() {
+	*x = BeginFormatResponse{}
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginFormatResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginFormatResponse) ProtoMessage() {}
+
+func (x *BeginFormatResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginFormatResponse.ProtoReflect.Descriptor instead.
+func (*BeginFormatResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BeginFormatResponse) GetAllowed() bool {
+	if x != nil {
+		return x.Allowed
+	}
+	return false
+}
+
 type RestoreVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -809,7 +934,7 @@ type RestoreVolumeRequest struct {
 
 func (x *RestoreVolumeRequest) Reset() {
 	*x = RestoreVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +946,7 @@ func (x *RestoreVolumeRequest) String() string {
 func (*RestoreVolumeRequest) ProtoMessage() {}
 
 func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +959,7 @@ func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreVolumeRequest) GetName() string {
@@ -892,7 +1017,7 @@ type RestoreVolumeResponse struct {
 
 func (x *RestoreVolumeResponse) Reset() {
 	*x = RestoreVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1029,7 @@ func (x *RestoreVolumeResponse) String() string {
 func (*RestoreVolumeResponse) ProtoMessage() {}
 
 func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1042,7 @@ func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeResponse.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreVolumeResponse) GetRestoredTo() *timestamppb.Timestamp {
@@ -957,7 +1082,7 @@ type CloneVolumeRequest struct {
 
 func (x *CloneVolumeRequest) Reset() {
 	*x = CloneVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1094,7 @@ func (x *CloneVolumeRequest) String() string {
 func (*CloneVolumeRequest) ProtoMessage() {}
 
 func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1107,7 @@ func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloneVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CloneVolumeRequest) GetSource() string {
@@ -1037,7 +1162,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1174,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1187,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1091,7 +1216,7 @@ type DeleteVolumeRequest struct {
 
 func (x *DeleteVolumeRequest) Reset() {
 	*x = DeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1228,7 @@ func (x *DeleteVolumeRequest) String() string {
 func (*DeleteVolumeRequest) ProtoMessage() {}
 
 func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1241,7 @@ func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteVolumeRequest) GetName() string {
@@ -1149,7 +1274,7 @@ type UndeleteVolumeRequest struct {
 
 func (x *UndeleteVolumeRequest) Reset() {
 	*x = UndeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1286,7 @@ func (x *UndeleteVolumeRequest) String() string {
 func (*UndeleteVolumeRequest) ProtoMessage() {}
 
 func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1299,7 @@ func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UndeleteVolumeRequest) GetName() string {
@@ -1193,7 +1318,7 @@ type PurgeVolumeRequest struct {
 
 func (x *PurgeVolumeRequest) Reset() {
 	*x = PurgeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1330,7 @@ func (x *PurgeVolumeRequest) String() string {
 func (*PurgeVolumeRequest) ProtoMessage() {}
 
 func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1343,7 @@ func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PurgeVolumeRequest) GetName() string {
@@ -1238,7 +1363,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1375,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1388,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1290,7 +1415,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1427,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1440,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1341,7 +1466,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1478,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1491,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetClusterHoldRequest) GetHold() bool {
@@ -1387,7 +1512,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1524,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1537,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1447,7 +1572,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1584,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1597,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1508,7 +1633,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1645,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1658,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1565,7 +1690,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1702,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1715,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -1634,7 +1759,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1771,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1784,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -1713,7 +1838,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1850,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1863,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -1794,7 +1919,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1931,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1944,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -1856,7 +1981,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1993,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2006,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -1923,7 +2048,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2060,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2073,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -1975,7 +2100,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2112,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2125,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2066,7 +2191,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
 	"\x13ListVolumesResponse\x12*\n" +
 	"\avolumes\x18\x01 \x03(\v2\x10.varve.v1.VolumeR\avolumes\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xeb\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xcc\x02\n" +
 	"\x13AttachVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
@@ -2075,7 +2200,10 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x02at\x18\x05 \x01(\v2\x11.varve.v1.InstantR\x02at\x12:\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x1f\n" +
 	"\vclient_host\x18\a \x01(\tR\n" +
-	"clientHost\"\xd3\x01\n" +
+	"clientHost\x12@\n" +
+	"\x0etakeover_delay\x18\b \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\x12\x1d\n" +
+	"\n" +
+	"for_format\x18\t \x01(\bR\tforFormat\"\xd3\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\anbd_uri\x18\x01 \x01(\tR\x06nbdUri\x12\x12\n" +
@@ -2086,12 +2214,18 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\tview_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampH\x01R\bviewTime\x88\x01\x01B\t\n" +
 	"\a_deviceB\f\n" +
 	"\n" +
-	"_view_time\"\x8f\x01\n" +
+	"_view_time\"\xd1\x01\n" +
 	"\x13DetachVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05views\x18\x04 \x01(\bR\x05views\"\xdd\x01\n" +
+	"\x05views\x18\x04 \x01(\bR\x05views\x12@\n" +
+	"\x0etakeover_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\"H\n" +
+	"\rFormatRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rattachment_id\x18\x02 \x01(\tR\fattachmentId\"/\n" +
+	"\x13BeginFormatResponse\x12\x18\n" +
+	"\aallowed\x18\x01 \x01(\bR\aallowed\"\xdd\x01\n" +
 	"\x14RestoreVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12\x14\n" +
@@ -2185,13 +2319,16 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xcb\t\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xd3\n" +
+	"\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
 	"\vListVolumes\x12\x1c.varve.v1.ListVolumesRequest\x1a\x1d.varve.v1.ListVolumesResponse\x12C\n" +
 	"\fAttachVolume\x12\x1d.varve.v1.AttachVolumeRequest\x1a\x14.varve.v1.Attachment\x12?\n" +
-	"\fDetachVolume\x12\x1d.varve.v1.DetachVolumeRequest\x1a\x10.varve.v1.Volume\x12P\n" +
+	"\fDetachVolume\x12\x1d.varve.v1.DetachVolumeRequest\x1a\x10.varve.v1.Volume\x12E\n" +
+	"\vBeginFormat\x12\x17.varve.v1.FormatRequest\x1a\x1d.varve.v1.BeginFormatResponse\x12?\n" +
+	"\fFinishFormat\x12\x17.varve.v1.FormatRequest\x1a\x16.google.protobuf.Empty\x12P\n" +
 	"\rRestoreVolume\x12\x1e.varve.v1.RestoreVolumeRequest\x1a\x1f.varve.v1.RestoreVolumeResponse\x12=\n" +
 	"\vCloneVolume\x12\x1c.varve.v1.CloneVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fResizeVolume\x12\x1d.varve.v1.ResizeVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
@@ -2220,7 +2357,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2232,114 +2369,122 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*AttachVolumeRequest)(nil),   // 7: varve.v1.AttachVolumeRequest
 	(*Attachment)(nil),            // 8: varve.v1.Attachment
 	(*DetachVolumeRequest)(nil),   // 9: varve.v1.DetachVolumeRequest
-	(*RestoreVolumeRequest)(nil),  // 10: varve.v1.RestoreVolumeRequest
-	(*RestoreVolumeResponse)(nil), // 11: varve.v1.RestoreVolumeResponse
-	(*CloneVolumeRequest)(nil),    // 12: varve.v1.CloneVolumeRequest
-	(*ResizeVolumeRequest)(nil),   // 13: varve.v1.ResizeVolumeRequest
-	(*DeleteVolumeRequest)(nil),   // 14: varve.v1.DeleteVolumeRequest
-	(*UndeleteVolumeRequest)(nil), // 15: varve.v1.UndeleteVolumeRequest
-	(*PurgeVolumeRequest)(nil),    // 16: varve.v1.PurgeVolumeRequest
-	(*SetRetentionRequest)(nil),   // 17: varve.v1.SetRetentionRequest
-	(*SetHoldRequest)(nil),        // 18: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 19: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 20: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 21: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 22: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 23: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 24: varve.v1.History
-	(*HistoryBucket)(nil),         // 25: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 26: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 27: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 28: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 29: varve.v1.ByteRange
-	nil,                           // 30: varve.v1.Volume.LabelsEntry
-	nil,                           // 31: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 32: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 33: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 36: google.protobuf.Empty
+	(*FormatRequest)(nil),         // 10: varve.v1.FormatRequest
+	(*BeginFormatResponse)(nil),   // 11: varve.v1.BeginFormatResponse
+	(*RestoreVolumeRequest)(nil),  // 12: varve.v1.RestoreVolumeRequest
+	(*RestoreVolumeResponse)(nil), // 13: varve.v1.RestoreVolumeResponse
+	(*CloneVolumeRequest)(nil),    // 14: varve.v1.CloneVolumeRequest
+	(*ResizeVolumeRequest)(nil),   // 15: varve.v1.ResizeVolumeRequest
+	(*DeleteVolumeRequest)(nil),   // 16: varve.v1.DeleteVolumeRequest
+	(*UndeleteVolumeRequest)(nil), // 17: varve.v1.UndeleteVolumeRequest
+	(*PurgeVolumeRequest)(nil),    // 18: varve.v1.PurgeVolumeRequest
+	(*SetRetentionRequest)(nil),   // 19: varve.v1.SetRetentionRequest
+	(*SetHoldRequest)(nil),        // 20: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 21: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 22: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 23: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 24: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 25: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 26: varve.v1.History
+	(*HistoryBucket)(nil),         // 27: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 28: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 29: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 30: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 31: varve.v1.ByteRange
+	nil,                           // 32: varve.v1.Volume.LabelsEntry
+	nil,                           // 33: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 34: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 35: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 38: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	34, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	30, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	35, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	35, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	35, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	35, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	34, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	31, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	36, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	32, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	37, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	37, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	37, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	37, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	36, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	33, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	35, // 11: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
-	2,  // 12: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	1,  // 13: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
-	2,  // 14: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	35, // 15: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	35, // 16: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
-	1,  // 17: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	32, // 18: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	34, // 19: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
-	2,  // 20: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	34, // 21: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	33, // 22: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 23: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	35, // 24: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	35, // 25: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	35, // 26: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	34, // 27: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	35, // 28: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	35, // 29: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	34, // 30: varve.v1.History.step:type_name -> google.protobuf.Duration
-	25, // 31: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	26, // 32: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	35, // 33: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	35, // 34: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 35: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 36: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	29, // 37: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 38: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 39: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 40: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 41: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 42: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 43: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	12, // 44: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	13, // 45: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	14, // 46: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	15, // 47: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	16, // 48: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	17, // 49: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	18, // 50: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	19, // 51: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	20, // 52: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	21, // 53: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	23, // 54: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	27, // 55: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 56: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 57: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 58: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 59: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 60: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 61: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 62: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 63: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 64: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 65: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	36, // 66: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
-	0,  // 67: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 68: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	36, // 69: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 70: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	22, // 71: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	24, // 72: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	28, // 73: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	56, // [56:74] is the sub-list for method output_type
-	38, // [38:56] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	36, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	37, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	2,  // 13: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	36, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	1,  // 15: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
+	2,  // 16: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	37, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	37, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	1,  // 19: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
+	34, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	36, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	2,  // 22: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	36, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	35, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	1,  // 25: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	37, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	37, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	37, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	36, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	37, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	37, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	36, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
+	27, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	28, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	37, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	37, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	1,  // 37: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	1,  // 38: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	31, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	3,  // 40: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	4,  // 41: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	5,  // 42: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	7,  // 43: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	9,  // 44: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	10, // 45: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	10, // 46: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	12, // 47: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	14, // 48: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	15, // 49: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	16, // 50: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	17, // 51: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	18, // 52: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	19, // 53: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	20, // 54: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	21, // 55: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	22, // 56: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	23, // 57: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	25, // 58: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	29, // 59: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 60: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 61: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 62: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 63: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 64: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 65: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	38, // 66: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	13, // 67: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 68: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 69: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 70: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 71: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	38, // 72: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
+	0,  // 73: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 74: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	38, // 75: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 76: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	24, // 77: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	26, // 78: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	30, // 79: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	60, // [60:80] is the sub-list for method output_type
+	40, // [40:60] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -2352,14 +2497,14 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[28].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

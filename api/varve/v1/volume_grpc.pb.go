@@ -25,6 +25,8 @@ const (
 	VolumeService_ListVolumes_FullMethodName    = "/varve.v1.VolumeService/ListVolumes"
 	VolumeService_AttachVolume_FullMethodName   = "/varve.v1.VolumeService/AttachVolume"
 	VolumeService_DetachVolume_FullMethodName   = "/varve.v1.VolumeService/DetachVolume"
+	VolumeService_BeginFormat_FullMethodName    = "/varve.v1.VolumeService/BeginFormat"
+	VolumeService_FinishFormat_FullMethodName   = "/varve.v1.VolumeService/FinishFormat"
 	VolumeService_RestoreVolume_FullMethodName  = "/varve.v1.VolumeService/RestoreVolume"
 	VolumeService_CloneVolume_FullMethodName    = "/varve.v1.VolumeService/CloneVolume"
 	VolumeService_ResizeVolume_FullMethodName   = "/varve.v1.VolumeService/ResizeVolume"
@@ -54,6 +56,10 @@ type VolumeServiceClient interface {
 	// AttachVolume makes one node the only writer, or exports a read-only view of the past.
 	AttachVolume(ctx context.Context, in *AttachVolumeRequest, opts ...grpc.CallOption) (*Attachment, error)
 	DetachVolume(ctx context.Context, in *DetachVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
+	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
+	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
+	BeginFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*BeginFormatResponse, error)
+	FinishFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached.
 	RestoreVolume(ctx context.Context, in *RestoreVolumeRequest, opts ...grpc.CallOption) (*RestoreVolumeResponse, error)
 	// CloneVolume creates a writable copy of an instant.
@@ -132,6 +138,26 @@ func (c *volumeServiceClient) DetachVolume(ctx context.Context, in *DetachVolume
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
 	err := c.cc.Invoke(ctx, VolumeService_DetachVolume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) BeginFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*BeginFormatResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginFormatResponse)
+	err := c.cc.Invoke(ctx, VolumeService_BeginFormat_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) FinishFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, VolumeService_FinishFormat_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -282,6 +308,10 @@ type VolumeServiceServer interface {
 	// AttachVolume makes one node the only writer, or exports a read-only view of the past.
 	AttachVolume(context.Context, *AttachVolumeRequest) (*Attachment, error)
 	DetachVolume(context.Context, *DetachVolumeRequest) (*Volume, error)
+	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
+	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
+	BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error)
+	FinishFormat(context.Context, *FormatRequest) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached.
 	RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error)
 	// CloneVolume creates a writable copy of an instant.
@@ -330,6 +360,12 @@ func (UnimplementedVolumeServiceServer) AttachVolume(context.Context, *AttachVol
 }
 func (UnimplementedVolumeServiceServer) DetachVolume(context.Context, *DetachVolumeRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method DetachVolume not implemented")
+}
+func (UnimplementedVolumeServiceServer) BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginFormat not implemented")
+}
+func (UnimplementedVolumeServiceServer) FinishFormat(context.Context, *FormatRequest) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishFormat not implemented")
 }
 func (UnimplementedVolumeServiceServer) RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreVolume not implemented")
@@ -477,6 +513,42 @@ func _VolumeService_DetachVolume_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServiceServer).DetachVolume(ctx, req.(*DetachVolumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_BeginFormat_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FormatRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).BeginFormat(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_BeginFormat_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).BeginFormat(ctx, req.(*FormatRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_FinishFormat_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FormatRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).FinishFormat(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_FinishFormat_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).FinishFormat(ctx, req.(*FormatRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -741,6 +813,14 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DetachVolume",
 			Handler:    _VolumeService_DetachVolume_Handler,
+		},
+		{
+			MethodName: "BeginFormat",
+			Handler:    _VolumeService_BeginFormat_Handler,
+		},
+		{
+			MethodName: "FinishFormat",
+			Handler:    _VolumeService_FinishFormat_Handler,
 		},
 		{
 			MethodName: "RestoreVolume",

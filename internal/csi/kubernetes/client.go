@@ -1,0 +1,68 @@
+// Package kubernetes is the CSI driver's client of the Kubernetes API.
+//
+// It registers two API groups instead of importing the generated client set, because every
+// node process is the same binary and would carry the code of all groups.
+package kubernetes
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/clientcmd"
+)
+
+const (
+	// kubeletLeaseTimeout exceeds the 10 s at which a kubelet renews its lease.
+	kubeletLeaseTimeout = 15 * time.Second
+	leaseReadTimeout    = 5 * time.Second
+	requestsPerSecond   = 100
+)
+
+// Client calls one API server. It is safe for concurrent use.
+type Client struct {
+	core, coordination *rest.RESTClient
+}
+
+// NewClient uses the file at kubeconfigPath or, if that is empty, the service account of the pod.
+func NewClient(kubeconfigPath string) (*Client, error) {
+	config, err := rest.InClusterConfig()
+	if kubeconfigPath != "" {
+		config, err = clientcmd.BuildConfigFromFlags("", kubeconfigPath)
+	}
+	scheme := runtime.NewScheme()
+	if err := errors.Join(err, corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme)); err != nil {
+		return nil, err
+	}
+	config.NegotiatedSerializer = serializer.NewCodecFactory(scheme).WithoutConversion()
+	config.QPS, config.Burst = requestsPerSecond, requestsPerSecond
+	core, coreErr := newGroupClient(*config, "/api", corev1.SchemeGroupVersion)
+	coordination, coordinationErr := newGroupClient(*config, "/apis", coordinationv1.SchemeGroupVersion)
+	return &Client{core: core, coordination: coordination}, errors.Join(coreErr, coordinationErr)
+}
+
+func newGroupClient(config rest.Config, apiPath string, version schema.GroupVersion) (*rest.RESTClient, error) {
+	config.APIPath, config.GroupVersion = apiPath, &version
+	return rest.RESTClientFor(&config)
+}
+
+// IsKubeletDown reports whether the kubelet of a node has no lease or has stopped renewing it.
+func (c *Client) IsKubeletDown(ctx context.Context, nodeName string) (bool, error) {
+	var lease coordinationv1.Lease
+	err := c.coordination.Get().Namespace(corev1.NamespaceNodeLease).Resource("leases").Name(nodeName).
+		Timeout(leaseReadTimeout).Do(ctx).Into(&lease)
+	switch {
+	case apierrors.IsNotFound(err):
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	return lease.Spec.RenewTime == nil || time.Since(lease.Spec.RenewTime.Time) > kubeletLeaseTimeout, nil
+}

@@ -1,0 +1,120 @@
+package csi
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// stagedDeviceName is the file in the staging directory to which a raw block device is bound.
+const stagedDeviceName = "device"
+
+// volumeMount is a mounted file system, or a bind mount of a block device.
+type volumeMount struct {
+	path       string
+	filesystem Filesystem
+	// devicePath opens the block device with deviceNumber.
+	devicePath   string
+	deviceNumber uint64
+	isReadOnly   bool
+	// hasOtherMounts means that the same source is also mounted at another path.
+	hasOtherMounts bool
+}
+
+// findMount returns the mount at path, or nil. It does not access a mounted file system,
+// which fails or blocks if its device does.
+func findMount(path string) (*volumeMount, error) {
+	path = filepath.Clean(path)
+	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
+	if err != nil {
+		return nil, ignoreNotExist(err)
+	}
+	path = filepath.Join(parent, filepath.Base(path))
+	table, err := mountinfo.GetMounts(nil)
+	index := slices.IndexFunc(table, func(entry *mountinfo.Info) bool { return entry.Mountpoint == path })
+	if err != nil || index < 0 {
+		return nil, err
+	}
+	entry := table[index]
+	found := &volumeMount{
+		path: path, filesystem: Filesystem(entry.FSType), devicePath: entry.Source,
+		deviceNumber: unix.Mkdev(uint32(entry.Major), uint32(entry.Minor)), isReadOnly: hasReadOnlyOption(entry.Options),
+	}
+	found.hasOtherMounts = slices.ContainsFunc(table, func(other *mountinfo.Info) bool {
+		return other.Mountpoint != path && other.Major == entry.Major && other.Minor == entry.Minor && other.Root == entry.Root
+	})
+	// The driver mounts only the roots of file systems, so any other source is a device file.
+	if entry.Root != "/" {
+		found.filesystem, found.devicePath = rawBlock, path
+		found.deviceNumber, err = getDeviceNumber(path)
+	}
+	return found, err
+}
+
+// findStagedMount is findMount for a staging directory, with either access type.
+func findStagedMount(stagingPath string) (*volumeMount, error) {
+	if found, err := findMount(stagingPath); found != nil || err != nil {
+		return found, err
+	}
+	return findMount(filepath.Join(stagingPath, stagedDeviceName))
+}
+
+func hasReadOnlyOption(options ...string) bool {
+	return slices.Contains(strings.Split(strings.Join(options, ","), ","), "ro")
+}
+
+// flushCache writes cached data to the device. Unmounting does so only for the last
+// reference, and a mount namespace of some container may hold another.
+func (m *volumeMount) flushCache() error {
+	file, err := os.Open(m.path)
+	if err != nil {
+		return err
+	}
+	if m.filesystem == rawBlock {
+		return errors.Join(file.Sync(), file.Close())
+	}
+	return errors.Join(unix.Syncfs(int(file.Fd())), file.Close())
+}
+
+// createMountPoint creates a directory, or an empty file for a raw block device.
+func createMountPoint(path string, filesystem Filesystem) error {
+	if filesystem != rawBlock {
+		return os.MkdirAll(path, 0o750)
+	}
+	file, err := os.OpenFile(path, os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func getDeviceNumber(devicePath string) (uint64, error) {
+	var attributes unix.Stat_t
+	if err := unix.Stat(devicePath, &attributes); err != nil {
+		return 0, &fs.PathError{Op: "stat", Path: devicePath, Err: err}
+	}
+	return attributes.Rdev, nil
+}
+
+func getDeviceSize(devicePath string) (int64, error) {
+	device, err := os.Open(devicePath)
+	if err != nil {
+		return 0, err
+	}
+	sizeBytes, err := device.Seek(0, io.SeekEnd)
+	return sizeBytes, errors.Join(err, device.Close())
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package csi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"k8s.io/mount-utils"
+)
+
+type nodeService struct {
+	spec.UnimplementedNodeServer
+	*driver
+	mounter mount.Interface
+}
+
+func (s *nodeService) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
+	return &spec.NodeGetInfoResponse{NodeId: string(s.Node)}, nil
+}
+
+func (s *nodeService) NodeGetCapabilities(context.Context, *spec.NodeGetCapabilitiesRequest) (*spec.NodeGetCapabilitiesResponse, error) {
+	response := &spec.NodeGetCapabilitiesResponse{}
+	for _, capability := range []spec.NodeServiceCapability_RPC_Type{
+		spec.NodeServiceCapability_RPC_STAGE_UNSTAGE_VOLUME,
+		spec.NodeServiceCapability_RPC_GET_VOLUME_STATS,
+		spec.NodeServiceCapability_RPC_EXPAND_VOLUME,
+		spec.NodeServiceCapability_RPC_SINGLE_NODE_MULTI_WRITER,
+	} {
+		response.Capabilities = append(response.Capabilities, &spec.NodeServiceCapability{
+			Type: &spec.NodeServiceCapability_Rpc{Rpc: &spec.NodeServiceCapability_RPC{Type: capability}},
+		})
+	}
+	return response, nil
+}
+
+func (s *nodeService) NodeGetVolumeStats(_ context.Context, request *spec.NodeGetVolumeStatsRequest) (*spec.NodeGetVolumeStatsResponse, error) {
+	mounted, err := requireMount(request.VolumeId, request.VolumePath)
+	if err != nil {
+		return nil, err
+	}
+	if mounted.filesystem == rawBlock {
+		sizeBytes, err := getDeviceSize(mounted.devicePath)
+		return &spec.NodeGetVolumeStatsResponse{Usage: []*spec.VolumeUsage{{Unit: spec.VolumeUsage_BYTES, Total: sizeBytes}}}, err
+	}
+	var usage unix.Statfs_t
+	if err := unix.Statfs(mounted.path, &usage); err != nil {
+		return nil, fmt.Errorf("statfs %s: %w", mounted.path, err)
+	}
+	return &spec.NodeGetVolumeStatsResponse{Usage: []*spec.VolumeUsage{
+		{
+			Unit: spec.VolumeUsage_BYTES, Total: int64(usage.Blocks) * usage.Frsize,
+			Used: int64(usage.Blocks-usage.Bfree) * usage.Frsize, Available: int64(usage.Bavail) * usage.Frsize,
+		},
+		{Unit: spec.VolumeUsage_INODES, Total: int64(usage.Files), Used: int64(usage.Files - usage.Ffree), Available: int64(usage.Ffree)},
+	}}, nil
+}
+
+// NodeExpandVolume grows the file system. The device has grown in ControllerExpandVolume.
+func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
+	unlock, err := s.lockKey(request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	mounted, err := requireMount(request.VolumeId, request.VolumePath)
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes, err := getDeviceSize(mounted.devicePath)
+	if err != nil {
+		return nil, err
+	}
+	if !isInRange(uint64(sizeBytes), request.CapacityRange) {
+		return nil, status.Errorf(codes.OutOfRange, "device %s has %d bytes, which is outside capacity_range {%v}",
+			mounted.devicePath, sizeBytes, request.CapacityRange)
+	}
+	if mounted.filesystem != rawBlock {
+		// volume_path may be a read-only mount.
+		err = mounted.filesystem.growToDevice(ctx, mounted.devicePath, cmp.Or(request.StagingTargetPath, mounted.path))
+	}
+	return &spec.NodeExpandVolumeResponse{CapacityBytes: sizeBytes}, err
+}
+
+// requireMount returns the mount at volumePath, which is a target path or a staging path.
+func requireMount(volumeID, volumePath string) (*volumeMount, error) {
+	if err := cmp.Or(requireField("volume_id", volumeID), requireField("volume_path", volumePath)); err != nil {
+		return nil, err
+	}
+	mounted, err := findStagedMount(volumePath)
+	if err == nil && mounted == nil {
+		err = status.Errorf(codes.NotFound, "volume %q is not mounted at volume_path %s", volumeID, volumePath)
+	}
+	return mounted, err
+}

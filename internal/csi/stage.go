@@ -1,0 +1,153 @@
+package csi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+)
+
+// cleanupTimeout limits the detach after a failed NodeStageVolume.
+const cleanupTimeout = 30 * time.Second
+
+func (s *nodeService) NodeStageVolume(ctx context.Context, request *spec.NodeStageVolumeRequest) (*spec.NodeStageVolumeResponse, error) {
+	filesystem, err := s.parseCapability(request.VolumeCapability, codes.FailedPrecondition)
+	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireAbsolutePath("staging_target_path", request.StagingTargetPath), err); err != nil {
+		return nil, err
+	}
+	unlock, err := s.lockKey(request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	volume, err := s.getVolume(ctx, request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	if volume.AttachedNode == string(s.Node) {
+		// The attachment may be in use, so a failure leaves it alone.
+		return &spec.NodeStageVolumeResponse{}, markUncertain(s.stageVolume(ctx, request, filesystem))
+	}
+	// A mount without an attachment is that of a fenced writer.
+	if err := s.unmountStaged(request.StagingTargetPath); err != nil {
+		return nil, err
+	}
+	if err := s.stageVolume(ctx, request, filesystem); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		if cleanupErr := s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath); cleanupErr != nil {
+			return nil, markUncertain(fmt.Errorf("%w; cleanup: %w", err, cleanupErr))
+		}
+		return nil, err
+	}
+	return &spec.NodeStageVolumeResponse{}, nil
+}
+
+// markUncertain reports a failure that leaves the volume attached. After ABORTED the
+// kubelet calls NodeUnstageVolume; after most other codes it assumes that nothing is staged.
+func markUncertain(err error) error {
+	if err == nil || status.Code(err) == codes.AlreadyExists {
+		return err
+	}
+	return status.Error(codes.Aborted, status.Convert(err).Message())
+}
+
+// stageVolume performs the steps that an earlier call has not completed.
+func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVolumeRequest, filesystem Filesystem) error {
+	attachment, err := s.attachVolume(ctx, request.VolumeId, filesystem)
+	if err != nil {
+		return err
+	}
+	deviceNumber, err := getDeviceNumber(attachment.GetDevice())
+	if err != nil {
+		return fmt.Errorf("%w; node %s must run on this machine and share its /dev", err, s.Node)
+	}
+	staged, err := findStagedMount(request.StagingTargetPath)
+	if err != nil {
+		return err
+	}
+	isReadOnly := hasReadOnlyOption(request.VolumeCapability.GetMount().GetMountFlags()...)
+	switch {
+	case staged == nil && filesystem == rawBlock:
+		err = s.bindMount(attachment.GetDevice(), filepath.Join(request.StagingTargetPath, stagedDeviceName), rawBlock)
+	case staged == nil:
+		err = s.mountFilesystem(ctx, request, attachment, filesystem)
+	case staged.deviceNumber != deviceNumber || staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:
+		err = status.Errorf(codes.AlreadyExists, "%s is a mount of another device, file system type or read-only mode", staged.path)
+	}
+	if err != nil || filesystem == rawBlock || isReadOnly {
+		return err
+	}
+	// After a clone or a rollback the file system can be smaller than the volume.
+	return filesystem.growToDevice(ctx, attachment.GetDevice(), request.StagingTargetPath)
+}
+
+func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeStageVolumeRequest, attachment *varvev1.Attachment, filesystem Filesystem) error {
+	if err := s.formatIfUnused(ctx, request.VolumeId, attachment, filesystem); err != nil {
+		return err
+	}
+	err := s.mounter.MountSensitive(attachment.GetDevice(), request.StagingTargetPath, string(filesystem),
+		slices.Clone(filesystemProfiles[filesystem].mountOptions), request.VolumeCapability.GetMount().GetMountFlags())
+	if err != nil {
+		return fmt.Errorf("cannot mount volume %q as %s, and a volume that has held data is never formatted; "+
+			"check fsType and mountOptions, or roll the volume back: %w", request.VolumeId, filesystem, err)
+	}
+	return nil
+}
+
+func (s *nodeService) formatIfUnused(ctx context.Context, volumeID string, attachment *varvev1.Attachment, filesystem Filesystem) error {
+	request := &varvev1.FormatRequest{Name: volumeID, AttachmentId: attachment.Id}
+	if response, err := s.Cluster.BeginFormat(ctx, request); err != nil || !response.Allowed {
+		return err
+	}
+	s.Logger.Info("formatting a volume that holds no user data", "volume", volumeID, "filesystem", filesystem)
+	if err := filesystem.formatDevice(ctx, attachment.GetDevice()); err != nil {
+		return err
+	}
+	_, err := s.Cluster.FinishFormat(ctx, request)
+	return err
+}
+
+func (s *nodeService) NodeUnstageVolume(ctx context.Context, request *spec.NodeUnstageVolumeRequest) (*spec.NodeUnstageVolumeResponse, error) {
+	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireAbsolutePath("staging_target_path", request.StagingTargetPath)); err != nil {
+		return nil, err
+	}
+	unlock, err := s.lockKey(request.VolumeId)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	return &spec.NodeUnstageVolumeResponse{}, s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath)
+}
+
+func (s *nodeService) unstageVolume(ctx context.Context, volumeID, stagingPath string) error {
+	if err := s.unmountStaged(stagingPath); err != nil {
+		return err
+	}
+	return s.detachVolume(ctx, volumeID)
+}
+
+func (s *nodeService) unmountStaged(stagingPath string) error {
+	staged, err := findStagedMount(stagingPath)
+	if err != nil {
+		return err
+	}
+	if staged != nil {
+		if err := staged.flushCache(); err != nil {
+			s.Logger.Warn("cannot flush before unmounting; the writer may be fenced", "path", staged.path, "error", err)
+		}
+		if err := s.mounter.Unmount(staged.path); err != nil {
+			return err
+		}
+	}
+	return ignoreNotExist(os.Remove(filepath.Join(stagingPath, stagedDeviceName)))
+}
