@@ -29,6 +29,7 @@ var errorCodes = []struct {
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,
+		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable,
 	}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},

@@ -5,9 +5,6 @@ import (
 	"net"
 	"strings"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
@@ -15,9 +12,6 @@ import (
 )
 
 func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.AttachVolumeRequest) (*varvev1.Attachment, error) {
-	if request.Device {
-		return nil, status.Error(codes.Unimplemented, "this release cannot create block devices; attach without --device and use the NBD URI")
-	}
 	precondition, err := parsePrecondition(request.Precondition)
 	if err != nil {
 		return nil, err

@@ -67,6 +67,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.Zone, "zone", "", "`ZONE` of this machine; copies are spread over zones")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` for /metrics, /healthz and /readyz over HTTP; on loopback also /debug/pprof/")
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
+	flags.StringVar(&options.DeviceHolderSocket, "device-holder", "", "`SOCKET` of a separate \"varve device hold\" (default: the node starts one if it needs one)")
 	addDurationFlag(command, &options.GCInterval, "gc-interval", units.FormatDuration(gc.DefaultInterval), "least time between automatic garbage collections")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 	requireFlags(command, "join", "data-dir", "advertise")

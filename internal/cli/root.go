@@ -78,6 +78,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newNodeCommand(app),
 		newCredentialCommand(app),
 		newCSICommand(app),
+		newDeviceCommand(app),
 		newDevCommand(app),
 		newBenchCommand(app),
 		newVerifyCommand(app),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/id"
+	varvenode "github.com/varve-storage/varve/internal/node"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -151,14 +152,14 @@ func (e *Environment) KillNode(ctx context.Context, name id.Node) error {
 	return p.killAndWait(ctx)
 }
 
-// StopAll terminates every node and keeps the data.
+// StopAll terminates every node, removes their block devices and keeps the data.
 func (e *Environment) StopAll(ctx context.Context) error {
-	return e.visitProcesses(func(p process) error { return p.terminateAndWait(ctx, terminationTimeout) })
+	return e.stopNodes(func(p process) error { return p.terminateAndWait(ctx, terminationTimeout) })
 }
 
 // KillAll is StopAll without an orderly shutdown.
 func (e *Environment) KillAll(ctx context.Context) error {
-	return e.visitProcesses(func(p process) error { return p.killAndWait(ctx) })
+	return e.stopNodes(func(p process) error { return p.killAndWait(ctx) })
 }
 
 // WaitUntilStopped returns nil once no node is running.
@@ -174,8 +175,8 @@ func (e *Environment) WaitUntilStopped(ctx context.Context) error {
 	}
 }
 
-// visitProcesses calls visit for all nodes concurrently.
-func (e *Environment) visitProcesses(visit func(process) error) error {
+// stopNodes calls stop for all nodes concurrently, and removes their block devices.
+func (e *Environment) stopNodes(stop func(process) error) error {
 	var group errgroup.Group
 	for _, node := range e.manifest.Nodes {
 		group.Go(func() error {
@@ -183,7 +184,10 @@ func (e *Environment) visitProcesses(visit func(process) error) error {
 			if err != nil {
 				return err
 			}
-			return visit(p)
+			if err := stop(p); err != nil {
+				return err
+			}
+			return varvenode.RemoveDevices(e.getJoinPath(node), node.Name)
 		})
 	}
 	return group.Wait()
@@ -241,12 +245,16 @@ func (e *Environment) buildArguments(node Node) []string {
 	return append([]string{
 		"node", "run",
 		"--name", string(node.Name),
-		"--join", e.getPath("clusters", node.Cluster, config.JoinFileName),
+		"--join", e.getJoinPath(node),
 		"--data-dir", e.getDataDirectory(node),
 		"--advertise", node.Address,
 		"--listen", node.Address,
 		"--metrics-address", node.MetricsAddress,
 	}, e.manifest.NodeArguments...)
+}
+
+func (e *Environment) getJoinPath(node Node) string {
+	return e.getPath("clusters", node.Cluster, config.JoinFileName)
 }
 
 func (e *Environment) getNodeDirectory(node Node) string {

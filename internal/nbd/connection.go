@@ -84,7 +84,7 @@ func (c *connection) dispatchWrites() {
 	}
 }
 
-func (c *connection) serve(exportName string) (err error) {
+func (c *connection) runHandshake(exportName string) (err error) {
 	if err := c.socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -92,10 +92,16 @@ func (c *connection) serve(exportName string) (err error) {
 	if c.features, err = negotiation.negotiate(c.reader, c.socket); err != nil {
 		return err
 	}
-	if err := c.socket.SetDeadline(time.Time{}); err != nil {
-		return err
+	return c.socket.SetDeadline(time.Time{})
+}
+
+func (c *connection) serve(options Options) error {
+	if !options.SkipHandshake {
+		if err := c.runHandshake(options.ExportName); err != nil {
+			return err
+		}
 	}
-	err = c.receiveRequests()
+	err := c.receiveRequests()
 	c.dispatchWrites()
 	close(c.readQueue)
 	if err == nil {

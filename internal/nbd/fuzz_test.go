@@ -48,7 +48,7 @@ func FuzzServer(f *testing.F) {
 		memory, content := nbdtest.NewMemory(4*block.Size), bytes.Repeat([]byte{0xa5}, 4*block.Size)
 		memory.StartWrite(0, content, func(error) {})
 		backend := scriptedBackend{Memory: memory, getSize: memory.GetSize, readOnly: readOnly}
-		NewServer(backend, Options{Metrics: metrics}).serveConnection(replaySocket{input: bytes.NewReader(slices.Concat(input, disconnect))})
+		NewServer(backend, Options{Metrics: metrics}).ServeConnection(replaySocket{input: bytes.NewReader(slices.Concat(input, disconnect))})
 		if readOnly {
 			require.Equal(t, content, memory.CopyContent())
 		}

@@ -56,6 +56,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// Metrics is shared by all servers of a process.
 	Metrics *Metrics
+	// SkipHandshake starts connections in the transmission phase with simple replies, as the Linux driver expects.
+	SkipHandshake bool
 }
 
 // Server serves one export.
@@ -127,7 +129,7 @@ func (s *Server) startConnection(socket net.Conn) {
 	case s.connectionSlots <- struct{}{}:
 		go func() {
 			defer func() { <-s.connectionSlots }()
-			s.serveConnection(socket)
+			s.ServeConnection(socket)
 		}()
 	default:
 		s.options.Logger.Warn("NBD connection refused at the connection limit", "limit", maxConnections)
@@ -135,7 +137,8 @@ func (s *Server) startConnection(socket net.Conn) {
 	}
 }
 
-func (s *Server) serveConnection(socket net.Conn) {
+// ServeConnection serves and closes socket. After it returns, no request of socket reaches the Backend's write methods.
+func (s *Server) ServeConnection(socket net.Conn) {
 	c := newConnection(socket, s.backend, s.options.Metrics)
 	defer s.closeAndUnregister(c)
 	if !s.registerCloser(c) {
@@ -144,7 +147,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	s.options.Metrics.connections.Inc()
 	defer s.options.Metrics.connections.Dec()
 
-	if err := c.serve(s.options.ExportName); errors.Is(err, ErrProtocol) {
+	if err := c.serve(s.options); errors.Is(err, ErrProtocol) {
 		s.options.Logger.Warn("NBD connection closed", "error", err)
 	} else if err != nil {
 		s.options.Logger.Debug("NBD connection closed", "error", err)

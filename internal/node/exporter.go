@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/volume"
@@ -22,9 +23,10 @@ import (
 const maxSocketPathLength = 107
 
 // exporter serves each attachment over NBD on a Unix socket of its own, whose
-// path is the same after a restart. It implements volume.Exporter.
+// path is the same after a restart, and as a block device on request. It implements volume.Exporter.
 type exporter struct {
 	directory string
+	devices   *device.Set
 	metrics   *nbd.Metrics
 	logger    *slog.Logger
 
@@ -65,12 +67,24 @@ func getSocketPath(directory string, attachment id.Attachment) string {
 	return filepath.Join(directory, attachment.String()+".sock")
 }
 
-func newExporter(directory string, metrics *nbd.Metrics, logger *slog.Logger) *exporter {
-	return &exporter{directory: directory, metrics: metrics, logger: logger, exports: map[id.Attachment]*export{}}
+func newExporter(directory string, devices *device.Set, metrics *nbd.Metrics, logger *slog.Logger) *exporter {
+	return &exporter{directory: directory, devices: devices, metrics: metrics, logger: logger, exports: map[id.Attachment]*export{}}
 }
 
-// Export keeps the connections of an attachment that is already exported with the same backend.
+// Export implements volume.Exporter.
 func (e *exporter) Export(request volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
+	info, err := e.exportSocket(request, backend)
+	if err != nil || !request.Device {
+		return info, err
+	}
+	if info.Device, err = e.devices.Attach(getDeviceKey(request), backend); err != nil {
+		return volume.ExportInfo{}, fmt.Errorf("%w: %w", volume.ErrDeviceUnavailable, err)
+	}
+	return info, nil
+}
+
+// exportSocket keeps the connections of an attachment that is already exported with the same backend.
+func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.exports == nil {
@@ -112,11 +126,12 @@ func listenPrivately(path string) (net.Listener, error) {
 	return listener, nil
 }
 
-// Unexport closes the socket and the connections of an attachment.
-func (e *exporter) Unexport(attachment id.Attachment) {
+// Unexport closes the socket and the connections of an attachment, and suspends its device.
+func (e *exporter) Unexport(request volume.Export) {
+	e.devices.Suspend(getDeviceKey(request))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.removeExport(attachment)
+	e.removeExport(request.Attachment)
 }
 
 func (e *exporter) removeExport(attachment id.Attachment) {
@@ -137,8 +152,9 @@ func (e *exporter) countExports() int {
 	return len(e.exports)
 }
 
-// Close ends all exports and removes the directory. It is idempotent.
+// Close ends all exports, suspends the devices and removes the directory. It is idempotent.
 func (e *exporter) Close() error {
+	e.devices.Close()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for attachment := range e.exports {

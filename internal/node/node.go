@@ -60,6 +60,8 @@ type Options struct {
 	MetricsAddress string
 	// RuntimeDirectory holds the NBD sockets. It defaults to /tmp/varve-UID.
 	RuntimeDirectory string
+	// DeviceHolderSocket is device.Config.HolderSocket.
+	DeviceHolderSocket string
 	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
 	GCInterval time.Duration
 	// Reload makes the node read its credential from JoinPath again.

@@ -35,7 +35,8 @@ func (p *process) openVolumes() error {
 	if err != nil {
 		return err
 	}
-	p.exporter = newExporter(socketDirectory, nbd.NewMetrics(p.registry), p.logger)
+	metrics := nbd.NewMetrics(p.registry)
+	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.logger)
 	p.addCleanup(p.exporter.Close)
 	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
 	p.volumes = volume.NewManager(volume.Config{

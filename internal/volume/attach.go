@@ -152,6 +152,9 @@ func (m *Manager) detachLocally(ctx context.Context, target writerID) error {
 	if err != nil {
 		return err
 	}
+	if err := m.checkDeviceUnused(ctx, attachment.getExport()); err != nil {
+		return err
+	}
 	attachment.unexportWriter()
 	// The export is gone, so the detach must complete even if its caller leaves.
 	err = writer.Close(m.ctx, destage.Change{
@@ -164,5 +167,6 @@ func (m *Manager) detachLocally(ctx context.Context, target writerID) error {
 	if err != nil {
 		return fmt.Errorf("%w: %s", errNoWriter, err.Error())
 	}
+	m.pruneDevices()
 	return waitForClose(ctx, attachment.removed)
 }

@@ -75,11 +75,17 @@ func (a *localAttachment) exportWriter(needsDevice bool) (Attachment, error) {
 	return Attachment{ExportInfo: info, ID: export.Attachment, Node: a.node, Epoch: a.epoch}, nil
 }
 
+func (a *localAttachment) getExport() Export {
+	a.exportMutex.Lock()
+	defer a.exportMutex.Unlock()
+	return a.export
+}
+
 func (a *localAttachment) unexportWriter() {
 	a.exportMutex.Lock()
 	defer a.exportMutex.Unlock()
 	if !a.isUnexported {
 		a.isUnexported = true
-		a.exporter.Unexport(a.export.Attachment)
+		a.exporter.Unexport(a.export)
 	}
 }

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -25,6 +26,8 @@ var (
 	ErrHeld               = transport.NewError(0x050a, "history is on hold")
 	ErrShortensRetention  = transport.NewError(0x050b, "only an administrator can shorten retention")
 	ErrPoolFull           = transport.NewError(0x050c, "block pool is full")
+	ErrDeviceInUse        = transport.NewError(0x0520, "block device is in use")
+	ErrDeviceUnavailable  = transport.NewError(0x0521, "cannot provide a block device")
 
 	errNoWriter = transport.NewError(0x0510, "node does not run the writer")
 )
@@ -45,6 +48,11 @@ func ignoreFullPool(err error) error {
 		return nil
 	}
 	return err
+}
+
+// IsBackendStopped reports whether a Backend failed a request with err only because it was closed or fenced.
+func IsBackendStopped(err error) bool {
+	return isFenced(err) || errors.Is(err, datapath.ErrClosed) || errors.Is(err, context.Canceled)
 }
 
 // isFenced reports whether err means that the volume has a newer epoch or no record.

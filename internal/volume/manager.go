@@ -139,6 +139,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return m.watchViews(groupContext) })
 	group.Go(func() error { return newMaintainer(m).run(groupContext) })
+	m.startTask(m.pruneDevices)
 	m.startTask(func() { m.destage.Run(m.ctx) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err

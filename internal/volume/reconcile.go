@@ -57,7 +57,10 @@ func (m *Manager) observeAttachments(attached []catalog.AttachedVolume) {
 }
 
 func (m *Manager) reconcileInBackground(volumeID id.Volume) {
-	_, err := m.reconcileAttachment(m.ctx, volumeID)
+	attachment, err := m.reconcileAttachment(m.ctx, volumeID)
+	if attachment == nil {
+		m.pruneDevices()
+	}
 	m.logFailure(m.ctx, err, "cannot resume attachment", "volume_id", volumeID)
 }
 
@@ -119,7 +122,7 @@ func (m *Manager) claimVolume(ctx context.Context, volume catalog.Volume, mutate
 	attachment := &localAttachment{
 		node: m.config.Self, epoch: taken.volume.Epoch, exporter: m.config.Exporter, cancel: cancel,
 		predecessorStopped: make(chan struct{}), attempted: make(chan struct{}), stopped: make(chan struct{}), removed: make(chan struct{}),
-		export: Export{Attachment: taken.volume.Attachment.ID, Name: volume.Name, Device: taken.volume.Attachment.Device},
+		export: Export{Volume: volume.ID, Attachment: taken.volume.Attachment.ID, Name: volume.Name, Device: taken.volume.Attachment.Device},
 	}
 	predecessor := m.attachments[volume.ID]
 	m.attachments[volume.ID] = attachment
@@ -192,6 +195,7 @@ func (m *Manager) removeAttachment(volumeID id.Volume, attachment *localAttachme
 	}
 	m.mutex.Unlock()
 	close(attachment.removed)
+	m.pruneDevices()
 	if retry.Sleep(m.ctx, writerRestartDelay) == nil {
 		m.startTask(func() { m.reconcileInBackground(volumeID) })
 	}

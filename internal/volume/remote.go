@@ -29,6 +29,8 @@ var (
 	maintainMethod  = transport.Method{Code: 0x0506, Lane: transport.LaneRead, Name: "volume.maintain"}
 	attachAtMethod  = transport.Method{Code: 0x0507, Lane: transport.LaneRead, Name: "volume.attach-at"}
 	syncViewsMethod = transport.Method{Code: 0x0508, Lane: transport.LaneRead, Name: "volume.sync-views"}
+
+	checkDeviceMethod = transport.Method{Code: 0x0520, Lane: transport.LaneRead, Name: "volume.check-device"}
 )
 
 // empty is the request or response of a method that has none.
@@ -41,6 +43,7 @@ func (m *Manager) registerHandlers() {
 	handleCommand(m, surrenderMethod, m.surrenderLease)
 	handleCommand(m, flushMethod, m.flushWriter)
 	handleCommand(m, maintainMethod, m.flushVolume)
+	handleCommand(m, checkDeviceMethod, m.checkDeviceUnused)
 	handleQuery(m, attachAtMethod, m.attachViewLocally)
 	handleCommand(m, syncViewsMethod, func(ctx context.Context, _ empty) error { return m.syncViews(ctx) })
 }

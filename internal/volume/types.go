@@ -28,13 +28,19 @@ type Backend interface {
 // Exporter makes a Backend reachable for clients on this node.
 type Exporter interface {
 	Export(Export, Backend) (ExportInfo, error)
-	// Unexport ends an attachment for good. The Manager does not call it on Close,
-	// because attachments survive a restart of the node.
-	Unexport(id.Attachment)
+	// Unexport stops serving a Backend. The requests of a block device then wait for the next
+	// Export or for PruneDevices. The Manager does not call it on Close.
+	Unexport(Export)
+	// FindDeviceUser describes what uses the block device of an export. It returns "" if nothing does.
+	FindDeviceUser(context.Context, Export) (string, error)
+	// PruneDevices removes the block devices that are not exported and whose attachment has
+	// ended, including those of an earlier process.
+	PruneDevices(hasEnded func(id.Volume, id.Attachment) (bool, error)) error
 }
 
 // Export describes an attachment to the Exporter.
 type Export struct {
+	Volume     id.Volume
 	Attachment id.Attachment
 	Name       string
 	Device     bool

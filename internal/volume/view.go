@@ -30,18 +30,27 @@ func (r viewRecord) getKey() string {
 	return getViewPrefix(r.Attachment.Node) + r.Attachment.ID.String()
 }
 
+func (r viewRecord) getExport() Export {
+	return Export{Volume: r.Volume, Attachment: r.Attachment.ID, Name: r.Name, Device: r.Device}
+}
+
 func getViewPrefix(node id.Node) string { return string(node) + "/" }
 
 // viewSet holds the read-only attachments of this node.
 type viewSet struct {
 	records *catalog.Collection[viewRecord]
-	// lock guards isExported, and makes an export and the write of its record one step.
-	lock       *semaphore.Weighted
-	isExported map[id.Attachment]bool
+	// lock guards exports, and makes an export and the write of its record one step.
+	lock    *semaphore.Weighted
+	exports map[id.Attachment]exportedView
+}
+
+type exportedView struct {
+	export Export
+	info   ExportInfo
 }
 
 func newViewSet(c *catalog.Catalog) viewSet {
-	return viewSet{records: catalog.NewCollection[viewRecord](c, "volume-view"), lock: semaphore.NewWeighted(1), isExported: map[id.Attachment]bool{}}
+	return viewSet{records: catalog.NewCollection[viewRecord](c, "volume-view"), lock: semaphore.NewWeighted(1), exports: map[id.Attachment]exportedView{}}
 }
 
 // AttachAt exports a read-only view of an instant, beside the volume's writer. The view
@@ -69,7 +78,9 @@ func (m *Manager) attachViewLocally(ctx context.Context, request AttachAtRequest
 		return Attachment{}, err
 	}
 	for _, record := range existing {
-		if record.Attachment.Time == state.time && record.Device == request.Device && m.views.isExported[record.Attachment.ID] {
+		exported, isExported := m.views.exports[record.Attachment.ID]
+		if record.Attachment.Time == state.time && record.Device == request.Device && isExported {
+			record.Attachment.ExportInfo = exported.info
 			return record.Attachment, nil
 		}
 	}
@@ -80,15 +91,18 @@ func (m *Manager) attachViewLocally(ctx context.Context, request AttachAtRequest
 		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Time: state.time},
 		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: pin.ID, IsNewest: state.isNewest,
 	}
-	if record.Attachment.ExportInfo, err = m.exportView(ctx, record, state); err != nil {
+	info, err := m.exportView(ctx, record, state)
+	if err != nil {
 		return Attachment{}, err
 	}
+	record.Attachment.URI = info.URI // The device is not recorded, because it changes with a reboot.
 	// The export exists, so the record must be written even if the caller leaves.
 	_, err = m.config.Catalog.Transact(m.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkNotDeleted),
 		catalog.AddPin(pin), m.views.records.PutRecord(record.getKey(), record))
 	if err != nil {
-		m.unexportView(record.Attachment.ID)
+		m.unexportView(record.getExport())
 	}
+	record.Attachment.ExportInfo = info
 	return record.Attachment, err
 }
 
@@ -110,6 +124,9 @@ func (m *Manager) ListViews(ctx context.Context, name string) ([]Attachment, err
 func (m *Manager) DetachView(ctx context.Context, name string, view id.Attachment) error {
 	volume, err := m.getVolume(ctx, name)
 	if err != nil {
+		return err
+	}
+	if err := m.checkViewsUnused(ctx, volume.ID, view); err != nil {
 		return err
 	}
 	return m.removeViews(ctx, volume.ID, view)
@@ -161,15 +178,15 @@ func (m *Manager) syncViews(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	removed := maps.Clone(m.views.isExported)
+	removed := maps.Clone(m.views.exports)
 	for _, record := range records {
 		delete(removed, record.Attachment.ID)
-		if !m.views.isExported[record.Attachment.ID] {
+		if _, isExported := m.views.exports[record.Attachment.ID]; !isExported {
 			err = errors.Join(err, m.resumeView(ctx, record))
 		}
 	}
-	for view := range removed {
-		m.unexportView(view)
+	for _, view := range removed {
+		m.unexportView(view.export)
 	}
 	return err
 }
@@ -189,17 +206,18 @@ func (m *Manager) exportView(ctx context.Context, record viewRecord, state pinne
 		return ExportInfo{}, err
 	}
 	backend := datapath.NewPastView(m.ctx, tail.Image{View: view, Reader: m.destage.OpenReader(state.pin.Imports)})
-	info, err := m.config.Exporter.Export(Export{Attachment: record.Attachment.ID, Name: record.Name, Device: record.Device}, backend)
+	info, err := m.config.Exporter.Export(record.getExport(), backend)
 	if err != nil {
-		m.unexportView(record.Attachment.ID)
+		m.unexportView(record.getExport())
 		return ExportInfo{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, m.config.Self, err)
 	}
-	m.views.isExported[record.Attachment.ID] = true
+	m.views.exports[record.Attachment.ID] = exportedView{export: record.getExport(), info: info}
 	return info, nil
 }
 
 // unexportView requires m.views.lock.
-func (m *Manager) unexportView(view id.Attachment) {
+func (m *Manager) unexportView(view Export) {
 	m.config.Exporter.Unexport(view)
-	delete(m.views.isExported, view)
+	delete(m.views.exports, view.Attachment)
+	m.pruneDevices()
 }

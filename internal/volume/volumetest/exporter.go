@@ -1,6 +1,7 @@
 package volumetest
 
 import (
+	"context"
 	"sync"
 
 	"github.com/varve-storage/varve/internal/id"
@@ -30,11 +31,17 @@ func (e *Exporter) Export(export volume.Export, backend volume.Backend) (volume.
 }
 
 // Unexport implements volume.Exporter.
-func (e *Exporter) Unexport(attachment id.Attachment) {
+func (e *Exporter) Unexport(export volume.Export) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delete(e.backends, attachment)
+	delete(e.backends, export.Attachment)
 }
+
+// FindDeviceUser implements volume.Exporter. Its devices are only names, which nothing can use.
+func (e *Exporter) FindDeviceUser(context.Context, volume.Export) (string, error) { return "", nil }
+
+// PruneDevices implements volume.Exporter.
+func (e *Exporter) PruneDevices(func(id.Volume, id.Attachment) (bool, error)) error { return nil }
 
 // GetBackend returns nil if attachment is not exported.
 func (e *Exporter) GetBackend(attachment id.Attachment) volume.Backend {

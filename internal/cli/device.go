@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/varve-storage/varve/internal/device/holder"
+	"github.com/varve-storage/varve/internal/device/kernel"
+)
+
+func newDeviceCommand(app *application) *cobra.Command {
+	command := &cobra.Command{Use: "device", Short: "Run the processes that support block devices"}
+	command.AddCommand(newDeviceHoldCommand(), &cobra.Command{
+		Use:    "control",
+		Short:  "Configure one block device for the parent node process",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return kernel.RunControl(command.InOrStdin(), app.stdout)
+		},
+	})
+	return command
+}
+
+func newDeviceHoldCommand() *cobra.Command {
+	var socketPath string
+	var exitWhenEmpty bool
+	command := &cobra.Command{
+		Use:   "hold --socket PATH",
+		Short: "Keep a node's loop devices connected while the node restarts",
+		Long: `Keep a node's loop devices connected while the node restarts. A kernel with the nbd
+module needs no holder, and elsewhere a node starts its own. Run this command in a separate
+container if a restart of the node ends all processes in the node's container.`,
+		Example: "  varve device hold --socket /run/varve-devices/holder.sock\n  varve node run --device-holder /run/varve-devices/holder.sock ...",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return holder.Run(command.Context(), socketPath, exitWhenEmpty)
+		},
+	}
+	command.Flags().StringVar(&socketPath, "socket", "", "`PATH` of the Unix socket that the node's --device-holder names")
+	command.Flags().BoolVar(&exitWhenEmpty, "exit-when-empty", false, "exit when the node stops and has no devices")
+	requireFlags(command, "socket")
+	return command
+}

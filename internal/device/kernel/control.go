@@ -1,0 +1,134 @@
+package kernel
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// inheritedDescriptor is the first element of exec.Cmd.ExtraFiles in the child.
+const inheritedDescriptor = 3
+
+type operation string
+
+const (
+	operationCreate    operation = "create"
+	operationReconnect operation = "reconnect"
+	operationResize    operation = "resize"
+	operationFindUser  operation = "inspect"
+	operationRemove    operation = "remove"
+)
+
+// controlRequest is the input of the child process, which is always the same binary as its parent.
+type controlRequest struct {
+	Device
+	Operation operation
+	SizeBytes uint64
+	ReadOnly  bool
+}
+
+// Create makes the device. source is a connected socket for DriverNBD, and for DriverLoop
+// a directory that has a file named after the label. Its server must be running.
+func (d Device) Create(ctx context.Context, source *os.File, sizeBytes uint64, readOnly bool) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationCreate, SizeBytes: sizeBytes, ReadOnly: readOnly}, source)
+	return err
+}
+
+// Reconnect offers socket to an NBD device. The kernel takes it only once it has seen the old one close.
+func (d Device) Reconnect(ctx context.Context, socket *os.File) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect}, socket)
+	return err
+}
+
+// Resize sets the size of the device, which may be in use.
+func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
+	if d.readAttribute("size") == strconv.FormatUint(sizeBytes/sectorSize, 10) {
+		return nil
+	}
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationResize, SizeBytes: sizeBytes})
+	return err
+}
+
+// FindUser describes what uses the device. If nothing does, it writes back the device's page cache and returns "".
+func (d Device) FindUser(ctx context.Context) (string, error) {
+	return runChild(ctx, controlRequest{Device: d, Operation: operationFindUser})
+}
+
+// Remove disconnects the device, if it exists. Its name stays taken while it is open.
+// The FUSE connection of a loop device must have been closed, and DeleteLoopNode follows.
+func (d Device) Remove(ctx context.Context) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationRemove})
+	return err
+}
+
+// NewSelfCommand returns a command that runs the binary of this process, even after an upgrade replaced its file.
+func NewSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
+	command.Args[0], command.Dir = os.Args[0], "/"
+	return command
+}
+
+// runChild does not wait for the child after ctx ends, because the child may wait for the next server.
+func runChild(ctx context.Context, request controlRequest, files ...*os.File) (string, error) {
+	input, err := json.Marshal(request)
+	if err != nil {
+		return "", err
+	}
+	var stdout, stderr strings.Builder
+	command := NewSelfCommand(ctx, "device", "control")
+	command.Stdin, command.Stdout, command.Stderr, command.ExtraFiles = bytes.NewReader(input), &stdout, &stderr, files
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	started, exited := make(chan error), make(chan error, 1)
+	go func() {
+		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
+		defer runtime.UnlockOSThread()
+		started <- command.Start()
+		exited <- command.Wait()
+	}()
+	if err = <-started; err == nil {
+		select {
+		case err = <-exited:
+		case <-ctx.Done():
+			return "", context.Cause(ctx)
+		}
+	}
+	if err == nil {
+		return stdout.String(), nil
+	}
+	if stderr.Len() > 0 {
+		err = errors.New(strings.TrimSpace(strings.TrimPrefix(stderr.String(), "varve:")))
+	}
+	return "", fmt.Errorf("%s %s: %w", request.Operation, request.GetPath(), err)
+}
+
+// RunControl is the child process. The binary must call it for the arguments "device control".
+func RunControl(stdin io.Reader, stdout io.Writer) error {
+	var request controlRequest
+	if err := json.NewDecoder(stdin).Decode(&request); err != nil {
+		return fmt.Errorf("decode the request: %w", err)
+	}
+	isMissing := request.Operation != operationCreate && !request.Exists()
+	switch {
+	case isMissing && (request.Operation == operationRemove || request.Operation == operationFindUser):
+		return nil
+	case isMissing:
+		return fmt.Errorf("device has label %q, expected %q", request.readLabel(), request.Label)
+	case request.Operation == operationFindUser:
+		user, err := findUser(request.GetPath())
+		fmt.Fprint(stdout, user)
+		return err
+	case request.Driver == DriverNBD:
+		return controlNBD(request)
+	default:
+		return controlLoop(request)
+	}
+}

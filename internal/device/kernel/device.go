@@ -1,0 +1,131 @@
+// Package kernel creates, finds and removes NBD and loop devices.
+//
+// Invariants:
+//   - The kernel stores each device's label, and nothing else records which devices exist.
+//     A device is changed only while it has the expected label.
+//   - A system call that can wait for a device's I/O runs in a child process. A server that was
+//     killed during such a call could never exit, because it would wait for its own reply.
+package kernel
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	sysfsDirectory = "/sys/block"
+	sectorSize     = 512
+	// Device indexes lie above those that other programs use, and fit a minor number with 63 partitions.
+	firstIndex = 1000
+	indexCount = 15000
+)
+
+// Driver is the prefix of a device's name.
+type Driver string
+
+// The supported drivers.
+const (
+	DriverNBD  Driver = "nbd"
+	DriverLoop Driver = "loop"
+)
+
+var labelAttributes = map[Driver]string{DriverNBD: "backend", DriverLoop: "loop/backing_file"}
+
+// Device identifies a block device.
+type Device struct {
+	Driver Driver
+	Index  uint32
+	// Label is the backend identifier of an NBD device, or the name of a loop device's file.
+	Label string
+}
+
+// GetName returns a name such as "nbd1000".
+func (d Device) GetName() string { return fmt.Sprintf("%s%d", d.Driver, d.Index) }
+
+// GetPath returns the path of the device node.
+func (d Device) GetPath() string { return "/dev/" + d.GetName() }
+
+// Exists reports whether the kernel has a device with this name and label.
+func (d Device) Exists() bool { return d.readLabel() == d.Label }
+
+func (d Device) readLabel() string {
+	return strings.TrimPrefix(d.readAttribute(labelAttributes[d.Driver]), "/")
+}
+
+// readAttribute returns "" for a missing attribute.
+func (d Device) readAttribute(name string) string {
+	content, _ := os.ReadFile(filepath.Join(sysfsDirectory, d.GetName(), name))
+	return strings.TrimSpace(string(content))
+}
+
+// tuneQueue sets an attribute that affects only speed, so it accepts a container's read-only sysfs.
+func (d Device) tuneQueue(name, value string) error {
+	err := os.WriteFile(filepath.Join(sysfsDirectory, d.GetName(), "queue", name), []byte(value), 0)
+	if errors.Is(err, unix.EROFS) {
+		return nil
+	}
+	return err
+}
+
+// ListDevices returns the devices whose label starts with labelPrefix, which must not be empty.
+func ListDevices(labelPrefix string) ([]Device, error) {
+	entries, err := os.ReadDir(sysfsDirectory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	var devices []Device
+	for _, entry := range entries {
+		for driver := range labelAttributes {
+			device := Device{Driver: driver}
+			if _, err := fmt.Sscanf(entry.Name(), string(driver)+"%d", &device.Index); err != nil {
+				continue
+			}
+			if device.Label = device.readLabel(); strings.HasPrefix(device.Label, labelPrefix) {
+				devices = append(devices, device)
+			}
+		}
+	}
+	return devices, err
+}
+
+// AllocateDevice selects the name of a new device. All processes count in the file counterPath,
+// so a name returns only after indexCount other devices. A new counter starts at a random
+// index, so that a name from before a reboot is unlikely to exist.
+func AllocateDevice(counterPath string, driver Driver, label string) (_ Device, err error) {
+	if err := os.MkdirAll(filepath.Dir(counterPath), 0o700); err != nil {
+		return Device{}, err
+	}
+	file, err := os.OpenFile(counterPath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return Device{}, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	lockErr := unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	content, readErr := io.ReadAll(file)
+	if err := cmp.Or(lockErr, readErr); err != nil {
+		return Device{}, fmt.Errorf("read %s: %w", counterPath, err)
+	}
+	counter, err := strconv.ParseUint(string(content), 10, 64)
+	if err != nil {
+		counter = rand.Uint64N(indexCount)
+	}
+	for range indexCount {
+		counter++
+		device := Device{Driver: driver, Index: firstIndex + uint32(counter%indexCount), Label: label}
+		if _, err := os.Lstat(filepath.Join(sysfsDirectory, device.GetName())); err != nil {
+			content = strconv.AppendUint(nil, counter, 10)
+			_, err := file.WriteAt(content, 0)
+			return device, cmp.Or(err, file.Truncate(int64(len(content))))
+		}
+	}
+	return Device{}, fmt.Errorf("all %d %s device names are in use", indexCount, driver)
+}

@@ -1,0 +1,126 @@
+package kernel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+
+	"github.com/mdlayher/genetlink"
+	"github.com/mdlayher/netlink"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+// Values from include/uapi/linux/nbd-netlink.h and nbd.h.
+const (
+	nbdFamilyName = "nbd"
+
+	nbdCommandConnect     = 1
+	nbdCommandDisconnect  = 2
+	nbdCommandReconfigure = 3
+
+	nbdAttributeIndex                 = 1
+	nbdAttributeSizeBytes             = 2
+	nbdAttributeBlockSizeBytes        = 3
+	nbdAttributeTimeout               = 4
+	nbdAttributeServerFlags           = 5
+	nbdAttributeClientFlags           = 6
+	nbdAttributeSockets               = 7
+	nbdAttributeDeadConnectionTimeout = 8
+	nbdAttributeBackendIdentifier     = 10
+	nbdSocketItem                     = 1
+	nbdSocketDescriptor               = 1
+
+	nbdFlagHasFlags        = 1 << 0
+	nbdFlagReadOnly        = 1 << 1
+	nbdFlagSendTrim        = 1 << 5
+	nbdFlagSendWriteZeroes = 1 << 6
+
+	nbdClientFlagDestroyOnDisconnect = 1 << 0
+)
+
+const (
+	// deadConnectionTimeoutSeconds is how long requests wait for a new socket: in effect without limit.
+	deadConnectionTimeoutSeconds = 10 * 365 * 24 * 60 * 60
+	// resendIntervalMilliseconds is the block layer's request timer, 30 s by default. Because the
+	// driver's own timeout is 0, its expiry fails nothing: it only resends the requests of a replaced socket.
+	resendIntervalMilliseconds = "2000"
+)
+
+// SelectDriver returns DriverNBD if the kernel has it or can load it, and otherwise DriverLoop.
+func SelectDriver(ctx context.Context) Driver {
+	hasNBD := func() bool { return useNBDFamily(func(*genetlink.Conn, genetlink.Family) error { return nil }) == nil }
+	if hasNBD() || exec.CommandContext(ctx, "modprobe", "nbd").Run() == nil && hasNBD() {
+		return DriverNBD
+	}
+	return DriverLoop
+}
+
+func useNBDFamily(use func(*genetlink.Conn, genetlink.Family) error) error {
+	connection, err := genetlink.Dial(nil)
+	if err != nil {
+		return err
+	}
+	family, err := connection.GetFamily(nbdFamilyName)
+	if err == nil {
+		err = use(connection, family)
+	}
+	return errors.Join(err, connection.Close())
+}
+
+func controlNBD(request controlRequest) error {
+	attributes := netlink.NewAttributeEncoder()
+	attributes.Uint32(nbdAttributeIndex, request.Index)
+	attributes.String(nbdAttributeBackendIdentifier, request.Label)
+	switch request.Operation {
+	case operationCreate:
+		// Every acknowledged write is durable, so the kernel is not asked for flush or FUA.
+		flags := uint64(nbdFlagHasFlags | nbdFlagSendTrim | nbdFlagSendWriteZeroes)
+		if request.ReadOnly {
+			flags = nbdFlagHasFlags | nbdFlagReadOnly
+		}
+		attributes.Uint64(nbdAttributeServerFlags, flags)
+		attributes.Uint64(nbdAttributeClientFlags, nbdClientFlagDestroyOnDisconnect)
+		attributes.Uint64(nbdAttributeSizeBytes, request.SizeBytes)
+		attributes.Uint64(nbdAttributeBlockSizeBytes, block.Size)
+		attributes.Uint64(nbdAttributeTimeout, 0)
+		attributes.Uint64(nbdAttributeDeadConnectionTimeout, deadConnectionTimeoutSeconds)
+		return passSocket(request.Device, nbdCommandConnect, attributes)
+	case operationReconnect:
+		return passSocket(request.Device, nbdCommandReconfigure, attributes)
+	case operationResize:
+		attributes.Uint64(nbdAttributeSizeBytes, request.SizeBytes)
+		return sendNBDCommand(nbdCommandReconfigure, attributes)
+	case operationRemove:
+		return sendNBDCommand(nbdCommandDisconnect, attributes)
+	default:
+		return fmt.Errorf("an NBD device has no operation %q", request.Operation)
+	}
+}
+
+func passSocket(device Device, command uint8, attributes *netlink.AttributeEncoder) error {
+	attributes.Nested(nbdAttributeSockets, func(sockets *netlink.AttributeEncoder) error {
+		sockets.Nested(nbdSocketItem, func(item *netlink.AttributeEncoder) error {
+			item.Uint32(nbdSocketDescriptor, inheritedDescriptor)
+			return nil
+		})
+		return nil
+	})
+	if err := sendNBDCommand(command, attributes); err != nil {
+		return err
+	}
+	return device.tuneQueue("io_timeout", resendIntervalMilliseconds)
+}
+
+func sendNBDCommand(command uint8, attributes *netlink.AttributeEncoder) error {
+	data, err := attributes.Encode()
+	if err != nil {
+		return err
+	}
+	return useNBDFamily(func(connection *genetlink.Conn, family genetlink.Family) error {
+		message := genetlink.Message{Header: genetlink.Header{Command: command, Version: family.Version}, Data: data}
+		_, err := connection.Execute(message, family.ID, netlink.Request|netlink.Acknowledge)
+		return err
+	})
+}

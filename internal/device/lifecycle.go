@@ -1,0 +1,137 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/varve-storage/varve/internal/device/holder"
+	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+// keyFormat follows the prefix in a device's label.
+const keyFormat = "%016x-%016x"
+
+// getLabelPrefix includes the version of the label's format.
+func (s *Set) getLabelPrefix() string { return "varve1-" + s.ownerID + "-" }
+
+func (e *entry) hasDevice() bool { return e.device != kernel.Device{} }
+
+func (e *entry) stopSession() {
+	if e.session != nil {
+		e.session.stop()
+		e.session = nil
+	}
+}
+
+// loadEntries matches the kernel's devices with the holder's FUSE connections, and removes
+// those that lack their counterpart. It requires s.mutex.
+func (s *Set) loadEntries() error {
+	devices, err := kernel.ListDevices(s.getLabelPrefix())
+	if err == nil && s.connections == nil {
+		err = retry.UntilSuccess(s.ctx, func() (err error) {
+			if s.connections, err = holder.Open(s.ctx, s.getHolderConfig()); err != nil {
+				s.config.Logger.Warn("cannot recover FUSE connections; retrying", "error", err)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range s.connections.ListNames() {
+		if !slices.ContainsFunc(devices, func(device kernel.Device) bool { return device.GetName() == name }) {
+			s.connections.Remove(name)
+		}
+	}
+	entries := map[Key]*entry{}
+	for _, device := range devices {
+		var key Key
+		if _, err := fmt.Sscanf(device.Label, s.getLabelPrefix()+keyFormat, (*uint64)(&key.Volume), (*uint64)(&key.Attachment)); err != nil {
+			return fmt.Errorf("parse label %q of %s: %w", device.Label, device.GetPath(), err)
+		}
+		e := &entry{device: device}
+		if _, isConnected := s.connections.Get(device.GetName()); isConnected || device.Driver == kernel.DriverNBD {
+			entries[key] = e
+			continue
+		}
+		s.config.Logger.Error("block device has failed, because the node and its holder both exited", "device", device.GetPath())
+		if err := s.removeDevice(e); err != nil {
+			return err
+		}
+	}
+	s.entries = entries
+	return nil
+}
+
+func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
+	label := s.getLabelPrefix() + fmt.Sprintf(keyFormat, uint64(key.Volume), uint64(key.Attachment))
+	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.SelectDriver(s.ctx), label)
+	if err != nil {
+		return err
+	}
+	e.device, e.session = device, s.newSession(device, backend)
+	if device.Driver == kernel.DriverNBD {
+		err = e.session.createNBDDevice()
+	} else {
+		err = e.session.createLoopDevice(s.connections)
+	}
+	if err != nil {
+		if err := s.removeDevice(e); err != nil {
+			s.config.Logger.Warn("cannot remove an incomplete block device", "error", err)
+		}
+	}
+	return err
+}
+
+func (s *Set) resumeDevice(e *entry, backend nbd.Backend) error {
+	if e.session == nil || e.session.Backend != backend {
+		e.stopSession()
+		e.session = s.newSession(e.device, backend)
+		if connection, isLoop := s.connections.Get(e.device.GetName()); !isLoop {
+			e.session.reconnectNBDDevice()
+		} else if err := e.session.startFUSEServer(connection); err != nil {
+			e.stopSession()
+			return err
+		}
+	}
+	return e.device.Resize(e.session.ctx, backend.GetSize())
+}
+
+func (s *Set) removeDevice(e *entry) error {
+	if !e.hasDevice() {
+		return nil
+	}
+	device := e.device
+	e.stopSession()
+	s.connections.Remove(device.GetName())
+	if err := device.Remove(s.ctx); err != nil {
+		return err
+	}
+	e.device = kernel.Device{}
+	if device.Driver == kernel.DriverNBD {
+		return nil
+	}
+	if err := device.DeleteLoopNode(); !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	// The device is still open. If this process exits first, an unbound loop device remains.
+	go func() { _ = retry.UntilSuccess(s.ctx, device.DeleteLoopNode) }()
+	return nil
+}
+
+// startHolder starts a process that no signal to this one's process group or terminal reaches.
+func startHolder(socketPath string) error {
+	command := kernel.NewSelfCommand(context.Background(), "device", "hold", "--socket", socketPath, "--exit-when-empty")
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	go func() { _ = command.Wait() }() // The holder.Store notices an exit through its socket.
+	return nil
+}

@@ -1,0 +1,168 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/device/fusefile"
+	"github.com/varve-storage/varve/internal/device/holder"
+	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+// session serves one device from one backend. It wraps the backend, so that it can close
+// its server before the error of a stopped backend reaches the kernel.
+type session struct {
+	nbd.Backend
+	config Config
+	device kernel.Device
+	logger *slog.Logger
+	ctx    context.Context // canceled by stop
+	cancel context.CancelFunc
+
+	mutex  sync.Mutex
+	server io.Closer
+}
+
+func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
+	ctx, cancel := context.WithCancel(s.ctx)
+	return &session{Backend: backend, config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel}
+}
+
+// stop leaves the requests in flight unanswered.
+func (s *session) stop() {
+	s.cancel()
+	s.replaceServer(nil)
+}
+
+// replaceServer closes the present server, and also next if the session has stopped.
+func (s *session) replaceServer(next io.Closer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A server's descriptor is released whatever Close returns.
+	if s.server != nil {
+		_ = s.server.Close()
+	}
+	if s.server = next; next != nil && s.ctx.Err() != nil {
+		_ = next.Close()
+	}
+}
+
+func (s *session) checkResult(err error) error {
+	if err != nil && s.config.IsBackendStopped(err) {
+		s.stop()
+	}
+	return err
+}
+
+// StartWrite implements nbd.Backend.
+func (s *session) StartWrite(offset block.Offset, data []byte, done func(error)) {
+	s.Backend.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
+}
+
+// StartZero implements nbd.Backend.
+func (s *session) StartZero(offset block.Offset, length uint64, done func(error)) {
+	s.Backend.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
+}
+
+// Read implements nbd.Backend.
+func (s *session) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+	err := s.Backend.Read(ctx, offset, buffer)
+	if ctx.Err() != nil { // The connection has ended, which says nothing about the backend.
+		return err
+	}
+	return s.checkResult(err)
+}
+
+func (s *session) createLoopDevice(connections *holder.Store) (err error) {
+	connection, root, err := fusefile.Mount()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, root.Close()) }()
+	if err := connections.Add(s.device.GetName(), connection); err != nil {
+		return err
+	}
+	if err := s.startFUSEServer(connection); err != nil {
+		return err
+	}
+	return s.createKernelDevice(s.ctx, root)
+}
+
+func (s *session) createKernelDevice(ctx context.Context, source *os.File) error {
+	return s.device.Create(ctx, source, s.GetSize(), s.IsReadOnly())
+}
+
+func (s *session) startFUSEServer(connection int) error {
+	server, err := fusefile.NewServer(connection, s.logger)
+	if err != nil {
+		return err
+	}
+	s.replaceServer(server)
+	go server.Serve(s)
+	return nil
+}
+
+func (s *session) createNBDDevice() error { return s.connectNBDDevice(s.createKernelDevice) }
+
+// reconnectNBDDevice returns once the kernel was offered a socket, the device is gone, or the session has stopped.
+func (s *session) reconnectNBDDevice() {
+	_ = retry.UntilSuccess(s.ctx, func() error {
+		if s.ctx.Err() != nil || !s.device.Exists() {
+			return nil
+		}
+		err := s.connectNBDDevice(s.device.Reconnect)
+		if err != nil && s.ctx.Err() == nil {
+			s.logger.Warn("cannot reconnect the block device; retrying", "error", err)
+		}
+		return err
+	})
+}
+
+// connectNBDDevice serves one end of a socket pair, and gives the other to passSocket. The next
+// connection starts only after this one has ended, so no stale write can overtake a resent one.
+func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) error) error {
+	serverSocket, kernelSocket, err := createSocketPair()
+	if err != nil {
+		return err
+	}
+	server := nbd.NewServer(s, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, SkipHandshake: true})
+	s.replaceServer(server)
+	var serving sync.WaitGroup
+	serving.Go(func() { server.ServeConnection(serverSocket) })
+	if err := errors.Join(passSocket(s.ctx, kernelSocket), kernelSocket.Close()); err != nil {
+		s.replaceServer(nil)
+		if s.ctx.Err() == nil {
+			serving.Wait()
+		}
+		return err
+	}
+	go func() {
+		serving.Wait()
+		s.reconnectNBDDevice()
+	}()
+	return nil
+}
+
+func createSocketPair() (net.Conn, *os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	first, second := os.NewFile(uintptr(pair[0]), "NBD server socket"), os.NewFile(uintptr(pair[1]), "NBD kernel socket")
+	defer func() { _ = first.Close() }() // FileConn duplicates it.
+	connection, err := net.FileConn(first)
+	if err != nil {
+		return nil, nil, errors.Join(err, second.Close())
+	}
+	return connection, second, nil
+}

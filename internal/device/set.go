@@ -1,0 +1,208 @@
+// Package device presents attachments as Linux block devices: through the kernel's NBD
+// driver if there is one, and otherwise as a loop device on a FUSE file.
+//
+// Invariants:
+//   - A device belongs to one attachment for its whole life, and outlives the node process.
+//   - While a device has no backend, its requests wait. The next backend receives all
+//     that were not answered. Only the removal of the device fails them.
+//   - The path of a device is reported only after the kernel confirmed its label.
+package device
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"sync"
+
+	"github.com/varve-storage/varve/internal/device/holder"
+	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/nbd"
+)
+
+// stateDirectory is shared by all nodes of a machine, as device names are. Like the devices, it ends with a reboot.
+const stateDirectory = "/run/varve-devices"
+
+// Config configures a Set.
+type Config struct {
+	// Owner names the node among all that ever run on this machine.
+	Owner string
+	// HolderSocket is the socket of a holder that a service manager runs. If it is empty, the Set starts its own.
+	HolderSocket string
+	// IsBackendStopped reports whether a request that failed with err should wait for the next backend.
+	IsBackendStopped func(err error) bool
+	Metrics          *nbd.Metrics
+	Logger           *slog.Logger
+}
+
+// Key identifies the attachment of a device.
+type Key struct {
+	Volume     id.Volume
+	Attachment id.Attachment
+}
+
+// Set holds the devices of one node. It is safe for concurrent use.
+type Set struct {
+	config  Config
+	ownerID string
+	ctx     context.Context // canceled by Close
+	cancel  context.CancelFunc
+
+	mutex sync.Mutex
+	// entries and connections are nil until loadEntries has succeeded.
+	entries map[Key]*entry
+	// connections holds the FUSE connection of each loop device, by device name.
+	connections *holder.Store
+}
+
+// entry is the state of one Key. Its mutex is held during slow operations, and precedes Set.mutex.
+type entry struct {
+	// isAttached is true from Attach to Suspend. Set.mutex guards it.
+	isAttached bool
+
+	mutex   sync.Mutex
+	device  kernel.Device // zero if there is none
+	session *session      // nil while requests wait
+}
+
+// NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
+func NewSet(config Config) *Set {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Set{config: config, ownerID: fmt.Sprintf("%.8x", sha256.Sum256([]byte(config.Owner)))}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Attach serves the device of key from backend, with the backend's present size, and returns
+// its path. It creates the device if there is none.
+func (s *Set) Attach(key Key, backend nbd.Backend) (path string, err error) {
+	var e *entry
+	if err := s.useEntries(func() {
+		e = cmp.Or(s.entries[key], new(entry))
+		s.entries[key], e.isAttached = e, true
+	}); err != nil {
+		return "", err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return "", err
+	}
+	if e.hasDevice() && !e.device.Exists() {
+		if err := s.removeDevice(e); err != nil {
+			return "", err
+		}
+	}
+	if e.hasDevice() {
+		err = s.resumeDevice(e, backend)
+	} else if err = s.createDevice(e, key, backend); errors.Is(err, fs.ErrPermission) {
+		err = fmt.Errorf("%w; run the node as root, or attach without --device", err)
+	}
+	if err != nil {
+		return "", err
+	}
+	return e.device.GetPath(), nil
+}
+
+// Suspend makes the requests of a device wait for the next Attach.
+func (s *Set) Suspend(key Key) {
+	s.mutex.Lock()
+	e := cmp.Or(s.entries[key], new(entry))
+	e.isAttached = false
+	s.mutex.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.stopSession()
+}
+
+// FindUser returns a description such as "/dev/nbd1000 is mounted at /mnt", or "" if key has no device in use.
+func (s *Set) FindUser(ctx context.Context, key Key) (string, error) {
+	s.mutex.Lock()
+	e := cmp.Or(s.entries[key], new(entry))
+	s.mutex.Unlock()
+	e.mutex.Lock()
+	device, isServed := e.device, e.session != nil
+	e.mutex.Unlock()
+	if !isServed {
+		return "", nil
+	}
+	user, err := device.FindUser(ctx)
+	if user == "" {
+		return "", err
+	}
+	return device.GetPath() + " is " + user, nil
+}
+
+// Prune removes the suspended devices whose attachment has ended for good. Their requests fail.
+func (s *Set) Prune(hasEnded func(Key) (bool, error)) error {
+	var entries map[Key]*entry
+	err := s.useEntries(func() {
+		entries = maps.Clone(s.entries)
+		maps.DeleteFunc(entries, func(_ Key, e *entry) bool { return e.isAttached })
+	})
+	for key, e := range entries {
+		err = errors.Join(err, s.pruneEntry(key, e, hasEnded))
+	}
+	return err
+}
+
+func (s *Set) pruneEntry(key Key, e *entry, hasEnded func(Key) (bool, error)) error {
+	if ended, err := hasEnded(key); err != nil || !ended {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := s.removeDevice(e); err != nil {
+		return err
+	}
+	return s.useEntries(func() { delete(s.entries, key) })
+}
+
+// Close suspends all devices, for the next process. It is idempotent.
+func (s *Set) Close() {
+	s.cancel()
+	s.mutex.Lock()
+	entries, connections := maps.Clone(s.entries), s.connections
+	s.mutex.Unlock()
+	for key := range entries {
+		s.Suspend(key)
+	}
+	if connections != nil {
+		connections.Close()
+	}
+}
+
+// RemoveAll removes the devices of a node that is not running, which also ends the holder that it started.
+func RemoveAll(config Config) error {
+	s := NewSet(config)
+	defer s.Close()
+	return s.Prune(func(Key) (bool, error) { return true, nil })
+}
+
+// useEntries calls use under s.mutex, after the devices of earlier processes were found.
+func (s *Set) useEntries(use func()) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries == nil {
+		if err := s.loadEntries(); err != nil {
+			return fmt.Errorf("find existing block devices: %w", err)
+		}
+	}
+	use()
+	return nil
+}
+
+func (s *Set) getHolderConfig() holder.Config {
+	config := holder.Config{SocketPath: s.config.HolderSocket, Logger: s.config.Logger}
+	if config.SocketPath == "" {
+		config.SocketPath = filepath.Join(stateDirectory, s.ownerID+".sock")
+		config.StartHolder = func() error { return startHolder(config.SocketPath) }
+	}
+	return config
+}
