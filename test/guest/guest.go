@@ -1,0 +1,142 @@
+// Package guest runs a script in a QEMU guest with Debian's kernel, for tests that need a
+// module which this machine lacks, or that change settings of the whole machine.
+//
+// The guest sees this machine's /usr below a writable overlay, so it can run every installed
+// program, and modprobe loads any module. Everything else is in memory.
+//
+// Invariant: the guest can change only Config.SharedDirectory, and has no network unless
+// Config.QEMUArguments adds one.
+package guest
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/testenv"
+)
+
+var (
+	//go:embed build.sh
+	buildScript string
+	//go:embed init.sh
+	initScript string
+)
+
+// Config describes a guest.
+type Config struct {
+	// Script runs as root under `bash -euo pipefail`. The guest powers off when it ends.
+	Script string
+	// SharedDirectory is /shared in the guest.
+	SharedDirectory string
+	// MemoryMiB defaults to 3072.
+	MemoryMiB     int
+	QEMUArguments []string
+	// CommandPrefix precedes QEMU's command line, for example `ip netns exec NAME`.
+	CommandPrefix []string
+	// Console defaults to the output of the test.
+	Console io.Writer
+}
+
+// Guest is a running guest. It is killed when the test ends.
+type Guest struct {
+	statusPath string
+	exited     chan struct{}
+	exitError  error
+}
+
+// Start boots a guest. The first call on a machine downloads about 110 MB into the user's cache directory.
+func Start(t testing.TB, config Config) *Guest {
+	t.Helper()
+	qemu, image, controlDirectory := testenv.RequireProgram(t, "qemu-system-x86_64"), buildImage(t), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(controlDirectory, "script"), []byte(config.Script), 0o600))
+	arguments := slices.Concat(config.CommandPrefix, []string{
+		qemu, "-accel", "tcg", "-smp", strconv.Itoa(min(runtime.NumCPU(), 4)), "-m", strconv.Itoa(cmp.Or(config.MemoryMiB, 3072)),
+		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
+		"-kernel", filepath.Join(image, "vmlinuz"), "-initrd", filepath.Join(image, "initramfs"),
+		"-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+	},
+		formatShare("usr", "/usr", true),
+		formatShare("alternatives", "/etc/alternatives", true),
+		formatShare("modules", filepath.Join(image, "modules"), true),
+		formatShare("control", controlDirectory, false),
+		formatShare("shared", config.SharedDirectory, false),
+		config.QEMUArguments,
+	)
+	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	command.Stdout = cmp.Or(config.Console, t.Output())
+	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	g := &Guest{statusPath: filepath.Join(controlDirectory, "status"), exited: make(chan struct{})}
+	go func() {
+		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
+		g.exitError = command.Run()
+		close(g.exited)
+	}()
+	t.Cleanup(func() { <-g.exited })
+	return g
+}
+
+// Wait waits until the guest has powered off, and returns an error unless its script succeeded.
+func (g *Guest) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-g.exited:
+	}
+	content, err := os.ReadFile(g.statusPath)
+	if err := cmp.Or(g.exitError, err); err != nil {
+		return fmt.Errorf("guest ended before its script: %w", err)
+	}
+	if status := strings.TrimSpace(string(content)); status != "0" {
+		return fmt.Errorf("guest script exited with status %s", status)
+	}
+	return nil
+}
+
+func formatShare(tag, path string, readOnly bool) []string {
+	option := fmt.Sprintf("local,mount_tag=%s,path=%s,security_model=none,multidevs=remap", tag, strings.ReplaceAll(path, ",", ",,"))
+	if readOnly {
+		option += ",readonly=on"
+	}
+	return []string{"-virtfs", option}
+}
+
+// buildImage returns the cached output directory of build.sh.
+func buildImage(t testing.TB) string {
+	if runtime.GOARCH != "amd64" {
+		testenv.ReportMissing(t, "architecture amd64")
+	}
+	for _, program := range []string{"apt-get", "depmod"} {
+		testenv.RequireProgram(t, program)
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	image := filepath.Join(cacheDirectory, "varve-guest", fmt.Sprintf("%.8x", sha256.Sum256([]byte(buildScript+initScript))))
+	if _, err := os.Stat(image); err == nil {
+		return image
+	}
+	require.NoError(t, os.MkdirAll(filepath.Dir(image), 0o755))
+	outputDirectory, err := os.MkdirTemp(filepath.Dir(image), "incomplete-")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, os.RemoveAll(outputDirectory)) }()
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", buildScript, "build.sh", outputDirectory, initScript).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	if err := os.Rename(outputDirectory, image); !os.IsExist(err) { // Another process may have built it meanwhile.
+		require.NoError(t, err)
+	}
+	return image
+}
