@@ -16,6 +16,8 @@ import (
 
 var getBlockMethod = transport.Method{Code: 0x0702, Lane: transport.LaneRead, Name: "node.getBlock"}
 
+var errNoSuchBlock = transport.NewError(0x0701, "no such block")
+
 type blockService struct {
 	varvev1.UnimplementedBlockServiceServer
 	Config
@@ -35,7 +37,7 @@ func (s *blockService) GetBlock(ctx context.Context, request *varvev1.GetBlockRe
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	content, err := s.readBlockOnNode(ctx, hash, id.Node(request.Node))
-	if errors.Is(err, pool.ErrNotFound) {
+	if errors.Is(err, errNoSuchBlock) {
 		return nil, status.Errorf(codes.NotFound, "the pool has no block %s; `varve volume map` prints the hashes of a volume", hash)
 	}
 	return &varvev1.Block{Hash: hash.String(), Content: content}, err
@@ -61,5 +63,9 @@ func (s *blockService) readBlock(ctx context.Context, hash block.Hash) ([]byte, 
 	if zeros := make([]byte, block.Size); hash.IsZero() || hash == block.ComputeHash(zeros) {
 		return zeros, nil
 	}
-	return s.Pool.Get(ctx, hash)
+	content, err := s.Pool.Get(ctx, hash)
+	if errors.Is(err, pool.ErrNotFound) {
+		return nil, errNoSuchBlock
+	}
+	return content, err
 }

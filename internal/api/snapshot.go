@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -45,6 +46,9 @@ func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.Li
 }
 
 func (s *snapshotService) DeleteSnapshot(ctx context.Context, request *varvev1.DeleteSnapshotRequest) (*emptypb.Empty, error) {
+	if err := id.ValidateName(request.Name); err != nil {
+		return nil, err
+	}
 	if err := s.authorizeDeletion(ctx, request); err != nil {
 		return nil, err
 	}

@@ -109,17 +109,17 @@ func (s *volumeService) SetRetention(ctx context.Context, request *varvev1.SetRe
 }
 
 func (s *volumeService) SetHold(ctx context.Context, request *varvev1.SetHoldRequest) (*varvev1.Volume, error) {
-	if !request.Hold && !isAdministrator(ctx) {
+	if request.Release && !isAdministrator(ctx) {
 		return nil, errReleaseDenied
 	}
-	return formatVolumeResult(s.Volumes.SetHold(ctx, request.Name, request.Hold))
+	return formatVolumeResult(s.Volumes.SetHold(ctx, request.Name, !request.Release))
 }
 
 func (s *volumeService) SetClusterHold(ctx context.Context, request *varvev1.SetClusterHoldRequest) (*emptypb.Empty, error) {
-	if !request.Hold && !isAdministrator(ctx) {
+	if request.Release && !isAdministrator(ctx) {
 		return nil, errReleaseDenied
 	}
-	return &emptypb.Empty{}, s.Volumes.SetClusterHold(ctx, request.Hold)
+	return &emptypb.Empty{}, s.Volumes.SetClusterHold(ctx, !request.Release)
 }
 
 func (s *volumeService) UpdateLabels(ctx context.Context, request *varvev1.UpdateLabelsRequest) (*varvev1.Volume, error) {

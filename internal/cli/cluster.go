@@ -129,11 +129,12 @@ func newClusterHoldCommand(app *application) *cobra.Command {
 	}
 	release := addReleaseFlag(command)
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
-		request := &varvev1.SetClusterHoldRequest{Hold: !*release}
-		if _, err := cluster.SetClusterHold(ctx, request); err != nil {
+		if _, err := cluster.SetClusterHold(ctx, &varvev1.SetClusterHoldRequest{Release: *release}); err != nil {
 			return err
 		}
-		return app.printResult(request, func(w io.Writer) { fmt.Fprintln(w, "Cluster on hold:", formatBoolean(request.Hold)) })
+		return app.printResult(map[string]bool{"hold": !*release}, func(w io.Writer) {
+			fmt.Fprintln(w, "Cluster on hold:", formatBoolean(!*release))
+		})
 	})
 	return command
 }

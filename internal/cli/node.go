@@ -7,12 +7,9 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
@@ -97,13 +94,7 @@ that waits for it, also while the catalog is down. Never start that disk again.`
 	command.Flags().BoolVar(&request.Destroyed, "destroyed", false, "the node's disk is gone for good")
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
 		request.Node = arguments[0]
-		before, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
-		if err != nil {
-			return err
-		}
-		// A node that removes itself exits before it replies, so the repeated request finds no such node.
-		wasMember := slices.ContainsFunc(before.Nodes, func(member *varvev1.NodeStatus) bool { return member.Name == request.Node })
-		if _, err := cluster.RemoveNode(ctx, request); err != nil && (status.Code(err) != codes.NotFound || !wasMember) {
+		if _, err := cluster.RemoveNode(ctx, request); err != nil {
 			return err
 		}
 		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Removed node %s.\n", request.Node) })

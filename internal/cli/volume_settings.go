@@ -73,7 +73,7 @@ func newVolumeHoldCommand(app *application) *cobra.Command {
 	}
 	release := addReleaseFlag(command)
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
-		return cluster.SetHold(ctx, &varvev1.SetHoldRequest{Name: arguments[0], Hold: !*release})
+		return cluster.SetHold(ctx, &varvev1.SetHoldRequest{Name: arguments[0], Release: *release})
 	})
 	return command
 }

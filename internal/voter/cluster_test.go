@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -25,6 +24,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -152,7 +152,7 @@ func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.D
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, processes: map[int]*exec.Cmd{}, staleBoots: map[int]id.Boot{}}
-	addresses, directory := allocateAddresses(t, nodeCount+1), t.TempDir()
+	addresses, directory := testenv.AllocateAddresses(t, nodeCount+1), t.TempDir()
 	for index, address := range addresses {
 		name := fmt.Sprintf("n-%d", index)
 		c.settings = append(c.settings, nodeSettings{
@@ -177,22 +177,6 @@ func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time
 	require.NoError(t, c.agent.SetState(c.ctx, c.settings[nodeCount].Name, membership.Draining))
 	c.waitForVoters(c.listIndexes()[:voterCount]...)
 	return c
-}
-
-// allocateAddresses uses a loopback address of its own, so that no other test or
-// outgoing connection takes a port while its node is down.
-func allocateAddresses(t testing.TB, count int) (addresses []string) {
-	// A process that a parallel test forks would keep the ports open until its exec.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	host := fmt.Sprintf("127.%d.%d.1:0", 1+rand.N(250), rand.N(256))
-	for range count {
-		listener, err := net.Listen("tcp", host)
-		require.NoError(t, err)
-		defer func() { require.NoError(t, listener.Close()) }()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses
 }
 
 func (c *testCluster) startObserver() {

@@ -1406,9 +1406,10 @@ func (x *SetRetentionRequest) GetRetention() *durationpb.Duration {
 }
 
 type SetHoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Hold          bool                   `protobuf:"varint,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// End the hold instead of starting it.
+	Release       bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,16 +1451,17 @@ func (x *SetHoldRequest) GetName() string {
 	return ""
 }
 
-func (x *SetHoldRequest) GetHold() bool {
+func (x *SetHoldRequest) GetRelease() bool {
 	if x != nil {
-		return x.Hold
+		return x.Release
 	}
 	return false
 }
 
 type SetClusterHoldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          bool                   `protobuf:"varint,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// End the hold instead of starting it.
+	Release       bool `protobuf:"varint,1,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,9 +1496,9 @@ func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
 	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *SetClusterHoldRequest) GetHold() bool {
+func (x *SetClusterHoldRequest) GetRelease() bool {
 	if x != nil {
-		return x.Hold
+		return x.Release
 	}
 	return false
 }
@@ -2263,12 +2265,12 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"b\n" +
 	"\x13SetRetentionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
-	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\"8\n" +
+	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\">\n" +
 	"\x0eSetHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04hold\x18\x02 \x01(\bR\x04hold\"+\n" +
-	"\x15SetClusterHoldRequest\x12\x12\n" +
-	"\x04hold\x18\x01 \x01(\bR\x04hold\"\xb3\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"1\n" +
+	"\x15SetClusterHoldRequest\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\bR\arelease\"\xb3\x01\n" +
 	"\x13UpdateLabelsRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
 	"\x03set\x18\x02 \x03(\v2&.varve.v1.UpdateLabelsRequest.SetEntryR\x03set\x12\x16\n" +
