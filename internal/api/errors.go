@@ -11,6 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/migration"
+	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume"
@@ -22,7 +24,7 @@ var errorCodes = []struct {
 	targets []error
 }{
 	{codes.InvalidArgument, []error{volume.ErrInvalidArgument, id.ErrInvalidName, labels.ErrInvalid}},
-	{codes.NotFound, []error{volume.ErrNotFound, volume.ErrDeleted, catalog.ErrNotFound}},
+	{codes.NotFound, []error{volume.ErrNotFound, volume.ErrDeleted, catalog.ErrNotFound, registry.ErrUnknownMove}},
 	{codes.AlreadyExists, []error{volume.ErrExists, catalog.ErrExists}},
 	{codes.OutOfRange, []error{volume.ErrTimeOutOfRange}},
 	{codes.Aborted, []error{volume.ErrPreconditionFailed}},
@@ -30,6 +32,7 @@ var errorCodes = []struct {
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable,
+		registry.ErrNotPaired, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},

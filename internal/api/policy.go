@@ -59,6 +59,15 @@ var policy = map[string]methodRule{
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
 	varvev1.SnapshotService_DeleteSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
 
+	varvev1.MoveService_ListMoves_FullMethodName:   {roles: observers},
+	varvev1.MoveService_ListPeers_FullMethodName:   {roles: observers},
+	varvev1.MoveService_CheckPeer_FullMethodName:   {roles: operators},
+	varvev1.MoveService_PrepareMove_FullMethodName: {roles: operators, isAudited: true},
+	varvev1.MoveService_CommitMove_FullMethodName:  {roles: operators, isAudited: true},
+	varvev1.MoveService_AbortMove_FullMethodName:   {roles: operators, isAudited: true},
+	varvev1.MoveService_SetPeer_FullMethodName:     {roles: administrators, isAudited: true},
+	varvev1.MoveService_RemovePeer_FullMethodName:  {roles: administrators, isAudited: true},
+
 	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
 	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true},
 

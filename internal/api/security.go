@@ -119,6 +119,10 @@ func (s *Server) newAuditRecord(requester caller, method string, request any) au
 		Caller: requester.Name, Role: requester.Role, Serial: requester.Serial, Address: requester.address,
 		Method: path.Base(method),
 	}
+	if pairing, ok := request.(*varvev1.SetPeerRequest); ok {
+		pairing = proto.CloneOf(pairing)
+		pairing.Credential, request = nil, pairing // The credential has a private key.
+	}
 	if message, ok := request.(proto.Message); ok {
 		record.Request = fmt.Sprintf("%.*s", maxAuditedRequestLength, protojson.MarshalOptions{UseProtoNames: true}.Format(message))
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/migration"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/revocation"
 	"github.com/varve-storage/varve/internal/transport"
@@ -52,6 +53,7 @@ type Config struct {
 	Node        Node
 	Catalog     *catalog.Catalog
 	Volumes     *volume.Manager
+	Moves       *migration.Service
 	Pool        pool.Reader
 	Members     membership.View
 	Endpoint    *transport.Endpoint
@@ -87,6 +89,7 @@ func NewServer(config Config) *Server {
 	varvev1.RegisterClusterServiceServer(s, config.Node)
 	varvev1.RegisterVolumeServiceServer(s, &volumeService{Config: config})
 	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
+	varvev1.RegisterMoveServiceServer(s, &moveService{Config: config})
 	varvev1.RegisterBackupServiceServer(s, &backupService{Config: config})
 	varvev1.RegisterBlockServiceServer(s, newBlockService(config))
 	varvev1.RegisterSecurityServiceServer(s, newSecurityService(config))

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -21,6 +22,7 @@ const (
 	PinMove     PinPurpose = "move"
 	PinBackup   PinPurpose = "backup"
 	PinImport   PinPurpose = "import"
+	PinHeat     PinPurpose = "heat"
 )
 
 // Pin is a root that the garbage collector must retain.
@@ -61,6 +63,43 @@ func (c *Catalog) PinVolume(ctx context.Context, pin Pin) (Pin, Volume, error) {
 		return AddPin(pin)(tx)
 	})
 	return pin, volume, err
+}
+
+// PinSnapshot pins the root of a snapshot of pin.Volume, and returns the completed pin with the snapshot.
+func (c *Catalog) PinSnapshot(ctx context.Context, pin Pin, name string) (Pin, Snapshot, error) {
+	var snapshot Snapshot
+	_, err := c.Transact(ctx, func(tx *Transaction) error {
+		record, exists, err := c.snapshots.Read(tx, getSnapshotKey(pin.Volume, name))
+		if !exists {
+			return cmp.Or(err, c.snapshots.wrapError(name, ErrNotFound))
+		}
+		snapshot, pin.Root, pin.Imports = record.Value, record.Value.Root, record.Value.Imports
+		return AddPin(pin)(tx)
+	})
+	return pin, snapshot, err
+}
+
+// GetHeatPinID returns the ID of the pin that retains a volume's heat map.
+func GetHeatPinID(volumeID id.Volume) id.Pin { return id.Pin(volumeID) }
+
+// NewHeatPin returns a pin of a heat map. Its Volume differs from volumeID, because
+// a mark expects the roots of one volume to share most of their pages.
+func NewHeatPin(volumeID id.Volume, root block.Hash, imports []id.Move) Pin {
+	return Pin{ID: GetHeatPinID(volumeID), Root: root, Volume: ^volumeID, Imports: imports, Purpose: PinHeat}
+}
+
+// SetPin creates or replaces pin in the transaction.
+func SetPin(pin Pin) Option {
+	return func(tx *Transaction) error { return tx.catalog.pins.Write(tx, pin.ID.String(), pin) }
+}
+
+// ReadPin stores a pin, or the zero Pin if it does not exist, in target. The transaction commits only if that is current.
+func ReadPin(pinID id.Pin, target *Pin) Option {
+	return func(tx *Transaction) error {
+		record, _, err := tx.catalog.pins.Read(tx, pinID.String())
+		*target = record.Value
+		return err
+	}
 }
 
 // GetPin returns a pin, or ErrNotFound.

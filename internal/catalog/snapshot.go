@@ -65,6 +65,17 @@ func AddSnapshot(snapshot Snapshot) Option {
 	}
 }
 
+// SetSnapshot creates or replaces snapshot in the transaction.
+func SetSnapshot(snapshot Snapshot) Option {
+	return func(tx *Transaction) error {
+		key := getSnapshotKey(snapshot.Volume, snapshot.Name)
+		if err := tx.catalog.snapshots.assumeRecord(tx, Record[Snapshot]{Key: key}); err != nil {
+			return err
+		}
+		return tx.catalog.snapshots.Write(tx, key, snapshot)
+	}
+}
+
 // RequireSnapshot fails the transaction with ErrNotFound or ErrRootChanged unless the
 // snapshot still exists with snapshot.Root.
 func RequireSnapshot(snapshot Snapshot) Option {

@@ -91,7 +91,7 @@ func (c *Catalog) UpdateVolume(ctx context.Context, current Volume, mutate func(
 
 // RemoveVolume deletes the record of a volume permanently and frees its name. It returns
 // ErrConflict if the record has changed since current. An absent volume is not an error.
-// The volume's snapshots remain.
+// The volume's snapshots remain, and its heat map does not.
 func (c *Catalog) RemoveVolume(ctx context.Context, current Volume, options ...Option) error {
 	remove := func(tx *Transaction) error {
 		stored, err := c.readVolume(tx, current)
@@ -109,7 +109,7 @@ func (c *Catalog) RemoveVolume(ctx context.Context, current Volume, options ...O
 		}
 		return c.updateIndexes(tx, stored, Volume{})
 	}
-	_, err := c.Transact(ctx, append([]Option{remove}, options...)...)
+	_, err := c.Transact(ctx, append([]Option{remove, DeletePin(GetHeatPinID(current.ID))}, options...)...)
 	return err
 }
 

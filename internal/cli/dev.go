@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,7 +61,7 @@ func acceptNodeFlags(validate cobra.PositionalArgs) cobra.PositionalArgs {
 
 func newDevCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "dev", Short: "Run clusters on this machine, with one process per node"}
-	command.AddCommand(newDevUpCommand(app), newDevStatusCommand(app), newDevStartCommand(app), newDevDownCommand(app))
+	command.AddCommand(newDevUpCommand(app), newDevStatusCommand(app), newDevStartCommand(app), newDevDownCommand(app), newDevLinkCommand())
 	return command
 }
 
@@ -95,6 +96,8 @@ func newDevUpCommand(app *application) *cobra.Command {
 	command.Flags().StringSliceVar(&options.ClusterNames, "clusters", nil, "comma-separated cluster `NAMES` (default a)")
 	command.Flags().IntVar(&options.NodeCount, "nodes", 0, "nodes per cluster; a larger `COUNT` than before adds nodes (default 5)")
 	command.Flags().IntVar(&options.PartitionCount, "partitions", 0, "partition `COUNT` of a new cluster (default 32 per node, at least 256)")
+	addRateFlag(command, &options.WAN.BitsPerSecond, "wan-rate", "", "bandwidth of the emulated link between each pair of clusters, and the budget of their moves")
+	addDurationFlag(command, &options.WAN.RoundTrip, "wan-rtt", "", "round trip of the emulated link between each pair of clusters")
 	command.Flags().BoolVar(&launcher.Detach, "detach", false, "return once the clusters serve I/O, and leave them running")
 	return command
 }
@@ -182,8 +185,23 @@ func (app *application) printDevStatus(environment *devcluster.Environment) erro
 	}
 	return app.printResult(status, func(w io.Writer) {
 		fmt.Fprintln(w, "NODE\tPID\tRUNNING\tVOTER\tADDRESS\tMETRICS\tDATA")
-		for _, node := range status.Nodes {
+		for _, node := range slices.Concat(status.Nodes, status.Links) {
 			fmt.Fprintf(w, "%s\t%d\t%t\t%t\t%s\t%s\t%s\n", node.Name, node.PID, node.Running, node.Voter, node.Address, node.MetricsURL, node.DataDirectory)
 		}
 	})
+}
+
+// newDevLinkCommand is the process that `dev up` starts for each emulated link.
+func newDevLinkCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "link --dir DIR LINK",
+		Short:   "Run an emulated link in the foreground",
+		Example: "  varve dev link --dir /tmp/dev a-b-link",
+		Args:    cobra.ExactArgs(1),
+		Hidden:  true,
+	}
+	setDevAction(command, func(ctx context.Context, environment *devcluster.Environment, arguments []string) error {
+		return environment.ServeLink(ctx, id.Node(arguments[0]))
+	})
+	return command
 }

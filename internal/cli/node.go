@@ -14,6 +14,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/gc"
+	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/node"
 	"github.com/varve-storage/varve/internal/units"
 )
@@ -66,6 +67,9 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
 	flags.StringVar(&options.DeviceHolderSocket, "device-holder", "", "`SOCKET` of a separate \"varve device hold\" (default: the node starts one if it needs one)")
 	addDurationFlag(command, &options.GCInterval, "gc-interval", units.FormatDuration(gc.DefaultInterval), "least time between automatic garbage collections")
+	addParsedFlag(command, parsedFlag[gateway.Optimizations]{target: &options.DisabledMoveOptimizations, parse: gateway.ParseOptimizations, typeName: "LIST"},
+		"move-without", "", "for measurements only: disable hydration, merging, prefetch or priorities of incoming moves")
+	flags.Lookup("move-without").Hidden = true
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 	requireFlags(command, "join", "data-dir", "advertise")
 	return command

@@ -30,6 +30,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeDetachCommand(app),
 		newVolumeRestoreCommand(app),
 		newVolumeCloneCommand(app),
+		newVolumeMoveCommand(app),
 		newVolumeResizeCommand(app),
 		newVolumeDeleteCommand(app),
 		newVolumeUndeleteCommand(app),
@@ -44,7 +45,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 	for _, takesExistingVolume := range command.Commands() {
 		takesExistingVolume.ValidArgsFunction = app.completeVolumeName
 	}
-	command.AddCommand(newVolumeCreateCommand(app), newVolumeListCommand(app))
+	command.AddCommand(newVolumeCreateCommand(app), newVolumeListCommand(app), newVolumeMovesCommand(app))
 	return command
 }
 

@@ -46,6 +46,7 @@ type Client struct {
 	varvev1.BlockServiceClient
 	varvev1.ClusterServiceClient
 	varvev1.SecurityServiceClient
+	varvev1.MoveServiceClient
 
 	// OnRetry, if set before the first call, receives the cause each time a call is repeated.
 	OnRetry func(cause error)
@@ -86,6 +87,7 @@ func New(cluster config.Cluster) (*Client, error) {
 	c.BlockServiceClient = varvev1.NewBlockServiceClient(c)
 	c.ClusterServiceClient = varvev1.NewClusterServiceClient(c)
 	c.SecurityServiceClient = varvev1.NewSecurityServiceClient(c)
+	c.MoveServiceClient = varvev1.NewMoveServiceClient(c)
 	return c, nil
 }
 

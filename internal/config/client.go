@@ -86,3 +86,16 @@ func (c *Cluster) normalize() (err error) {
 	}
 	return nil
 }
+
+// AddPeerCluster adds cluster without its authority key, unless c already has it.
+func (c *Client) AddPeerCluster(cluster Cluster) (isAdded bool, err error) {
+	if known, err := c.SelectCluster(cluster.Name); err == nil {
+		if !known.hasIssued(cluster.Credential) {
+			return false, fmt.Errorf("the configuration already has a different cluster named %q; remove that entry first", cluster.Name)
+		}
+		return false, nil
+	}
+	cluster.Authority = nil
+	c.Clusters = append(c.Clusters, cluster)
+	return true, nil
+}

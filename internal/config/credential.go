@@ -82,6 +82,11 @@ func (c Cluster) rotateCredential(credential *pki.Credential, validity time.Dura
 	return Rotation{Credential: *credential, PreviousSerial: identity.Serial}, err
 }
 
+// IssuePeerCredential returns the credential with which the named cluster reaches c for moves.
+func (c Cluster) IssuePeerCredential(peerName string) (pki.Credential, error) {
+	return c.issueCredential(pki.RolePeer, peerName, initialCredentialValidity)
+}
+
 func (c Cluster) issueCredential(role pki.Role, name string, validity time.Duration) (pki.Credential, error) {
 	if c.Authority == nil {
 		return pki.Credential{}, fmt.Errorf(

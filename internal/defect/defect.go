@@ -16,3 +16,6 @@ const (
 	SkipLease              Name = "skip-lease"
 	RestoreOffByOne        Name = "restore-off-by-one"
 )
+
+// Point names a position in the code at which a test can hold a goroutine, to inject a fault there.
+type Point string

@@ -18,9 +18,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/devcluster/wan"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration"
 	"github.com/varve-storage/varve/internal/placement"
 )
 
@@ -29,6 +32,7 @@ const (
 	DefaultClusterName = "a"
 
 	maxTotalNodeCount = 2000
+	maxRoundTrip      = 500 * time.Millisecond
 	manifestFileName  = "dev.yaml"
 	lockFileName      = "dev.lock"
 )
@@ -43,6 +47,8 @@ type Options struct {
 	PartitionCount int
 	// NodeArguments are appended to every `varve node run` command.
 	NodeArguments []string
+	// WAN shapes the traffic between each pair of clusters. Without it they connect directly.
+	WAN wan.Shape
 }
 
 // Node is the fixed identity of one node.
@@ -56,12 +62,15 @@ type Node struct {
 
 // manifest is the content of dev.yaml.
 type manifest struct {
-	FormatVersion  int      `json:"format_version"`
-	ClusterNames   []string `json:"clusters"`
-	NodeCount      int      `json:"node_count"`
-	PartitionCount int      `json:"partition_count"`
-	NodeArguments  []string `json:"node_arguments,omitempty"`
-	Nodes          []Node   `json:"nodes"`
+	FormatVersion  int       `json:"format_version"`
+	ClusterNames   []string  `json:"clusters"`
+	NodeCount      int       `json:"node_count"`
+	PartitionCount int       `json:"partition_count"`
+	NodeArguments  []string  `json:"node_arguments,omitempty"`
+	Nodes          []Node    `json:"nodes"`
+	WAN            wan.Shape `json:"wan,omitzero"`
+	Links          []link    `json:"links,omitempty"`
+	IsPaired       bool      `json:"paired,omitempty"`
 }
 
 // Environment is a directory with one or more local clusters.
@@ -82,6 +91,9 @@ func (o Options) Validate() error {
 	}
 	if limit := maxTotalNodeCount / max(len(o.ClusterNames), 1); o.NodeCount != 0 && (o.NodeCount < config.VoterCount || o.NodeCount > limit) {
 		return fmt.Errorf("node count %d is not between %d (the number of voters) and %d", o.NodeCount, config.VoterCount, limit)
+	}
+	if rate := o.WAN.BitsPerSecond; rate != 0 && (rate < migration.MinBitsPerSecond || rate > migration.MaxBitsPerSecond) || o.WAN.RoundTrip > maxRoundTrip {
+		return fmt.Errorf("a link needs a rate between 1Mbit and 10Tbit and a round trip of at most %s, not %d bits per second and %s", maxRoundTrip, rate, o.WAN.RoundTrip)
 	}
 	if o.PartitionCount != 0 {
 		return placement.ValidatePartitionCount(o.PartitionCount)
@@ -129,13 +141,14 @@ func Prepare(directory string, options Options) (*Environment, error) {
 // GetConfigPath returns the path of the administrator's client configuration.
 func (e *Environment) GetConfigPath() string { return e.getPath(config.ClientFileName) }
 
-// GetNode returns the node with the given name.
+// GetNode returns the node or link with the given name.
 func (e *Environment) GetNode(name id.Node) (Node, error) {
-	index := slices.IndexFunc(e.manifest.Nodes, func(node Node) bool { return node.Name == name })
+	nodes := e.listProcesses()
+	index := slices.IndexFunc(nodes, func(node Node) bool { return node.Name == name })
 	if index < 0 {
 		return Node{}, fmt.Errorf("%s has no node %q; `varve dev status` lists the nodes", e.directory, name)
 	}
-	return e.manifest.Nodes[index], nil
+	return nodes[index], nil
 }
 
 func (e *Environment) loadOrInitializeManifest(options Options) error {
@@ -194,7 +207,7 @@ func (e *Environment) applyOptions(options Options) error {
 		}
 	}
 	m.NodeCount = nodeCount
-	return nil
+	return e.applyLinkOptions(options)
 }
 
 // writeCredentials initializes each cluster once, and then writes the combined client configuration.

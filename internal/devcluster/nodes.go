@@ -57,17 +57,23 @@ type NodeStatus struct {
 type Status struct {
 	ConfigPath string       `json:"config"`
 	Nodes      []NodeStatus `json:"nodes"`
+	// Links are the processes that emulate the WAN. Pausing or killing one cuts its link.
+	Links []NodeStatus `json:"links,omitempty"`
 }
 
 // GetStatus inspects the node processes. It does not contact them, so a paused node counts as running.
 func (e *Environment) GetStatus() (Status, error) {
 	status := Status{ConfigPath: e.GetConfigPath()}
-	for _, node := range e.manifest.Nodes {
+	for _, node := range e.listProcesses() {
 		p, err := loadProcess(e.getNodeDirectory(node))
 		if err != nil {
 			return Status{}, err
 		}
-		status.Nodes = append(status.Nodes, NodeStatus{
+		list := &status.Nodes
+		if node.Cluster == "" {
+			list = &status.Links
+		}
+		*list = append(*list, NodeStatus{
 			Node:          node,
 			PID:           p.PID,
 			Running:       p.getState() == stateRunning,
@@ -79,18 +85,24 @@ func (e *Environment) GetStatus() (Status, error) {
 	return status, nil
 }
 
-// StartAll starts or resumes every node and waits until all serve I/O.
+// StartAll starts or resumes every node and link, waits until all serve I/O, and pairs the clusters.
 // If that fails, it kills the processes that it started.
 func (e *Environment) StartAll(ctx context.Context, launcher Launcher) error {
-	started := make([]process, len(e.manifest.Nodes))
+	if err := e.stopOutdatedLinks(ctx); err != nil {
+		return err
+	}
+	started := make([]process, len(e.listProcesses()))
 	group, groupCtx := errgroup.WithContext(ctx)
-	for index, node := range e.manifest.Nodes {
+	for index, node := range e.listProcesses() {
 		group.Go(func() (err error) {
 			started[index], err = e.ensureResponding(groupCtx, node, launcher, readinessPath)
 			return err
 		})
 	}
 	err := group.Wait()
+	if err == nil {
+		err = e.pairClusters(ctx)
+	}
 	if err != nil {
 		cleanupCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), terminationTimeout)
 		defer cancel()
@@ -178,7 +190,7 @@ func (e *Environment) WaitUntilStopped(ctx context.Context) error {
 // stopNodes calls stop for all nodes concurrently, and removes their block devices.
 func (e *Environment) stopNodes(stop func(process) error) error {
 	var group errgroup.Group
-	for _, node := range e.manifest.Nodes {
+	for _, node := range e.listProcesses() {
 		group.Go(func() error {
 			p, err := loadProcess(e.getNodeDirectory(node))
 			if err != nil {
@@ -242,6 +254,9 @@ func probeNode(ctx context.Context, node Node, path string) bool {
 }
 
 func (e *Environment) buildArguments(node Node) []string {
+	if node.Cluster == "" {
+		return []string{"dev", "link", "--dir", e.directory, "--timeout", "0", string(node.Name)}
+	}
 	return append([]string{
 		"node", "run",
 		"--name", string(node.Name),

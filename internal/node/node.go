@@ -27,6 +27,8 @@ import (
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/migration"
+	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/repair"
@@ -64,6 +66,8 @@ type Options struct {
 	DeviceHolderSocket string
 	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
 	GCInterval time.Duration
+	// DisabledMoveOptimizations is for measurements.
+	DisabledMoveOptimizations gateway.Optimizations
 	// Reload makes the node read its credential from JoinPath again.
 	Reload <-chan os.Signal
 	Logger *slog.Logger
@@ -100,6 +104,7 @@ type process struct {
 	exporter   *exporter
 	volumes    *volume.Manager
 	collector  *gc.Collector
+	moves      *migration.Service
 }
 
 // Run runs a node until ctx ends, the node is removed from the cluster, or a
@@ -173,6 +178,7 @@ func (p *process) openComponents() error {
 		p.openPool,
 		p.openWriteLog,
 		p.openVolumes,
+		p.openMoves,
 		p.openCollector,
 		p.openRepair,
 	} {
@@ -194,6 +200,7 @@ func (p *process) startComponents(ctx context.Context) error {
 		return err
 	}
 	p.startVolumes()
+	p.startMoves()
 	p.startTask("garbage collector", p.collector.Run)
 	p.isStarted.Store(true)
 	p.logger.Info("node is ready")

@@ -27,7 +27,7 @@ type report struct {
 	Version                      string
 	IsStarted                    bool
 	CapacityBytes, FileBytes     uint64
-	GarbageBytes                 uint64
+	GarbageBytes, AvailableBytes uint64
 	ExportCount, ConnectionCount int
 	CPUSeconds                   float64
 	ResidentBytes                int
@@ -77,7 +77,7 @@ func (p *process) buildReport() report {
 func (p *process) reportBlockStore(result *report) {
 	usage := p.blocks.GetUsage()
 	result.CapacityBytes, result.FileBytes = usage.CapacityBytes, usage.FileBytes
-	result.GarbageBytes = usage.GarbageBytes
+	result.GarbageBytes, result.AvailableBytes = usage.GarbageBytes, usage.AvailableBytes
 	if usage.Failure != "" {
 		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)
 	}

@@ -41,7 +41,7 @@ func (p *process) openVolumes() error {
 	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint,
-		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter,
+		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
 		Logger:           p.logger, Registerer: p.registry,
 	})

@@ -75,6 +75,9 @@ func (c *Client) Prefetch(hashes []block.Hash) {
 	c.advanceFetches(started, false)
 }
 
+// AddToCache caches content, which the caller has verified against hash.
+func (c *Client) AddToCache(hash block.Hash, content []byte) { c.cache.addContent(hash, content) }
+
 func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) error {
 	missing, err := c.fetchBlocks(ctx, hashes, useCache, deliver)
 	if err != nil {

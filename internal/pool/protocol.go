@@ -18,6 +18,7 @@ var (
 	searchMethod        = transport.Method{Code: 0x0204, Lane: transport.LaneRead, Name: "pool.search"}
 	verifyMethod        = transport.Method{Code: 0x0205, Lane: transport.LaneBulk, Name: "pool.verify"}
 	tableMethod         = transport.Method{Code: 0x0206, Lane: transport.LaneRead, Name: "pool.table"}
+	raiseStampsMethod   = transport.Method{Code: 0x0207, Lane: transport.LaneBulk, Name: "pool.raise_stamps"}
 )
 
 var (

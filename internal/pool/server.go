@@ -21,6 +21,7 @@ import (
 type Store interface {
 	Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error
 	Get(hash block.Hash, buffer []byte) (block.Encoded, error)
+	RaiseStamps(context.Context, []blockstore.Entry) (missing []block.Hash, err error)
 	Verify(block.Hash) error
 }
 
@@ -62,6 +63,7 @@ func NewServer(config ServerConfig) *Server {
 	config.Endpoint.Handle(putMethod, s.handlePut)
 	config.Endpoint.Handle(verifyMethod, s.handleVerify)
 	transport.HandleTyped(config.Endpoint, searchMethod, s.handleSearch)
+	transport.HandleTyped(config.Endpoint, raiseStampsMethod, s.handleRaiseStamps)
 	transport.HandleTyped(config.Endpoint, tableMethod, s.handleTable)
 	return s
 }

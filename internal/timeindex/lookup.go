@@ -11,10 +11,17 @@ import (
 // Otherwise it descends all runs together, with one request for each height.
 func (v *View) Lookup(ctx context.Context, first block.Index, hashes []block.Hash) error {
 	var fetched map[block.Hash]runPage
+	isPlanned := false
 	for {
 		missing := v.lookupCached(first, hashes, fetched)
 		if len(missing) == 0 {
 			return nil
+		}
+		if remote, isRemote := v.pages.source.(RemoteReader); isRemote && fetched == nil {
+			isPlanned = remote.PrefetchLookup(ctx, v.newLookupPlan(span{first, first + block.Index(len(hashes))}))
+		}
+		if isPlanned {
+			missing = missing[:1] // The other pages may be shadowed, and then they are still remote.
 		}
 		reader := v.pages
 		reader.cachesLeaves = true

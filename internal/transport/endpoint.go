@@ -42,8 +42,10 @@ type InlineHandler func(from id.Node, body []byte, responder Responder)
 type Config struct {
 	Self id.Node
 	// Dial connects to a peer. Connections from DialTLS have the lowest latency.
-	Dial   func(ctx context.Context, peer id.Node) (net.Conn, error)
-	Logger *slog.Logger
+	Dial func(ctx context.Context, peer id.Node) (net.Conn, error)
+	// Identify, if set, names the sender of an accepted connection. Otherwise the sender names itself.
+	Identify func(net.Conn) id.Node
+	Logger   *slog.Logger
 }
 
 type route struct {
@@ -68,7 +70,9 @@ type Endpoint struct {
 func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}}
+	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}}
+	e.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder Responder) { responder.Reply() })
+	return e
 }
 
 // GetSelf returns the name of the endpoint's node.
@@ -122,6 +126,9 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		stream := newStream()
 		defer e.attachStream(stream, conn)()
 		server := newInbound(e, stream)
+		if e.config.Identify != nil {
+			server.peer = e.config.Identify(conn)
+		}
 		for {
 			header, body, err := stream.reader.readFrame()
 			if err != nil {

@@ -67,7 +67,9 @@ func (in *inbound) handleFrame(ctx context.Context, header frameHeader, body *bu
 	responder := Responder{sink: in.sink, call: header.call}
 	switch header.kind {
 	case frameHello:
-		in.peer = id.Node(body.Bytes)
+		if in.endpoint.config.Identify == nil {
+			in.peer = id.Node(body.Bytes)
+		}
 	case framePing:
 		responder.writeFrame(framePong, 0, nil)
 	case frameCancel:

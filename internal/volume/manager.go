@@ -34,6 +34,7 @@ import (
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/volume/retention"
 	"github.com/varve-storage/varve/internal/writelog"
 )
@@ -113,6 +114,7 @@ func NewManager(config Config) *Manager {
 		datapath: datapath.Config{
 			Catalog: config.Catalog, Log: config.Log, Destage: service, Clock: config.Clock,
 			Budget: datapath.NewBudget(config.Limits, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
+			Heat: heat.NewStore(heat.Config{Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader}),
 		},
 		destage:     service,
 		retention:   retention.NewClock(config.Catalog, config.Clock, config.Local),
@@ -137,6 +139,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return m.config.Catalog.WatchAttachments(groupContext, m.config.Self, m.observeAttachments)
 	})
+	group.Go(func() error { return m.saveHeatPeriodically(groupContext) })
 	group.Go(func() error { return m.watchViews(groupContext) })
 	group.Go(func() error { return newMaintainer(m).run(groupContext) })
 	m.startTask(m.pruneDevices)

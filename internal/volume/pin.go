@@ -46,12 +46,10 @@ func (m *Manager) pinState(ctx context.Context, name string, at Instant, purpose
 }
 
 func (m *Manager) pinSnapshot(ctx context.Context, volume catalog.Volume, name string, pin catalog.Pin) (pinnedState, error) {
-	snapshot, err := m.getSnapshot(ctx, volume, name)
-	if err != nil {
+	if _, err := m.getSnapshot(ctx, volume, name); err != nil {
 		return pinnedState{}, err
 	}
-	pin.Root, pin.Imports = snapshot.Root, snapshot.Imports
-	pin, err = m.config.Catalog.CreatePin(ctx, pin, catalog.RequireSnapshot(snapshot))
+	pin, snapshot, err := m.config.Catalog.PinSnapshot(ctx, pin, name)
 	return pinnedState{volume: volume, pin: pin, time: snapshot.Time, isNewest: true}, err
 }
 

@@ -31,6 +31,7 @@ var (
 	syncViewsMethod = transport.Method{Code: 0x0508, Lane: transport.LaneRead, Name: "volume.sync-views"}
 
 	checkDeviceMethod = transport.Method{Code: 0x0520, Lane: transport.LaneRead, Name: "volume.check-device"}
+	saveHeatMethod    = transport.Method{Code: 0x0530, Lane: transport.LaneRead, Name: "volume.save-heat"}
 )
 
 // empty is the request or response of a method that has none.
@@ -44,6 +45,7 @@ func (m *Manager) registerHandlers() {
 	handleCommand(m, flushMethod, m.flushWriter)
 	handleCommand(m, maintainMethod, m.flushVolume)
 	handleCommand(m, checkDeviceMethod, m.checkDeviceUnused)
+	handleCommand(m, saveHeatMethod, m.saveHeat)
 	handleQuery(m, attachAtMethod, m.attachViewLocally)
 	handleCommand(m, syncViewsMethod, func(ctx context.Context, _ empty) error { return m.syncViews(ctx) })
 }

@@ -51,7 +51,7 @@ func (m *Manager) SetRetention(ctx context.Context, name string, retention time.
 func (m *Manager) SetHold(ctx context.Context, name string, hold bool) (Info, error) {
 	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		volume.Hold = hold
-		return nil
+		return checkNotLeaving(*volume)
 	})
 }
 

@@ -81,7 +81,8 @@ func (m *Manager) DeleteSnapshot(ctx context.Context, volumeName, name string) (
 	if err = cmp.Or(wrapInvalidArgument(id.ValidateName(name)), err); err != nil {
 		return err
 	}
-	err = m.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, m.retention.RequireNoHold(errClusterHeld), catalog.RequireVolume(volume, checkNotHeld))
+	err = m.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, m.retention.RequireNoHold(errClusterHeld),
+		catalog.RequireVolume(volume, checkNotHeld), catalog.RequireVolume(volume, checkNotLeaving))
 	if err != nil || !isPurged(volume) {
 		return err
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,12 +78,16 @@ func checkNotDeleted(volume catalog.Volume) error {
 	return nil
 }
 
+func checkNotLeaving(volume catalog.Volume) error {
+	if volume.Leaving != 0 {
+		return fmt.Errorf("%w: see `varve volume moves`, or run `varve volume move %s --abort`", ErrMoving, volume.Name)
+	}
+	return nil
+}
+
 // checkMutable accepts a volume that satisfies precondition and whose content may change.
 func checkMutable(volume catalog.Volume, precondition Precondition) error {
-	if volume.Leaving != 0 {
-		return fmt.Errorf("%w: complete or abort move %s of volume %q first", ErrMoving, volume.Leaving, volume.Name)
-	}
-	if err := checkNotDeleted(volume); err != nil {
+	if err := cmp.Or(checkNotLeaving(volume), checkNotDeleted(volume)); err != nil {
 		return err
 	}
 	if precondition.Volume != 0 && precondition != getPrecondition(volume) {

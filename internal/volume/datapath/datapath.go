@@ -24,6 +24,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
@@ -73,6 +74,7 @@ type Config struct {
 	Destage *destage.Service
 	Clock   clock.Cluster
 	Budget  *Budget
+	Heat    *heat.Store
 	Logger  *slog.Logger
 }
 

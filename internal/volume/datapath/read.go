@@ -15,6 +15,7 @@ func (w *Writer) Read(ctx context.Context, offset block.Offset, buffer []byte) e
 	if err := checkRange(offset, uint64(len(buffer)), w.GetSize()); err != nil || len(buffer) == 0 {
 		return err
 	}
+	w.heat.RecordRead(offset, len(buffer))
 	return w.readUnderLease(ctx, func() (tail.Image, error) {
 		read := tail.NewRead(offset, buffer)
 		w.mutex.Lock()

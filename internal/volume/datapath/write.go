@@ -32,6 +32,7 @@ func (w *Writer) StartWrite(offset block.Offset, data []byte, done func(error)) 
 		done(err)
 		return
 	}
+	w.heat.RecordWrite(offset, len(data))
 	if err := w.startRequest(record.EncodeWrite(offset, data), true, done); err != nil {
 		done(err)
 	}

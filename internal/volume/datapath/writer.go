@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
 )
@@ -27,6 +28,9 @@ type Writer struct {
 	sizeBytes atomic.Uint64
 	log       *writelog.Writer
 	readahead readahead
+	heat      *heat.Map
+	// heatLoaded is closed once heat includes the stored map.
+	heatLoaded chan struct{}
 
 	// ctx ends when the writer stops. Its cause is the error of all later requests.
 	ctx    context.Context
@@ -87,7 +91,7 @@ func (s signal) notify() {
 func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitForLease func(context.Context) error) (*Writer, error) {
 	w := &Writer{
 		config: config, logger: config.Logger.With("volume", volume.Name, "epoch", volume.Epoch),
-		volumeID: volume.ID, epoch: volume.Epoch,
+		volumeID: volume.ID, epoch: volume.Epoch, heat: config.Heat.NewMap(), heatLoaded: make(chan struct{}),
 		stopped: make(chan struct{}), publisherJobs: make(chan publisherJob),
 		storeSlots:  semaphore.NewWeighted(destage.StoreConcurrency),
 		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), stampPending: newSignal(),
@@ -104,6 +108,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 		w.publisher.Close()
 		return nil, err
 	}
+	w.workers.Go(w.loadHeat)
 	w.workers.Go(w.runFlusher)
 	w.workers.Go(w.runCommitWaiter)
 	go func() {
@@ -167,6 +172,9 @@ func (w *Writer) Stopped() <-chan struct{} { return w.stopped }
 // followed by change. The writer is stopped whatever the result.
 func (w *Writer) Close(ctx context.Context, change destage.Change) error {
 	defer w.Abort()
+	var heatSave sync.WaitGroup
+	defer heatSave.Wait()
+	heatSave.Go(func() { w.SaveHeat(ctx, false) })
 	w.mutex.Lock()
 	w.refusal = ErrClosed
 	w.mutex.Unlock()
@@ -199,6 +207,7 @@ func (w *Writer) releaseResources() {
 	}
 	w.log.Abort()
 	w.workers.Wait()
+	w.heat.Close()
 	w.publisher.Close()
 	close(w.stopped)
 }

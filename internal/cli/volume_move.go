@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/units"
+)
+
+const moveProgressInterval = 2 * time.Second
+
+func newVolumeMoveCommand(app *application) *cobra.Command {
+	var (
+		request     varvev1.PrepareMoveRequest
+		warmTime    time.Duration
+		selector    string
+		abort, wait bool
+	)
+	command := &cobra.Command{
+		Use:   "move NAME... --to CLUSTER",
+		Short: "Move volumes with their history to a paired cluster",
+		Long: `Copy the hot blocks for at most --warm while the source still serves, then fence the
+writers and hand the volumes over with their history and snapshots. The command returns once
+the destination can attach them; the other blocks follow by hash. After an interruption, run
+it again or use --abort. With several volumes or --selector, the JSON output is an array.`,
+		Example: `  varve volume move orders --to west
+  varve volume move orders orders-wal --to west --warm 1m --wait
+  varve volume move orders --abort`,
+		Args: acceptNames(func(_ *cobra.Command, names []string) error {
+			if (len(names) == 0) == (selector == "") {
+				return newUsageError("give either volume names or --selector")
+			}
+			return nil
+		}),
+	}
+	command.Flags().StringVar(&request.Peer, "to", "", "destination `CLUSTER`")
+	addDurationFlag(command, &warmTime, "warm", "20s", "longest time to copy hot blocks before the cut-over")
+	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
+	command.Flags().BoolVar(&wait, "wait", false, "also wait until the source is no longer needed")
+	command.Flags().BoolVar(&abort, "abort", false, "end an interrupted move and keep the volumes here")
+	command.Flags().BoolVar(&request.SkipSpaceCheck, "skip-space-check", false, "move even if the estimated size exceeds the destination's free space")
+	command.MarkFlagsOneRequired("to", "abort")
+	command.MarkFlagsMutuallyExclusive("abort", "wait")
+	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, names []string) (err error) {
+		isSingle := len(names) == 1
+		if selector != "" {
+			if names, err = selectVolumeNames(ctx, cluster, selector); err != nil {
+				return err
+			}
+		}
+		var volumes []*varvev1.Volume
+		if request.Names, request.WarmTime = names, durationpb.New(warmTime); abort {
+			volumes, err = abortMoves(ctx, cluster, names)
+		} else {
+			volumes, err = app.moveVolumes(ctx, cluster, &request, wait)
+		}
+		if err != nil {
+			return err
+		}
+		if isSingle {
+			return app.printVolume(volumes[0])
+		}
+		return app.printResult(convertMessages(volumes), func(w io.Writer) {
+			for _, volume := range volumes {
+				fmt.Fprintf(w, "%s\t%s\n", volume.Name, describeVolumeState(volume))
+			}
+		})
+	})
+	return command
+}
+
+func abortMoves(ctx context.Context, cluster *client.Client, names []string) (volumes []*varvev1.Volume, err error) {
+	for _, name := range names {
+		volume, abortErr := cluster.AbortMove(ctx, &varvev1.AbortMoveRequest{Name: name})
+		if volumes = append(volumes, volume); abortErr != nil {
+			err = errors.Join(err, errors.New(describeError(abortErr)))
+		}
+	}
+	return volumes, err
+}
+
+// moveVolumes returns the volumes as the destination has them.
+func (app *application) moveVolumes(ctx context.Context, cluster *client.Client, request *varvev1.PrepareMoveRequest, wait bool) ([]*varvev1.Volume, error) {
+	reportedAt := time.Now()
+	reportProgress := func(moves []*varvev1.Move) {
+		if time.Since(reportedAt) >= moveProgressInterval {
+			reportedAt = time.Now()
+			slowest := slices.MinFunc(moves, func(a, b *varvev1.Move) int { return cmp.Compare(a.CompletedFraction, b.CompletedFraction) })
+			fmt.Fprintf(app.stderr, "Volume %s is %s: %s\n", slowest.Volume, slowest.State, describeMoveProgress(slowest))
+		}
+	}
+	moves, err := cluster.MoveVolumes(ctx, request, reportProgress)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(app.stderr, "Cluster %s can attach now. `varve volume moves` shows the hydration.\n", request.Peer)
+	condition := func(move *varvev1.Move) bool { return move.DestinationVolume != nil || move.Problem == "" }
+	if wait {
+		condition = client.IsHydrated
+	}
+	if moves, err = cluster.WaitForMoves(ctx, moves, condition, reportProgress); err != nil {
+		return nil, err
+	}
+	var volumes []*varvev1.Volume
+	for _, move := range moves {
+		if move.DestinationVolume == nil {
+			return nil, fmt.Errorf("volume %q moved to cluster %q, which does not report it now; see `varve --cluster %s volume moves --all`", move.Volume, move.Peer, move.Peer)
+		}
+		volumes = append(volumes, move.DestinationVolume)
+	}
+	slices.SortFunc(volumes, func(a, b *varvev1.Volume) int { return cmp.Compare(a.Name, b.Name) })
+	return volumes, nil
+}
+
+func describeMoveProgress(move *varvev1.Move) string {
+	if move.Problem != "" {
+		return move.Problem
+	}
+	text := fmt.Sprintf("%.0f%%", 100*move.CompletedFraction)
+	if move.CompletedFraction < 1 && move.Phase != "" {
+		text += fmt.Sprintf(", %s blocks, %s pulled, %s/s", move.Phase, units.FormatBytes(move.PulledBytes), units.FormatBytes(move.BytesPerSecond))
+	}
+	if move.RemainingTime != nil {
+		text += fmt.Sprintf(", about %s left", move.RemainingTime.AsDuration())
+	}
+	return text
+}
+
+func newVolumeMovesCommand(app *application) *cobra.Command {
+	var request varvev1.ListMovesRequest
+	command := &cobra.Command{
+		Use:     "moves",
+		Short:   "List the incoming and outgoing moves with their progress",
+		Example: "  varve volume moves\n  varve volume moves --all --json",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().BoolVar(&request.IncludeClosed, "all", false, "include completed and aborted moves")
+	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
+		moves, err := cluster.ListAllMoves(ctx, &request)
+		if err != nil {
+			return err
+		}
+		return app.printResult(convertMessages(moves), func(w io.Writer) {
+			fmt.Fprintln(w, "VOLUME\tDIRECTION\tPEER\tSTATE\tSTARTED\tPROGRESS")
+			for _, move := range moves {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n",
+					move.Volume, move.Direction, move.Peer, move.State, move.StartedTime.AsTime().Format(time.RFC3339), describeMoveProgress(move))
+			}
+		})
+	})
+	return command
+}

@@ -1,0 +1,83 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// maxClockSkew is the largest proven difference between two cluster times at which a move starts.
+const maxClockSkew = 500 * time.Millisecond
+
+// checkDestination changes nothing in either cluster.
+func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
+	request.Version = protocolVersion
+	sent := s.Clock.ReadInterval()
+	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
+	if err != nil {
+		return err
+	}
+	if skew := computeMinSkew(sent, response, s.Clock.ReadInterval()); skew > maxClockSkew {
+		return fmt.Errorf("%w: the time of cluster %q differs from that of %q by at least %s, more than %s; synchronize the clocks of their voters",
+			ErrRefused, peer, s.Cluster, skew.Round(time.Millisecond), maxClockSkew)
+	}
+	return nil
+}
+
+// computeMinSkew returns by how much the request or the response arrived before it was sent.
+func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.Interval) time.Duration {
+	return max(sent.Earliest.Sub(response.Received.Latest), response.Replied.Earliest.Sub(answered.Latest), 0)
+}
+
+func (s *Service) handleCheck(ctx context.Context, _ string, request checkRequest) (response checkResponse, err error) {
+	response.Received = s.Clock.ReadInterval()
+	if request.Version != protocolVersion {
+		return response, fmt.Errorf("%w: cluster %q speaks move protocol %d, not %d; run the same release on both", ErrRefused, s.Cluster, protocolVersion, request.Version)
+	}
+	for _, name := range request.Names {
+		if _, err := s.Catalog.GetVolumeByName(ctx, name); err == nil {
+			return response, s.newNameConflictError(name)
+		} else if !errors.Is(err, catalog.ErrNotFound) {
+			return response, err
+		}
+	}
+	if request.StoredBytes > 0 {
+		err = s.checkSpace(ctx, request.StoredBytes)
+	}
+	response.Replied = s.Clock.ReadInterval()
+	return response, err
+}
+
+func (s *Service) newNameConflictError(name string) error {
+	return fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, name)
+}
+
+// checkSpace counts what the open incoming moves have yet to pull.
+func (s *Service) checkSpace(ctx context.Context, storedBytes uint64) error {
+	moves, err := s.Registry.ListMoves(ctx, false)
+	if err != nil {
+		return err
+	}
+	availableBytes := s.MeasurePool(ctx).AvailableBytes
+	for _, move := range moves {
+		if move.Direction == registry.Incoming && move.State.NeedsSource() {
+			progress, err := s.Registry.GetProgress(ctx, move.ID)
+			if err != nil {
+				return err
+			}
+			availableBytes -= min(availableBytes, move.StoredBytes-min(move.StoredBytes, progress.PulledBytes))
+		}
+	}
+	if storedBytes > availableBytes {
+		return fmt.Errorf("%w: it needs up to %s of space with history, and cluster %q has %s; add nodes or disks there, "+
+			"or use --skip-space-check if most blocks are duplicates", ErrRefused, units.FormatBytes(storedBytes), s.Cluster, units.FormatBytes(availableBytes))
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+const reasonAborted = "it was aborted by a command"
+
+// Commit fences the writers of prepared moves, and returns once their destinations
+// can attach the volumes. From the fence on, a move finishes without its caller.
+func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
+	if len(moveIDs) > maxVolumeCount {
+		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
+	}
+	moves, err := mapConcurrently(moveIDs, func(moveID id.Move) (registry.Move, error) { return s.checkCommit(ctx, moveID) })
+	if err != nil {
+		return nil, err
+	}
+	return mapConcurrently(moves, func(move registry.Move) (registry.Move, error) {
+		if err := s.markLeaving(ctx, move); err != nil {
+			return move, err
+		}
+		move, err := s.waitForOutcome(ctx, move.ID)
+		if err == nil && move.State == registry.Aborted {
+			err = s.newAbortedError(move)
+		}
+		return move, err
+	})
+}
+
+// checkCommit repeats the checks whose result may have changed during the warm-up.
+func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	move, err := s.Registry.GetMove(ctx, moveID)
+	switch {
+	case err != nil:
+	case move.Direction != registry.Outgoing:
+		err = fmt.Errorf("%w: move %s is incoming; commit it on cluster %q", ErrWrongState, moveID, move.Peer)
+	case move.State == registry.Aborted:
+		err = s.newAbortedError(move)
+	case move.State == registry.Warming:
+		err = s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}})
+	}
+	return move, err
+}
+
+func (s *Service) newAbortedError(move registry.Move) error {
+	return fmt.Errorf("%w: volume %q remains in cluster %q, because move %s has ended: %s", ErrWrongState, move.Name, s.Cluster, move.ID, move.Reason)
+}
+
+// markLeaving ends the warm-up. From then on no command changes or attaches the volume.
+func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
+	if move.State != registry.Warming {
+		return nil
+	}
+	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
+		err := volume.CheckMovable(*record)
+		record.Leaving = move.ID
+		return err
+	}, s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))
+	if err != nil {
+		if current, getErr := s.Registry.GetMove(ctx, move.ID); getErr == nil && current.State != registry.Warming {
+			return nil // A concurrent command has committed or aborted the move.
+		}
+	}
+	return err
+}
+
+// newTransition returns a mutation that replaces any of the previous states with next.
+func newTransition(next registry.State, previous ...registry.State) func(*registry.Move) error {
+	return func(move *registry.Move) error {
+		err := requireState(move, previous...)
+		move.State = next
+		return err
+	}
+}
+
+func (s *Service) waitForOutcome(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	return s.Registry.WaitForMove(ctx, moveID, func(move registry.Move) bool { return move.State.IsImported() || move.State == registry.Aborted })
+}
+
+// Abort ends the outgoing move of a volume, if it has one, and returns once the volume can
+// be attached here. After the fence that needs the destination, which may have imported the volume.
+func (s *Service) Abort(ctx context.Context, name string) error {
+	moves, err := s.Registry.ListMoves(ctx, false)
+	if err != nil {
+		return err
+	}
+	for _, move := range moves {
+		if move.Direction != registry.Outgoing || move.Name != name {
+			continue
+		}
+		if _, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
+			if move.State == registry.Warming {
+				return s.markAborted(move, reasonAborted)
+			}
+			return newTransition(registry.Aborting, registry.Leaving)(move)
+		}); err != nil {
+			return err
+		}
+		if _, err := s.waitForOutcome(ctx, move.ID); err != nil {
+			return fmt.Errorf("wait until cluster %q has refused the move: %w", move.Peer, err)
+		}
+	}
+	if _, err = s.Volumes.Get(ctx, name); err != nil {
+		if last, _ := s.findLastMove(ctx, name); last.State.IsImported() {
+			return fmt.Errorf("%w: cluster %q already owns volume %q; run `varve --cluster %s volume move %s --to %s` to move it back",
+				ErrWrongState, last.Peer, name, last.Peer, name, s.Cluster)
+		}
+	}
+	return err
+}
+
+// markAborted applies to a move whose outcome is not an import.
+func (s *Service) markAborted(move *registry.Move, reason string) error {
+	move.Reason, move.EndedAt = reason, s.readTime()
+	return newTransition(registry.Aborted, "", registry.Warming, registry.Leaving, registry.Aborting)(move)
+}

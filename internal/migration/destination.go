@@ -1,0 +1,167 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+const (
+	// maxStampWait is the longest wait for the last imported stamp. It is only exceeded if a cluster time steps during the move.
+	maxStampWait = 2 * time.Second
+	// publishPagesTimeout bounds what the pages for the first publishes add to a cut-over.
+	publishPagesTimeout = 250 * time.Millisecond
+)
+
+func (s *Service) handlePrepare(ctx context.Context, peer string, proposal registry.Proposal) (outcome, error) {
+	if err := id.ValidateName(proposal.Name); err != nil {
+		return outcome{}, err
+	}
+	move, err := s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
+		if move.State != "" {
+			return cmp.Or(checkParty(*move, peer, registry.Incoming), registry.ErrUnchanged)
+		}
+		*move = s.newIncomingMove(peer, proposal)
+		return nil
+	})
+	return getOutcome(move), err
+}
+
+func (s *Service) newIncomingMove(peer string, proposal registry.Proposal) registry.Move {
+	return registry.Move{
+		Proposal: proposal, Direction: registry.Incoming, Peer: peer,
+		Volume: id.NewRandom[id.Volume](), State: registry.Warming, StartedAt: s.readTime(),
+	}
+}
+
+// getOutcome reports Aborting as Aborted, because at the destination only cleanup is left of it.
+func getOutcome(move registry.Move) outcome {
+	if move.State == registry.Aborting {
+		move.State = registry.Aborted
+	}
+	return outcome{State: move.State, Reason: move.Reason}
+}
+
+func (s *Service) handleRefuse(ctx context.Context, peer string, moveID id.Move) (outcome, error) {
+	return s.refuseMove(ctx, peer, moveID, reasonAborted)
+}
+
+// refuseMove decides against a move, known or not, unless it is decided already.
+func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, reason string) (outcome, error) {
+	move, err := s.Registry.UpdateMove(ctx, moveID, func(move *registry.Move) error {
+		if move.State == "" {
+			*move = s.newIncomingMove(peer, registry.Proposal{ID: moveID})
+		}
+		move.Reason = reason
+		return cmp.Or(checkParty(*move, peer, registry.Incoming), newTransition(registry.Aborting, registry.Warming)(move))
+	})
+	return getOutcome(move), err
+}
+
+// discardRefusedMove removes the snapshots that an import may have staged.
+func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) error {
+	if err := s.removeSnapshots(ctx, move.Volume); err != nil {
+		return err
+	}
+	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error { return s.markAborted(move, move.Reason) })
+	return err
+}
+
+// handleImport decides a move, unless it is decided already.
+func (s *Service) handleImport(ctx context.Context, peer string, sealed offer) (outcome, error) {
+	move, err := s.getPeerMove(ctx, peer, sealed.Move, registry.Incoming)
+	if err == nil && move.State == registry.Warming {
+		defect.PauseAt(ctx, defect.PointMoveOffered)
+		if err = ignoreUnchanged(s.importVolume(ctx, move, sealed)); err == nil {
+			move, err = s.Registry.GetMove(ctx, move.ID)
+		}
+		defect.PauseAt(ctx, defect.PointMoveImported)
+	}
+	if errors.Is(err, catalog.ErrExists) {
+		return s.refuseMove(ctx, peer, sealed.Move, s.newNameConflictError(move.Name).Error())
+	}
+	for _, permanent := range []error{ErrRefused, registry.ErrUnknownMove, pool.ErrFull, pool.ErrNotFound, timeindex.ErrUnknownVersion, timeindex.ErrCorruptPage} {
+		if errors.Is(err, permanent) {
+			return s.refuseMove(ctx, peer, sealed.Move, err.Error())
+		}
+	}
+	return getOutcome(move), err
+}
+
+func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed offer) error {
+	if sealed.Volume == nil || sealed.Volume.Root.IsZero() {
+		return fmt.Errorf("%w: the offer has no root", ErrRefused)
+	}
+	source, imports := *sealed.Volume, []id.Move{move.ID}
+	index, err := s.openIndex(ctx, source.Root, imports)
+	if err != nil {
+		return err
+	}
+	// With these pages, writes are destaged even if the link fails right after the cut-over.
+	prefetchContext, cancel := context.WithTimeout(ctx, publishPagesTimeout)
+	_ = index.GetView().ReadPublishPages(prefetchContext)
+	cancel()
+	if sealed.HasSnapshots {
+		if err := s.stageSnapshots(ctx, move); err != nil {
+			return err
+		}
+	}
+	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil {
+		return err
+	}
+	for {
+		err := s.commitImport(ctx, move, source, index)
+		if !errors.Is(err, catalog.ErrBelowFloor) {
+			return err
+		}
+		if err := s.Pool.RefreshGeneration(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForLastStamp keeps stamps from decreasing if the source's cluster time is ahead.
+func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) error {
+	if ahead := stamp.Sub(s.Clock.ReadInterval().Latest); ahead > maxStampWait {
+		return fmt.Errorf("%w: the last write is stamped %s after the time of cluster %q", ErrRefused, ahead.Round(time.Millisecond), s.Cluster)
+	}
+	return clock.WaitUntilPast(ctx, s.Clock, stamp)
+}
+
+// commitImport records the move in the history of index, and creates the volume with the resulting root.
+func (s *Service) commitImport(ctx context.Context, move registry.Move, source catalog.Volume, index *timeindex.Index) error {
+	now, imports := s.readTime(), []id.Move{move.ID}
+	event := timeindex.Event{Time: now, Kind: timeindex.EventMove, Detail: fmt.Sprintf("from cluster %s to cluster %s", move.Peer, s.Cluster)}
+	update, err := index.Prepare(ctx, timeindex.Change{Events: []timeindex.Event{event}})
+	if err != nil {
+		return err
+	}
+	defer index.Discard(update)
+	record := source
+	record.ID, record.Name, record.Root, record.Imports = move.Volume, move.Name, update.Root, imports
+	record.Leaving, record.Attachment, record.Segments, record.LeaseOutstanding = 0, nil, nil, false
+	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: source.Root, Volume: move.Volume, Imports: imports, Purpose: catalog.PinImport}
+	steps := []catalog.Option{
+		s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+			move.Root, move.Pins, move.ImportedAt = pin.Root, []id.Pin{pin.ID}, now
+			move.BlockCount, _ = index.EstimateRetainedData()
+			return newTransition(registry.Hydrating, registry.Warming)(move)
+		}),
+		catalog.AddPin(pin), catalog.RequireFloorAtMost(update.MinGeneration),
+	}
+	if !move.HeatRoot.IsZero() {
+		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
+	}
+	_, err = s.Catalog.CreateVolume(ctx, record, steps...)
+	return err
+}

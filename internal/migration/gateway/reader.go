@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+const (
+	// localRetryInterval is how often a read that waits for the link asks the pool again.
+	// The first answer may have lacked a block only because its holders were slow.
+	localRetryInterval = 2 * time.Second
+	prefetchTimeout    = 10 * time.Second
+)
+
+// Reader is a pool.Reader that pulls the blocks that this cluster lacks. While the link is down, those reads wait.
+type Reader struct {
+	gateway     *Gateway
+	imports     []id.Move
+	priority    Priority
+	isForwarded bool
+}
+
+// OpenReader returns the reader of a root with imports. A context from
+// pool.WithBackground lowers PriorityDemand to PriorityIndex.
+func (g *Gateway) OpenReader(imports []id.Move, priority Priority) Reader {
+	return Reader{gateway: g, imports: imports, priority: priority}
+}
+
+// Get implements pool.Reader.
+func (r Reader) Get(ctx context.Context, hash block.Hash) (result []byte, err error) {
+	err = r.GetMany(ctx, []block.Hash{hash}, func(_ int, content []byte) { result = slices.Clone(content) })
+	return result, err
+}
+
+// readCall tracks which hashes of one GetMany are delivered.
+type readCall struct {
+	hashes      []block.Hash
+	isDelivered []bool
+	deliver     func(index int, content []byte)
+}
+
+// selectRemaining returns the undelivered hashes, and a deliver function for their positions.
+func (c *readCall) selectRemaining() ([]block.Hash, func(int, []byte)) {
+	var indexes []int
+	for index, isDelivered := range c.isDelivered {
+		if !isDelivered {
+			indexes = append(indexes, index)
+		}
+	}
+	return selectElements(c.hashes, indexes), func(position int, content []byte) {
+		c.isDelivered[indexes[position]] = true
+		c.deliver(indexes[position], content)
+	}
+}
+
+// GetMany implements pool.Reader.
+func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+	local := r.gateway.config.Pool
+	call := &readCall{hashes: hashes, isDelivered: make([]bool, len(hashes)), deliver: deliver}
+	for {
+		remaining, deliver := call.selectRemaining()
+		if missing, err := local.TryGetMany(ctx, remaining, deliver); err != nil || len(missing) == 0 {
+			return err
+		}
+		switch err := r.pullRemaining(ctx, call); {
+		case err == nil:
+			// No source has the remaining blocks, so only this cluster can have them.
+			remaining, deliver = call.selectRemaining()
+			return local.GetMany(ctx, remaining, deliver)
+		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
+			return fmt.Errorf("pull blocks of moves %v: %w", r.imports, err)
+		}
+	}
+}
+
+func (r Reader) pullRemaining(ctx context.Context, call *readCall) error {
+	ctx, cancel := context.WithTimeout(ctx, localRetryInterval)
+	defer cancel()
+	for _, moveID := range r.imports {
+		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {
+			if err := r.pullBlocks(ctx, moveID, hashes, deliver); err != nil && !errors.Is(err, ErrMoveClosed) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// pullBlocks delivers the blocks that the source of moveID has.
+func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.Hash, deliver func(int, []byte)) error {
+	g, isBackground := r.gateway, pool.IsBackground(ctx)
+	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded}
+	if isBackground && r.priority == PriorityDemand {
+		request.Priority = PriorityIndex
+	}
+	return g.runOnShards(ctx, request, pool.MaxHashesPerGet, func(ctx context.Context, peer registry.Peer, part pullRequest, indexes []int) error {
+		reply, err := callShard[[]block.Encoded](ctx, g, peer, part.Shard, part.Priority.getReadMethod(), part)
+		for position, encoded := range reply {
+			if len(encoded) == 0 || err != nil {
+				continue
+			}
+			err = useContent(block.Block{Hash: part.Hashes[position], Encoded: encoded}, func(content []byte) {
+				if !isBackground {
+					g.config.Pool.AddToCache(part.Hashes[position], content)
+				}
+				deliver(indexes[position], content)
+			})
+		}
+		return err
+	})
+}
+
+// Prefetch starts to load blocks into the cache, behind demand reads. It does not block, and may ignore the request.
+func (r Reader) Prefetch(hashes []block.Hash) {
+	g := r.gateway
+	if g.config.Disabled.Prefetch || !g.prefetchSlots.TryAcquire(1) {
+		return
+	}
+	r.priority = PriorityHot
+	go func() {
+		defer g.prefetchSlots.Release(1)
+		ctx, cancel := context.WithTimeout(g.lifetime, prefetchTimeout)
+		defer cancel()
+		_ = r.GetMany(ctx, hashes, func(int, []byte) {}) // A failure is left to the read that needs the blocks.
+	}()
+}

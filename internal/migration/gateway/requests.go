@@ -1,0 +1,175 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+// handleRead returns blocks as soon as they arrive. Without hashes, it only opens the connection to the source.
+func (g *Gateway) handleRead(ctx context.Context, _ id.Node, request pullRequest) ([]block.Encoded, error) {
+	s, err := g.getShard(ctx, request.Move, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Hashes) == 0 {
+		return callSource[[]block.Encoded](ctx, s, request.Move, request.Priority.getReadMethod(), pullRequest{Move: request.Move})
+	}
+	fetches, err := s.receiveBlocks(ctx, request, request.Hashes)
+	reply := make([]block.Encoded, len(fetches))
+	for index, received := range fetches {
+		reply[index] = received.encoded
+	}
+	return reply, err
+}
+
+// receiveBlocks returns a fetch for each hash. Its encoded is nil only if the source of request.Move has no copy.
+func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes []block.Hash) ([]*fetch, error) {
+	fetches, created, err := s.claimFetches(request, hashes)
+	if err != nil {
+		return nil, err
+	}
+	s.readLocallyOrEnqueue(request.Priority, created)
+	for index, awaited := range fetches {
+		if err := waitForClose(ctx, awaited.received); err != nil {
+			return nil, err
+		}
+		switch {
+		case awaited.encoded != nil:
+		case !slices.Contains(created, awaited): // The joined fetch had another move, or needed no content.
+			repeated, err := s.receiveBlocks(ctx, request, hashes[index:index+1])
+			if err != nil {
+				return nil, err
+			}
+			fetches[index] = repeated[0]
+		case awaited.err != nil:
+			return nil, awaited.err
+		}
+	}
+	return fetches, nil
+}
+
+func (s *shard) readLocallyOrEnqueue(priority Priority, fetches []*fetch) {
+	// The error is that of the lifetime, which also stops the dispatcher.
+	_, _ = s.config.Pool.TryGetMany(withPriority(s.lifetime, priority), listHashes(fetches), func(index int, content []byte) {
+		fetches[index].encoded = block.AppendEncoded(nil, content)
+	})
+	var present, absent []*fetch
+	for _, checked := range fetches {
+		if checked.encoded != nil {
+			present = append(present, checked)
+		} else {
+			absent = append(absent, checked)
+		}
+	}
+	s.presentBlocks.Add(float64(len(present)))
+	s.skipFetches(present)
+	s.enqueueFetches(absent)
+}
+
+// handleStore returns once every block has three synced copies with at least request.Generation.
+func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullRequest) (result StoreResult, err error) {
+	s, err := g.getShard(ctx, request.Move, request.Shard)
+	if err != nil {
+		return result, err
+	}
+	if defect.IsEnabled(defect.HydrateWithoutStamp) {
+		request.Generation = 0
+	}
+	fetches, created, err := s.claimFetches(request, request.Hashes)
+	if err != nil {
+		return result, err
+	}
+	if result.SkippedCount, err = s.raiseStampsOrEnqueue(created, request.Generation); err != nil {
+		return result, err
+	}
+	var unstamped []block.Hash
+	for _, awaited := range fetches {
+		if err := waitForClose(ctx, awaited.finished); err != nil {
+			return result, err
+		}
+		if !awaited.isStored || awaited.generation < request.Generation {
+			unstamped = append(unstamped, awaited.hash)
+		}
+	}
+	for _, pulled := range created {
+		result.PulledBytes += uint64(len(pulled.encoded))
+	}
+	return result, s.restampBlocks(ctx, request, unstamped)
+}
+
+// raiseStampsOrEnqueue enqueues the blocks that no owner has, and ends the other fetches.
+func (s *shard) raiseStampsOrEnqueue(fetches []*fetch, generation id.Generation) (storedCount uint64, err error) {
+	counts, err := s.config.Pool.RaiseStamps(s.lifetime, listHashes(fetches), generation)
+	if err != nil {
+		s.skipFetches(fetches)
+		return 0, err
+	}
+	var present, absent []*fetch
+	for index, checked := range fetches {
+		if counts[index] == 0 {
+			absent = append(absent, checked)
+			continue
+		}
+		if present = append(present, checked); counts[index] >= placement.OwnerCount {
+			checked.isStored, checked.generation = true, generation
+			storedCount++
+		}
+	}
+	s.presentBlocks.Add(float64(storedCount))
+	s.skipFetches(present)
+	s.enqueueFetches(absent)
+	return storedCount, nil
+}
+
+// restampBlocks reads blocks from either cluster and puts them with at least request.Generation.
+func (s *shard) restampBlocks(ctx context.Context, request pullRequest, hashes []block.Hash) error {
+	if len(hashes) == 0 {
+		return nil
+	}
+	if err := s.restampSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.restampSlots.Release(1)
+	fetches, err := s.receiveBlocks(ctx, request, hashes)
+	if err != nil {
+		return err
+	}
+	blocks := make([]block.Block, len(fetches))
+	for index, received := range fetches {
+		if received.encoded == nil {
+			return fmt.Errorf("%w: %s; run `varve cluster scrub` on cluster %q", ErrMissingAtSource, received.hash, s.route.Peer)
+		}
+		blocks[index] = block.Block{Hash: received.hash, Encoded: received.encoded}
+	}
+	for {
+		if generation, err := s.config.Pool.Put(ctx, blocks); err != nil || generation >= request.Generation {
+			return err
+		}
+		if err := s.config.Pool.RefreshGeneration(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func withPriority(ctx context.Context, priority Priority) context.Context {
+	if priority == PriorityDemand {
+		return ctx
+	}
+	return pool.WithBackground(ctx)
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

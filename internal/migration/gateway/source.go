@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+const (
+	// maxLookupDataCount is the longest lookup whose reply includes the data blocks: a read of 1 MiB.
+	maxLookupDataCount = 257
+	// maxLookupPageCount keeps the reply of a lookup within transport.MaxMessageSize.
+	maxLookupPageCount = 96
+)
+
+func (g *Gateway) authorizePull(ctx context.Context, peer string, moveID id.Move) (registry.Move, error) {
+	move, err := g.getOpenMove(ctx, moveID, registry.Outgoing)
+	if err == nil && move.Peer != peer {
+		err = fmt.Errorf("%w: %s", ErrMoveClosed, moveID)
+	}
+	return move, err
+}
+
+func (g *Gateway) servePull(ctx context.Context, peer string, request pullRequest) ([]block.Encoded, error) {
+	move, err := g.authorizePull(ctx, peer, request.Move)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Hashes) > pool.MaxHashesPerGet {
+		return nil, fmt.Errorf("pull of %d blocks exceeds the limit of %d", len(request.Hashes), pool.MaxHashesPerGet)
+	}
+	return g.readForPeer(withPriority(ctx, request.Priority), move, request.Hashes)
+}
+
+// readForPeer leaves the elements empty for which no cluster has a copy.
+func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash) ([]block.Encoded, error) {
+	reply := make([]block.Encoded, len(hashes))
+	err := g.readEncoded(ctx, move, hashes, reply)
+	if errors.Is(err, pool.ErrNotFound) {
+		// One absent block ends a get, so the others are read separately.
+		err = nil
+		for index := 0; index < len(hashes) && len(hashes) > 1 && err == nil; index++ {
+			if reply[index] != nil {
+				continue
+			}
+			if err = g.readEncoded(ctx, move, hashes[index:index+1], reply[index:]); errors.Is(err, pool.ErrNotFound) {
+				err = nil
+			}
+		}
+	}
+	for _, encoded := range reply {
+		g.servedBytes.Add(float64(len(encoded)))
+	}
+	return reply, err
+}
+
+func (g *Gateway) readEncoded(ctx context.Context, move registry.Move, hashes []block.Hash, reply []block.Encoded) error {
+	if len(move.Imports) > 0 {
+		reader := Reader{gateway: g, imports: move.Imports, isForwarded: true}
+		if pool.IsBackground(ctx) {
+			reader.priority = priorityForwarded
+		}
+		return reader.GetMany(ctx, hashes, func(index int, content []byte) { reply[index] = block.AppendEncoded(nil, content) })
+	}
+	if pool.IsBackground(ctx) {
+		if err := g.serveSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer g.serveSlots.Release(1)
+	}
+	return g.config.Pool.GetManyEncoded(ctx, hashes, func(index int, encoded block.Encoded) { reply[index] = slices.Clone(encoded) })
+}
+
+// serveLookup finishes a lookup, and returns the pages that it read followed by the data blocks that it found.
+func (g *Gateway) serveLookup(ctx context.Context, peer string, request lookupRequest) (blocks []block.Block, err error) {
+	move, err := g.authorizePull(ctx, peer, request.Move)
+	if err != nil {
+		return nil, err
+	}
+	addBlocks := func(hashes ...block.Hash) error {
+		reply, err := g.readForPeer(ctx, move, hashes)
+		for index, encoded := range reply {
+			if encoded != nil {
+				blocks = append(blocks, block.Block{Hash: hashes[index], Encoded: encoded})
+			}
+		}
+		return err
+	}
+	pageCount := 0
+	plan, err := request.Plan.Advance(func(page block.Hash) ([]byte, error) {
+		if pageCount++; pageCount > maxLookupPageCount {
+			return nil, nil
+		}
+		previousCount := len(blocks)
+		if err := addBlocks(page); err != nil || len(blocks) == previousCount {
+			return nil, err
+		}
+		return blocks[previousCount].Encoded.AppendContent(nil)
+	})
+	if err != nil || len(listPages(plan)) > 0 || plan.End-plan.First > maxLookupDataCount {
+		return blocks, err
+	}
+	var data []block.Hash
+	for _, step := range plan.Steps {
+		if !step.Hash.IsZero() && !slices.Contains(data, step.Hash) {
+			data = append(data, step.Hash)
+		}
+	}
+	err = addBlocks(data...)
+	return blocks, err
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// callSource waits out any failure of the link or the source for as long as the move is open.
+func callSource[Response, Request any](ctx context.Context, s *shard, moveID id.Move, method transport.Method, request Request) (response Response, err error) {
+	err = retry.UntilSuccess(ctx, func() error {
+		_, err := s.getSource(ctx, moveID)
+		if err == nil {
+			response, err = link.Call[Response](ctx, s.config.Link, s.route, method, request)
+		}
+		if errors.Is(err, ErrMoveClosed) {
+			return retry.Permanent(err)
+		}
+		return err
+	})
+	return response, err
+}
+
+// transferBatch pulls fetches of one move, passes the blocks to waiting reads, and then stores them.
+func (s *shard) transferBatch(batch []*fetch, paid charge) {
+	request := pullRequest{Move: batch[0].move, Priority: paid.priority, Hashes: listHashes(batch)}
+	if s.config.Disabled.Priorities {
+		request.Priority = PriorityDemand
+	}
+	reply, err := callSource[[]block.Encoded](s.lifetime, s, request.Move, request.Priority.getReadMethod(), request)
+	if err == nil && len(reply) != len(batch) {
+		err = fmt.Errorf("cluster %q returned %d blocks for %d hashes", s.route.Peer, len(reply), len(batch))
+	}
+	var blocks []block.Block
+	for index, pending := range batch {
+		if pending.err = err; err == nil && len(reply[index]) > 0 {
+			received := block.Block{Hash: pending.hash, Encoded: reply[index]}
+			if pending.err = useContent(received, nil); pending.err == nil {
+				pending.encoded, blocks = received.Encoded, append(blocks, received)
+			}
+		}
+		close(pending.received)
+	}
+	generation, err := s.storeReply(paid, blocks)
+	for _, pending := range batch {
+		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
+	}
+	s.finishFetches(batch)
+}
+
+// storeReply settles a request and puts its verified blocks.
+func (s *shard) storeReply(paid charge, blocks []block.Block) (id.Generation, error) {
+	byteCount := 0
+	for _, received := range blocks {
+		byteCount += len(received.Encoded)
+	}
+	s.pulledBlocks.WithLabelValues(paid.priority.String()).Add(float64(len(blocks)))
+	s.pulledBytes.WithLabelValues(paid.priority.String()).Add(float64(byteCount))
+	s.mutex.Lock()
+	s.budget.settleRequest(paid, byteCount, time.Now())
+	s.unstoredBytes += byteCount
+	s.wakeDispatcher()
+	s.mutex.Unlock()
+
+	generation, err := s.config.Pool.Put(s.lifetime, blocks)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unstoredBytes -= byteCount
+	s.wakeDispatcher()
+	return generation, err
+}
+
+// handleLookup forwards a plan to the source as a demand read, and stores the reply in the background.
+func (g *Gateway) handleLookup(ctx context.Context, _ id.Node, request lookupRequest) ([]block.Block, error) {
+	s, err := g.getShard(ctx, request.Move, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	delay := s.budget.getDelay(PriorityDemand, time.Now())
+	paid := s.budget.chargeRequest(PriorityDemand, len(request.Plan.Steps)+int(min(request.Plan.End-request.Plan.First, maxLookupDataCount)), time.Now())
+	s.mutex.Unlock()
+	if delay > 0 && !g.config.Disabled.Priorities {
+		_ = retry.Sleep(ctx, delay) // The call fails if ctx has ended.
+	}
+	blocks, err := callSource[[]block.Block](ctx, s, request.Move, lookupMethod, request)
+	for _, received := range blocks {
+		err = errors.Join(err, useContent(received, nil))
+	}
+	if err != nil {
+		blocks = nil
+	}
+	go func() { _, _ = s.storeReply(paid, blocks) }() // Hydration stores what this put does not.
+	return blocks, err
+}
+
+// useContent verifies a block and passes its content to use, which may be nil.
+func useContent(received block.Block, use func(content []byte)) error {
+	buffer := bufferpool.Get(block.MaxPageSize)
+	defer buffer.Release()
+	content, err := received.AppendVerifiedContent(buffer.Bytes[:0])
+	if err == nil && use != nil {
+		use(content)
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/hydration"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	// offerPollInterval is how often the destination asks about a move that the source may be unable to finish.
+	offerPollInterval = 2 * time.Second
+	// releaseTimeout is how long a silent source delays reporting volumes as hydrated.
+	releaseTimeout = 2 * time.Second
+	// commandPollInterval is how often the end of a hydration looks for the end of a clone, restore or snapshot.
+	commandPollInterval = 200 * time.Millisecond
+)
+
+// warmUntilDecided copies the hot set. It also decides the move if the source has sealed or aborted it without saying so.
+func (s *Service) warmUntilDecided(ctx context.Context, move registry.Move) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
+	tasks.Go(func() { _ = hydration.Warm(ctx, s.hydration, move) }) // The progress has the failure.
+	for wasSealed := false; ; {
+		if err := retry.Sleep(ctx, offerPollInterval); err != nil {
+			return err
+		}
+		current, err := callPeer[offer](ctx, s, move.Peer, offerMethod, move.ID)
+		switch {
+		case errors.Is(err, registry.ErrUnknownMove), errors.Is(err, registry.ErrNotPaired), current.State == registry.Aborted:
+			_, err = s.refuseMove(ctx, move.Peer, move.ID, "the source has aborted it")
+			return err
+		case err != nil:
+			return err
+		case current.Volume != nil && wasSealed:
+			_, err = s.handleImport(ctx, move.Peer, current)
+			return err
+		}
+		wasSealed = current.Volume != nil
+	}
+}
+
+func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
+	if s.Disabled.Hydration {
+		<-ctx.Done()
+	}
+	defect.PauseAt(ctx, defect.PointMoveHydrating)
+	snapshots, err := s.listSourceSnapshots(ctx, move)
+	if err != nil {
+		return err
+	}
+	// A walk costs only the difference from the previous root.
+	slices.SortStableFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
+	roots := make([]block.Hash, len(snapshots))
+	for index, snapshot := range snapshots {
+		roots[index] = snapshot.Root
+	}
+	if err := hydration.Hydrate(ctx, s.hydration, move, roots); err != nil {
+		return err
+	}
+	defect.PauseAt(ctx, defect.PointMoveHydrated)
+	_, err = s.Registry.UpdateMove(ctx, move.ID, newTransition(registry.Releasing, registry.Hydrating))
+	return err
+}
+
+// releaseSource tells the source first, so that its space is collectable when a volume shows as hydrated.
+func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
+	defect.PauseAt(ctx, defect.PointMoveReleasing)
+	sendRelease := func(ctx context.Context) error {
+		_, err := callPeer[struct{}](ctx, s, move.Peer, releaseMethod, move.ID)
+		if errors.Is(err, registry.ErrNotPaired) || errors.Is(err, registry.ErrUnknownMove) {
+			return nil // The source was unpaired or replaced.
+		}
+		return err
+	}
+	releaseContext, cancel := context.WithTimeout(ctx, releaseTimeout)
+	releaseErr := sendRelease(releaseContext)
+	cancel()
+	if err := s.removeImport(ctx, move.ID); err != nil {
+		return err
+	}
+	for releaseErr != nil {
+		if err := retry.Sleep(ctx, releaseTimeout); err != nil {
+			return err
+		}
+		releaseErr = sendRelease(ctx)
+	}
+	return s.completeMove(ctx, move)
+}
+
+// removeImport removes a move from the imports of all volumes and snapshots. It
+// repeats until no command is left that could copy the import from its pin to a new record.
+func (s *Service) removeImport(ctx context.Context, moveID id.Move) error {
+	for {
+		roots, err := s.Catalog.ListRoots(ctx)
+		if err != nil {
+			return err
+		}
+		changeCount, err := s.removeImportFromRoots(ctx, moveID, roots)
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return err
+		}
+		if slices.ContainsFunc(roots.Pins, func(pin catalog.Pin) bool {
+			return slices.Contains(pin.Imports, moveID) && slices.Contains([]catalog.PinPurpose{catalog.PinClone, catalog.PinRestore, catalog.PinSnapshot}, pin.Purpose)
+		}) {
+			_ = retry.Sleep(ctx, commandPollInterval) // The next listing fails if ctx has ended.
+		} else if changeCount == 0 {
+			return nil
+		}
+	}
+}
+
+func (s *Service) removeImportFromRoots(ctx context.Context, moveID id.Move, roots catalog.Roots) (changeCount int, err error) {
+	removeMove := func(imports *[]id.Move) error {
+		*imports = slices.DeleteFunc(*imports, func(other id.Move) bool { return other == moveID })
+		return nil
+	}
+	snapshots := slices.DeleteFunc(roots.Snapshots, func(snapshot catalog.Snapshot) bool { return !slices.Contains(snapshot.Imports, moveID) })
+	_, snapshotsErr := mapConcurrently(snapshots, func(snapshot catalog.Snapshot) (struct{}, error) {
+		return struct{}{}, s.Catalog.UpdateSnapshot(ctx, snapshot.Volume, snapshot.Name, func(snapshot *catalog.Snapshot) error { return removeMove(&snapshot.Imports) })
+	})
+	volumes := slices.DeleteFunc(roots.Volumes, func(record catalog.Volume) bool { return !slices.Contains(record.Imports, moveID) })
+	_, volumesErr := mapConcurrently(volumes, func(record catalog.Volume) (catalog.Volume, error) {
+		return s.Catalog.UpdateVolume(ctx, record, func(record *catalog.Volume) error { return removeMove(&record.Imports) })
+	})
+	return len(snapshots) + len(volumes), errors.Join(snapshotsErr, volumesErr)
+}

@@ -1,0 +1,103 @@
+// Package link carries requests between paired clusters.
+//
+// Invariants:
+//   - A cluster accepts only certificates of its own authority. A peer's authority is
+//     trusted for nothing but the servers that this cluster dials.
+//   - The sender of a request is the name in its certificate, never one that it states.
+//   - A peer reaches only the methods that are registered here, and only while it is paired.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// peerTimeout is how long a peer's node may be silent before requests go to another one.
+const peerTimeout = 2 * time.Second
+
+// Route selects a peer and one set of connections to it. Different channels prefer different addresses.
+type Route struct {
+	Peer    string
+	Channel int
+}
+
+// Link is one node's side of the links to all peers.
+type Link struct {
+	registry *registry.Registry
+	endpoint *transport.Endpoint
+	failover Failover[string]
+}
+
+// New returns a Link that connects on first use.
+func New(peers *registry.Registry, logger *slog.Logger) *Link {
+	l := &Link{registry: peers}
+	l.endpoint = transport.NewEndpoint(transport.Config{Dial: l.dialPeer, Identify: identifyPeer, Logger: logger})
+	return l
+}
+
+// Serve serves a listener of *tls.Conn values with pki.RolePeer until ctx ends, and then closes the link.
+func (l *Link) Serve(ctx context.Context, listener net.Listener) error {
+	defer l.endpoint.Close()
+	defer context.AfterFunc(ctx, l.endpoint.Close)()
+	return l.endpoint.Serve(listener)
+}
+
+func identifyPeer(conn net.Conn) id.Node {
+	if secured, isTLS := conn.(*tls.Conn); isTLS {
+		if identity, err := pki.GetIdentity(secured.ConnectionState()); err == nil && identity.Role == pki.RolePeer {
+			return id.Node(identity.Name)
+		}
+	}
+	return ""
+}
+
+// dialPeer connects to a target of the form "PEER ADDRESS CHANNEL".
+func (l *Link) dialPeer(ctx context.Context, target id.Node) (net.Conn, error) {
+	fields := strings.Fields(string(target))
+	peer, err := l.registry.GetPeer(ctx, fields[0])
+	if err != nil {
+		return nil, err
+	}
+	config, err := peer.Credential.NewClientConfig(pki.ServiceMove)
+	if err != nil {
+		return nil, err
+	}
+	return transport.DialTLS(ctx, fields[1], config)
+}
+
+// Call makes one attempt. After transport.ErrUnreachable, the next one uses another address.
+func Call[Response, Request any](ctx context.Context, l *Link, route Route, method transport.Method, request Request) (response Response, err error) {
+	peer, err := l.registry.GetPeer(ctx, route.Peer)
+	if err != nil {
+		return response, err
+	}
+	count := len(peer.Addresses)
+	address := l.failover.SelectCandidate(count, func(rank int) string { return peer.Addresses[(route.Channel+rank)%count] })
+	target := id.Node(fmt.Sprintf("%s %s %d", peer.Name, address, route.Channel))
+	response, err = transport.CallMonitored[Response](ctx, l.endpoint, target, peerTimeout, method, request)
+	if errors.Is(err, transport.ErrUnreachable) {
+		l.failover.RecordFailure(address)
+	}
+	return response, err
+}
+
+// Handle registers the handler of a method that is called with Call.
+func Handle[Request, Response any](l *Link, method transport.Method, handler func(ctx context.Context, peer string, request Request) (Response, error)) {
+	transport.HandleTyped(l.endpoint, method, func(ctx context.Context, from id.Node, request Request) (response Response, err error) {
+		if _, err := l.registry.GetPeer(ctx, string(from)); err != nil {
+			return response, err
+		}
+		return handler(ctx, string(from), request)
+	})
+}

@@ -1,0 +1,89 @@
+// Package migration hands volumes over between paired clusters. A move sends a root;
+// the sub-packages pull the blocks.
+//
+// Invariants:
+//   - A volume never has two owners. The source marks it as leaving before it offers
+//     it, and takes it back only after the destination has durably refused that move.
+//   - The destination decides each move once, and keeps the outcome for good.
+//   - An offered root has every acknowledged write, and no read lease is left on it.
+//   - The source's pins have no timeout once the volume is leaving. Only the destination ends them.
+//   - Every step can be repeated by any node, also concurrently. Which node drives a move affects only speed.
+package migration
+
+import (
+	"context"
+	"log/slog"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/migration/gateway"
+	"github.com/varve-storage/varve/internal/migration/hydration"
+	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+// The errors of Service, besides those of the packages registry and volume.
+var (
+	ErrRefused         = transport.NewError(0x0820, "the destination refuses the move")
+	ErrPeerUnavailable = transport.NewError(0x0821, "the peer cluster does not answer")
+	ErrWrongState      = transport.NewError(0x0822, "the state of a move does not allow this")
+)
+
+// PoolUsage is measured in stored bytes of one copy.
+type PoolUsage struct {
+	StoredBytes, AvailableBytes uint64
+}
+
+// Config configures a Service.
+type Config struct {
+	// Cluster is the name of this cluster.
+	Cluster     string
+	Self        id.Node
+	Catalog     *catalog.Catalog
+	Members     membership.View
+	Clock       clock.Cluster
+	Pool        *pool.Client
+	Index       *timeindex.Store
+	Volumes     *volume.Manager
+	Registry    *registry.Registry
+	Link        *link.Link
+	Gateway     *gateway.Gateway
+	MeasurePool func(context.Context) PoolUsage
+	Disabled    gateway.Optimizations
+	Logger      *slog.Logger
+}
+
+// Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.
+type Service struct {
+	Config
+	hydration hydration.Config
+}
+
+// NewService registers the service's methods on config.Link.
+func NewService(config Config) *Service {
+	s := &Service{Config: config, hydration: hydration.Config{
+		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
+	}}
+	s.registerHandlers()
+	return s
+}
+
+// Run serves the peers that connect to listener and drives moves, until ctx ends.
+func (s *Service) Run(ctx context.Context, listener net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.Registry.Run(ctx) })
+	group.Go(func() error { return s.Link.Serve(ctx, listener) })
+	group.Go(func() error { return s.driveMoves(ctx) })
+	return group.Wait()
+}
+
+func (s *Service) readTime() clock.Timestamp { return s.Clock.ReadInterval().Midpoint() }

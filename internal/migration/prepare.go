@@ -1,0 +1,225 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/gateway"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+const (
+	// abandonTimeout is how long after its warm-up a move waits for the cut-over command.
+	abandonTimeout = 10 * time.Minute
+	maxWarmTime    = 24 * time.Hour
+	// maxVolumeCount bounds one command, and commandConcurrency the volumes that it works on at once.
+	maxVolumeCount     = 1000
+	commandConcurrency = 32
+)
+
+// PrepareRequest starts the moves of several volumes to one peer.
+type PrepareRequest struct {
+	Names []string
+	Peer  string
+	// WarmTime is the longest time until the caller commits.
+	WarmTime       time.Duration
+	SkipSpaceCheck bool
+}
+
+// candidate is one volume of a PrepareRequest. move.State is empty until the move exists.
+type candidate struct {
+	volume catalog.Volume
+	move   registry.Move
+}
+
+// Prepare starts the warm-up, and returns one move for each distinct name, sorted by name.
+// It fences nobody. A volume that is moving or has moved to the peer yields that move.
+// If any volume cannot move, Prepare changes nothing.
+func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]registry.Move, error) {
+	names := slices.Compact(slices.Sorted(slices.Values(request.Names)))
+	if len(names) == 0 || len(names) > maxVolumeCount || request.WarmTime < 0 || request.WarmTime > maxWarmTime {
+		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes and a warm-up of at most %s, not %d and %s",
+			volume.ErrInvalidArgument, maxVolumeCount, maxWarmTime, len(names), request.WarmTime)
+	}
+	if request.Peer == s.Cluster {
+		return nil, fmt.Errorf("%w: source and destination are both cluster %q; select the source with --cluster", volume.ErrInvalidArgument, s.Cluster)
+	}
+	if _, err := s.Registry.GetPeer(ctx, request.Peer); err != nil {
+		return nil, err
+	}
+	open, err := s.Registry.ListMoves(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	candidates, err := mapConcurrently(names, func(name string) (candidate, error) { return s.findCandidate(ctx, open, name, request.Peer) })
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkCandidates(ctx, request, candidates); err != nil {
+		return nil, err
+	}
+	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) { return s.startWarming(ctx, c, request.WarmTime) })
+}
+
+func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
+	record, err := s.Catalog.GetVolumeByName(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		move, err := s.findLastMove(ctx, name)
+		if err == nil && (move.Peer != peer || !move.State.IsImported()) {
+			err = fmt.Errorf("volume %q %w; see `varve volume list` and `varve volume moves --all`", name, volume.ErrNotFound)
+		}
+		return candidate{move: move}, err
+	}
+	if err != nil {
+		return candidate{}, err
+	}
+	for _, move := range open {
+		if move.Direction != registry.Outgoing || move.Volume != record.ID {
+			continue
+		}
+		if move.Peer != peer || move.State == registry.Aborting {
+			err = fmt.Errorf("%w: the move of volume %q to cluster %q is %s; run `varve volume move %s --abort` first", ErrWrongState, name, move.Peer, move.State, name)
+		}
+		return candidate{volume: record, move: move}, err
+	}
+	if err := volume.CheckMovable(record); err != nil {
+		return candidate{}, err
+	}
+	index, err := s.openIndex(ctx, record.Root, record.Imports)
+	if errors.Is(err, pool.ErrNotFound) {
+		if current, _ := s.Catalog.GetVolume(ctx, record.ID); current.Root != record.Root {
+			return s.findCandidate(ctx, open, name, peer) // The root was replaced and collected.
+		}
+	}
+	if err != nil {
+		return candidate{}, err
+	}
+	move := registry.Move{Proposal: registry.Proposal{ID: id.NewRandom[id.Move](), Name: name}, Direction: registry.Outgoing, Peer: peer, Volume: record.ID}
+	move.BlockCount, move.StoredBytes = index.EstimateRetainedData()
+	return candidate{volume: record, move: move}, nil
+}
+
+// findLastMove returns the newest outgoing move of a name, or the zero Move.
+func (s *Service) findLastMove(ctx context.Context, name string) (last registry.Move, err error) {
+	moves, err := s.Registry.ListMoves(ctx, true)
+	for _, move := range moves {
+		if move.Direction == registry.Outgoing && move.Name == name && move.StartedAt > last.StartedAt {
+			last = move
+		}
+	}
+	return last, err
+}
+
+// checkCandidates also limits the estimates, which ignore deduplication, to the size of the pool.
+func (s *Service) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
+	var check checkRequest
+	poolBytes := s.MeasurePool(ctx).StoredBytes
+	for index := range candidates {
+		if move := &candidates[index].move; move.State == "" {
+			move.StoredBytes = min(move.StoredBytes, poolBytes)
+			check.Names, check.StoredBytes = append(check.Names, move.Name), min(check.StoredBytes+move.StoredBytes, poolBytes)
+		}
+	}
+	if len(check.Names) == 0 {
+		return nil
+	}
+	if request.SkipSpaceCheck {
+		check.StoredBytes = 0
+	}
+	return s.checkDestination(ctx, request.Peer, check)
+}
+
+func (s *Service) startWarming(ctx context.Context, c candidate, warmTime time.Duration) (move registry.Move, err error) {
+	if c.move.State == "" {
+		if err := s.createMove(ctx, c); err != nil {
+			return move, err
+		}
+	}
+	move, err = s.Registry.UpdateMove(ctx, c.move.ID, func(move *registry.Move) error {
+		move.ExpiresAt = s.readTime().Add(warmTime + abandonTimeout)
+		return requireState(move, registry.Warming)
+	})
+	if err == nil && move.State == registry.Warming {
+		_, err = callPeer[outcome](ctx, s, move.Peer, prepareMethod, move.Proposal)
+	}
+	return move, err
+}
+
+// createMove pins the volume's root and its heat map, and stores the move.
+func (s *Service) createMove(ctx context.Context, c candidate) error {
+	if err := s.Volumes.PublishForMove(ctx, c.volume); err != nil {
+		return err
+	}
+	move := c.move
+	move.State, move.StartedAt, move.Pins = registry.Warming, s.readTime(), []id.Pin{id.NewRandom[id.Pin](), id.NewRandom[id.Pin]()}
+	move.ExpiresAt = move.StartedAt.Add(abandonTimeout)
+	var heatPin catalog.Pin
+	_, err := s.Catalog.Transact(ctx,
+		catalog.ReadPin(catalog.GetHeatPinID(move.Volume), &heatPin),
+		catalog.RequireVolume(c.volume, func(current catalog.Volume) error {
+			move.WarmRoot, move.HeatRoot, move.Imports = current.Root, heatPin.Root, current.Imports
+			return volume.CheckMovable(current)
+		}),
+		s.Registry.ChangeMove(move.ID, func(stored *registry.Move) error {
+			err := requireState(stored, "")
+			*stored = move
+			return err
+		}),
+		func(tx *catalog.Transaction) error {
+			heatPin.ID, heatPin.Purpose = move.Pins[1], catalog.PinMove
+			return cmp.Or(catalog.AddPin(newSourcePin(move, move.Pins[0], move.WarmRoot))(tx), catalog.AddPin(heatPin)(tx))
+		})
+	return ignoreUnchanged(err)
+}
+
+func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin {
+	return catalog.Pin{ID: pinID, Root: root, Volume: move.Volume, Imports: move.Imports, Purpose: catalog.PinMove}
+}
+
+func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
+	return s.Index.Open(ctx, struct {
+		gateway.Reader
+		pool.Writer
+	}{s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool}, root)
+}
+
+// requireState returns registry.ErrUnchanged unless move has one of the expected states.
+func requireState(move *registry.Move, expected ...registry.State) error {
+	if !slices.Contains(expected, move.State) {
+		return registry.ErrUnchanged
+	}
+	return nil
+}
+
+func ignoreUnchanged(err error) error {
+	if errors.Is(err, registry.ErrUnchanged) {
+		return nil
+	}
+	return err
+}
+
+// mapConcurrently converts all items, whether or not some fail, and joins the errors in order.
+func mapConcurrently[Item, Result any](items []Item, convert func(Item) (Result, error)) ([]Result, error) {
+	results, errs := make([]Result, len(items)), make([]error, len(items))
+	var group errgroup.Group
+	group.SetLimit(commandConcurrency)
+	for index, item := range items {
+		group.Go(func() error {
+			results[index], errs[index] = convert(item)
+			return nil
+		})
+	}
+	return results, errors.Join(group.Wait(), errors.Join(errs...))
+}

@@ -1,0 +1,120 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+const (
+	protocolVersion = 1
+	// peerTimeout is how long a call keeps trying the addresses of an unreachable peer.
+	peerTimeout = 8 * time.Second
+)
+
+// The source calls these methods of the destination.
+var (
+	checkMethod   = transport.Method{Code: 0x0801, Lane: transport.LaneLog, Name: "move.check"}
+	prepareMethod = transport.Method{Code: 0x0802, Lane: transport.LaneLog, Name: "move.prepare"}
+	importMethod  = transport.Method{Code: 0x0803, Lane: transport.LaneLog, Name: "move.import"}
+	refuseMethod  = transport.Method{Code: 0x0804, Lane: transport.LaneLog, Name: "move.refuse"}
+	reportMethod  = transport.Method{Code: 0x0805, Lane: transport.LaneLog, Name: "move.report"}
+)
+
+// The destination calls these methods of the source.
+var (
+	offerMethod     = transport.Method{Code: 0x0806, Lane: transport.LaneLog, Name: "move.offer"}
+	snapshotsMethod = transport.Method{Code: 0x0807, Lane: transport.LaneLog, Name: "move.snapshots"}
+	releaseMethod   = transport.Method{Code: 0x0808, Lane: transport.LaneLog, Name: "move.release"}
+)
+
+// checkRequest asks whether the destination would accept volumes.
+type checkRequest struct {
+	Version     int
+	Names       []string
+	StoredBytes uint64
+}
+
+// checkResponse holds the destination's cluster time at the start and at the end of the check.
+type checkResponse struct {
+	Received, Replied clock.Interval
+}
+
+// offer is the source's side of a move. Volume is nil until the writer is fenced and its log is published.
+type offer struct {
+	Move         id.Move
+	State        registry.State
+	Volume       *catalog.Volume
+	HasSnapshots bool
+}
+
+// outcome is the destination's side of a move.
+type outcome struct {
+	State  registry.State
+	Reason string
+}
+
+type snapshotsRequest struct {
+	Move   id.Move
+	Offset uint
+}
+
+// Report is what the destination knows about a move.
+type Report struct {
+	Progress registry.Progress
+	// Volume is nil before the import, and after the volume has left the destination.
+	Volume *volume.Info
+}
+
+func (s *Service) registerHandlers() {
+	link.Handle(s.Link, checkMethod, s.handleCheck)
+	link.Handle(s.Link, prepareMethod, s.handlePrepare)
+	link.Handle(s.Link, importMethod, s.handleImport)
+	link.Handle(s.Link, refuseMethod, s.handleRefuse)
+	link.Handle(s.Link, reportMethod, s.handleReport)
+	link.Handle(s.Link, offerMethod, s.handleOffer)
+	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
+	link.Handle(s.Link, releaseMethod, s.handleRelease)
+}
+
+// callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.
+func callPeer[Response, Request any](ctx context.Context, s *Service, peer string, method transport.Method, request Request) (response Response, err error) {
+	deadline := time.Now().Add(peerTimeout)
+	err = retry.UntilSuccess(ctx, func() (err error) {
+		response, err = link.Call[Response](ctx, s.Link, link.Route{Peer: peer}, method, request)
+		switch {
+		case !errors.Is(err, transport.ErrUnreachable):
+			return retry.Permanent(err)
+		case time.Now().After(deadline):
+			return retry.Permanent(fmt.Errorf("%w: %s; check the link and the nodes of cluster %q", ErrPeerUnavailable, err.Error(), peer))
+		}
+		return err
+	})
+	return response, err
+}
+
+// getPeerMove returns a move that peer takes part in. Any other move is unknown to it.
+func (s *Service) getPeerMove(ctx context.Context, peer string, moveID id.Move, direction registry.Direction) (registry.Move, error) {
+	move, err := s.Registry.GetMove(ctx, moveID)
+	if err == nil {
+		err = checkParty(move, peer, direction)
+	}
+	return move, err
+}
+
+func checkParty(move registry.Move, peer string, direction registry.Direction) error {
+	if move.Peer != peer || move.Direction != direction {
+		return fmt.Errorf("%w %s", registry.ErrUnknownMove, move.ID)
+	}
+	return nil
+}

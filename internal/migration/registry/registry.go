@@ -1,0 +1,244 @@
+// Package registry stores the peers and the moves of a cluster in the catalog.
+//
+// Invariants:
+//   - The record of a move is kept for good, and a final state never changes.
+//   - The pins of a move exist exactly while its state needs the source.
+//   - Nodes watch only peers and open moves.
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+var (
+	// ErrNotPaired reports a cluster that has no Peer record.
+	ErrNotPaired = transport.NewError(0x0801, "clusters are not paired")
+	// ErrUnknownMove reports a move that has no record.
+	ErrUnknownMove = transport.NewError(0x0802, "unknown move")
+	// ErrUnchanged is returned by the mutate of UpdateMove to keep the record as it is.
+	ErrUnchanged = errors.New("move is unchanged")
+)
+
+// Registry is safe for concurrent use.
+type Registry struct {
+	catalog      *catalog.Catalog
+	peers        *catalog.Collection[Peer]
+	open, closed *catalog.Collection[Move]
+	progress     *catalog.Collection[Progress]
+
+	mutex       sync.RWMutex
+	cachedPeers map[string]catalog.Record[Peer]
+	cachedMoves map[id.Move]Move
+	changed     chan struct{}
+}
+
+// New returns the registry in a catalog.
+func New(metadata *catalog.Catalog) *Registry {
+	return &Registry{
+		catalog:  metadata,
+		peers:    catalog.NewCollection[Peer](metadata, "peer"),
+		open:     catalog.NewCollection[Move](metadata, "move"),
+		closed:   catalog.NewCollection[Move](metadata, "move-outcome"),
+		progress: catalog.NewCollection[Progress](metadata, "move-progress"),
+		changed:  make(chan struct{}),
+	}
+}
+
+// Run keeps the cache of peers and open moves current until ctx ends.
+func (r *Registry) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return r.peers.Watch(ctx, "", func(records map[string]catalog.Record[Peer]) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.cachedPeers = maps.Clone(records)
+		})
+	})
+	group.Go(func() error {
+		return r.open.Watch(ctx, "", func(records map[string]catalog.Record[Move]) {
+			moves := make(map[id.Move]Move, len(records))
+			for _, record := range records {
+				moves[record.Value.ID] = record.Value
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			close(r.changed)
+			r.cachedMoves, r.changed = moves, make(chan struct{})
+		})
+	})
+	return group.Wait()
+}
+
+// ListCachedMoves returns the open moves as last observed, and a channel that is closed when they change.
+func (r *Registry) ListCachedMoves() ([]Move, <-chan struct{}) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return slices.Collect(maps.Values(r.cachedMoves)), r.changed
+}
+
+// GetCachedMove is GetMove, but may return an earlier state of an open move, without asking the catalog.
+func (r *Registry) GetCachedMove(ctx context.Context, moveID id.Move) (Move, error) {
+	r.mutex.RLock()
+	move, isCached := r.cachedMoves[moveID]
+	r.mutex.RUnlock()
+	if isCached {
+		return move, nil
+	}
+	return r.GetMove(ctx, moveID)
+}
+
+// GetMove returns the current record of a move, or ErrUnknownMove.
+func (r *Registry) GetMove(ctx context.Context, moveID id.Move) (Move, error) {
+	record, err := r.open.Get(ctx, moveID.String())
+	if errors.Is(err, catalog.ErrNotFound) {
+		record, err = r.closed.Get(ctx, moveID.String())
+	}
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = fmt.Errorf("%w %s", ErrUnknownMove, moveID)
+	}
+	return record.Value, err
+}
+
+// ListMoves returns the open moves, and with includeClosed all others too.
+func (r *Registry) ListMoves(ctx context.Context, includeClosed bool) ([]Move, error) {
+	records, err := r.open.List(ctx, "")
+	if err == nil && includeClosed {
+		var closed []catalog.Record[Move]
+		closed, err = r.closed.List(ctx, "")
+		records = append(records, closed...)
+	}
+	moves := map[id.Move]Move{} // A move that closes between the two lists is in both.
+	for _, record := range records {
+		moves[record.Value.ID] = record.Value
+	}
+	return slices.Collect(maps.Values(moves)), err
+}
+
+// WaitForMove returns the first record of a move that satisfies condition.
+func (r *Registry) WaitForMove(ctx context.Context, moveID id.Move, condition func(Move) bool) (Move, error) {
+	for {
+		_, changed := r.ListCachedMoves()
+		if move, err := r.GetMove(ctx, moveID); err != nil || condition(move) {
+			return move, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return Move{}, context.Cause(ctx)
+		}
+	}
+}
+
+// ChangeMove is a transaction step that applies mutate to a move. mutate receives
+// an empty State if there is no record, and may run several times.
+func (r *Registry) ChangeMove(moveID id.Move, mutate func(*Move) error) catalog.Option {
+	key := moveID.String()
+	return func(tx *catalog.Transaction) error {
+		record, isOpen, err := r.open.Read(tx, key)
+		if err == nil && !isOpen {
+			record, _, err = r.closed.Read(tx, key)
+		}
+		if err != nil {
+			return err
+		}
+		move := record.Value
+		if err := mutate(&move); err != nil {
+			return err
+		}
+		if record.Value.State.IsFinal() {
+			return ErrUnchanged
+		}
+		if move.ID = moveID; !move.State.NeedsSource() {
+			for _, pinID := range move.Pins {
+				err = errors.Join(err, catalog.DeletePin(pinID)(tx))
+			}
+			move.Pins = nil
+		}
+		if move.State.IsFinal() {
+			return errors.Join(err, r.open.Remove(tx, key), r.progress.Remove(tx, key), r.closed.Write(tx, key, move))
+		}
+		return errors.Join(err, r.open.Write(tx, key, move))
+	}
+}
+
+// UpdateMove runs ChangeMove and options as one transaction, and returns the resulting record.
+func (r *Registry) UpdateMove(ctx context.Context, moveID id.Move, mutate func(*Move) error, options ...catalog.Option) (Move, error) {
+	_, err := r.catalog.Transact(ctx, append([]catalog.Option{r.ChangeMove(moveID, mutate)}, options...)...)
+	if err != nil && !errors.Is(err, ErrUnchanged) {
+		return Move{}, err
+	}
+	return r.GetMove(ctx, moveID)
+}
+
+// RequireState fails a transaction with ErrUnchanged unless a move is open and has the expected state.
+func (r *Registry) RequireState(moveID id.Move, expected State) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		record, _, err := r.open.Read(tx, moveID.String())
+		if err == nil && record.Value.State != expected {
+			return fmt.Errorf("%w: move %s is no longer %s", ErrUnchanged, moveID, expected)
+		}
+		return err
+	}
+}
+
+// GetProgress returns the zero Progress for a move that has none.
+func (r *Registry) GetProgress(ctx context.Context, moveID id.Move) (Progress, error) {
+	record, err := r.progress.Get(ctx, moveID.String())
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
+	}
+	return record.Value, err
+}
+
+// SaveProgress returns ErrUnchanged if move has left its state.
+func (r *Registry) SaveProgress(ctx context.Context, move Move, progress Progress) error {
+	_, err := r.catalog.Transact(ctx, r.RequireState(move.ID, move.State), r.progress.PutRecord(move.ID.String(), progress))
+	return err
+}
+
+// GetPeer returns a peer, from the cache if it is there, or ErrNotPaired.
+func (r *Registry) GetPeer(ctx context.Context, name string) (Peer, error) {
+	r.mutex.RLock()
+	record, isCached := r.cachedPeers[name]
+	r.mutex.RUnlock()
+	if isCached {
+		return record.Value, nil
+	}
+	record, err := r.peers.Get(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = fmt.Errorf("%w: %q is not a peer; run `varve cluster pair`", ErrNotPaired, name)
+	}
+	return record.Value, err
+}
+
+// ListPeers returns all peers, sorted by name.
+func (r *Registry) ListPeers(ctx context.Context) ([]Peer, error) {
+	records, err := r.peers.List(ctx, "")
+	peers := make([]Peer, len(records))
+	for index, record := range records {
+		peers[index] = record.Value
+	}
+	return peers, err
+}
+
+// UpdatePeer applies mutate to a peer, or to the zero Peer if there is none.
+func (r *Registry) UpdatePeer(ctx context.Context, name string, mutate func(*Peer) error) (Peer, error) {
+	record, err := r.peers.Update(ctx, name, func(peer *Peer, _ bool) error { return mutate(peer) })
+	return record.Value, err
+}
+
+// RemovePeer deletes a peer, if it exists.
+func (r *Registry) RemovePeer(ctx context.Context, name string) error {
+	return r.peers.Delete(ctx, name)
+}

@@ -1,0 +1,175 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+// expireWarming aborts a move whose command has not come back. Its writer was never fenced.
+func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
+	if remaining := move.ExpiresAt.Sub(s.readTime()); remaining > 0 {
+		return retry.Sleep(ctx, min(remaining, time.Minute))
+	}
+	_, err := s.Registry.UpdateMove(ctx, move.ID, func(current *registry.Move) error {
+		if current.State != registry.Warming || current.ExpiresAt != move.ExpiresAt {
+			return registry.ErrUnchanged
+		}
+		return s.markAborted(current, "no command cut it over after its warm-up")
+	})
+	return err
+}
+
+// handOverVolume offers a leaving volume to the destination and applies the outcome.
+func (s *Service) handOverVolume(ctx context.Context, move registry.Move) error {
+	if move.Root.IsZero() {
+		return s.sealVolume(ctx, move)
+	}
+	defect.PauseAt(ctx, defect.PointMoveSealed)
+	sealed, err := s.buildOffer(ctx, move)
+	if err != nil {
+		return err
+	}
+	decided, err := callPeer[outcome](ctx, s, move.Peer, importMethod, sealed)
+	if err != nil {
+		return err
+	}
+	defect.PauseAt(ctx, defect.PointMoveDecided)
+	return s.applyOutcome(ctx, move, decided)
+}
+
+// sealVolume fences the writer, publishes its log, and pins the resulting root.
+func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
+	defect.PauseAt(ctx, defect.PointMoveLeaving)
+	requireLeaving := func(record *catalog.Volume) error {
+		if record.Leaving != move.ID {
+			return registry.ErrUnchanged
+		}
+		return nil
+	}
+	fenced, err := s.Volumes.Fence(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, requireLeaving)
+	if err != nil {
+		return ignoreUnchanged(err)
+	}
+	defect.PauseAt(ctx, defect.PointMoveFenced)
+	pin := newSourcePin(move, id.NewRandom[id.Pin](), fenced.Root)
+	_, err = s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
+		if !move.Root.IsZero() {
+			return registry.ErrUnchanged
+		}
+		move.Root, move.Pins = pin.Root, append(move.Pins, pin.ID)
+		return requireState(move, registry.Leaving)
+	}, catalog.AddPin(pin), catalog.RequireVolume(fenced, func(record catalog.Volume) error {
+		if record.Root != pin.Root || record.Attachment != nil || len(record.Segments) > 0 || record.LeaseOutstanding {
+			return fmt.Errorf("volume %q changed after its fence", record.Name)
+		}
+		return nil
+	}))
+	return err
+}
+
+func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
+	result := offer{Move: move.ID, State: move.State}
+	if move.State != registry.Leaving || move.Root.IsZero() {
+		return result, nil
+	}
+	record, err := s.Catalog.GetVolume(ctx, move.Volume)
+	if err != nil {
+		return offer{}, err
+	}
+	isClusterHeld, err := s.Volumes.IsClusterHeld(ctx)
+	if err != nil {
+		return offer{}, err
+	}
+	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	// A move must not let history expire that a hold protects here.
+	record.Root, record.Hold = move.Root, record.Hold || isClusterHeld
+	result.Volume, result.HasSnapshots = &record, len(snapshots) > 0
+	return result, err
+}
+
+func (s *Service) handleOffer(ctx context.Context, peer string, moveID id.Move) (offer, error) {
+	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
+	if err != nil {
+		return offer{}, err
+	}
+	return s.buildOffer(ctx, move)
+}
+
+// requestRefusal asks the destination to refuse an aborting move, and applies the outcome.
+func (s *Service) requestRefusal(ctx context.Context, move registry.Move) error {
+	if defect.IsEnabled(defect.AbortWithoutRefusal) {
+		return s.applyOutcome(ctx, move, outcome{State: registry.Aborted})
+	}
+	decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID)
+	if err != nil {
+		return err
+	}
+	return s.applyOutcome(ctx, move, decided)
+}
+
+// applyOutcome removes an imported volume from this cluster, or takes a refused one back.
+// The snapshots of a removed volume remain, unlisted, until the release.
+func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided outcome) error {
+	record, err := s.Catalog.GetVolume(ctx, move.Volume)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound), err == nil && record.Leaving != move.ID:
+		return nil // Another node has applied it.
+	case err != nil:
+	case decided.State.IsImported():
+		err = s.Catalog.RemoveVolume(ctx, record, s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+			move.ImportedAt = s.readTime()
+			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
+		}))
+	case decided.State == registry.Aborted:
+		_, err = s.Catalog.UpdateVolume(ctx, record, func(record *catalog.Volume) error {
+			record.Leaving = 0
+			return nil
+		}, s.Registry.ChangeMove(move.ID, func(move *registry.Move) error { return s.markAborted(move, decided.Reason) }))
+	default:
+		err = fmt.Errorf("cluster %q returned state %q, which is no outcome", move.Peer, decided.State)
+	}
+	return ignoreUnchanged(err)
+}
+
+// handleRelease returns once nothing of the move is a GC root here.
+func (s *Service) handleRelease(ctx context.Context, peer string, moveID id.Move) (struct{}, error) {
+	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if move.Root.IsZero() {
+		return struct{}{}, fmt.Errorf("%w: move %s was not offered", ErrWrongState, moveID)
+	}
+	// The release may overtake the reply to the import.
+	if err := s.applyOutcome(ctx, move, outcome{State: registry.Releasing}); err != nil {
+		return struct{}{}, err
+	}
+	move, err = s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating))
+	if err == nil && move.State == registry.Releasing {
+		err = s.finishRelease(ctx, move)
+	}
+	return struct{}{}, err
+}
+
+func (s *Service) finishRelease(ctx context.Context, move registry.Move) error {
+	if err := s.removeSnapshots(ctx, move.Volume); err != nil {
+		return err
+	}
+	return s.completeMove(ctx, move)
+}
+
+func (s *Service) completeMove(ctx context.Context, move registry.Move) error {
+	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
+		move.EndedAt = s.readTime()
+		return newTransition(registry.Completed, registry.Releasing)(move)
+	})
+	return err
+}

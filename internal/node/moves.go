@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/migration"
+	"github.com/varve-storage/varve/internal/migration/gateway"
+	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+func (p *process) openMoves() error {
+	moves := registry.New(p.catalog)
+	peerLink := link.New(moves, p.logger)
+	pulls := gateway.New(gateway.Config{
+		Endpoint: p.endpoint, Members: p.members, Registry: moves, Link: peerLink, Pool: p.pool, Index: p.index,
+		Disabled: p.options.DisabledMoveOptimizations, Registerer: p.registry,
+	})
+	p.addInfallibleCleanup(pulls.Close)
+	p.moves = migration.NewService(migration.Config{
+		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
+		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Link: peerLink, Gateway: pulls,
+		MeasurePool: p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
+	})
+	return nil
+}
+
+func (p *process) startMoves() {
+	listener := p.mux.Listen(pki.ServiceMove, pki.RolePeer)
+	p.startTask("moves", func(ctx context.Context) error { return p.moves.Run(ctx, listener) })
+}
+
+// openImportReader returns the reader of a root whose blocks may still be in another cluster.
+func (p *process) openImportReader(imports []id.Move) pool.Reader {
+	return p.moves.Gateway.OpenReader(imports, gateway.PriorityDemand)
+}
+
+// measurePool counts the nodes that answer.
+func (p *process) measurePool(ctx context.Context) (usage migration.PoolUsage) {
+	nodes := slices.DeleteFunc(p.members.GetSnapshot().ListNodes(), func(node membership.Node) bool { return !node.Up })
+	for _, report := range p.collectReports(ctx, nodes) {
+		usage.StoredBytes += report.FileBytes / placement.OwnerCount
+		usage.AvailableBytes += report.AvailableBytes / placement.OwnerCount
+	}
+	return usage
+}

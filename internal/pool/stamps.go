@@ -1,0 +1,83 @@
+package pool
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// raiseStampsTimeout is how long RaiseStamps waits for a silent owner.
+const raiseStampsTimeout = 300 * time.Millisecond
+
+type raiseStampsRequest struct {
+	Version    id.TableVersion
+	Generation id.Generation
+	Hashes     []block.Hash
+}
+
+// RaiseStamps is a put without payloads, to the responsive owners. It returns for each
+// hash the number of owners that have synced an intact copy with at least generation.
+// A block with fewer than three still needs a Put.
+func (c *Client) RaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, err error) {
+	routing, err := c.waitForRouting(ctx)
+	if err != nil {
+		return nil, err
+	}
+	indexesByOwner := map[id.Node][]int{}
+	for index, hash := range hashes {
+		for _, owner := range routing.table.GetOwners(routing.table.GetPartition(hash)) {
+			if target := &routing.routes[owner]; target.isUp {
+				indexesByOwner[target.name] = append(indexesByOwner[target.name], index)
+			}
+		}
+	}
+	copyCounts = make([]int, len(hashes))
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for owner, indexes := range indexesByOwner {
+		request := raiseStampsRequest{Version: routing.table.Version, Generation: generation}
+		for _, index := range indexes {
+			request.Hashes = append(request.Hashes, hashes[index])
+		}
+		calls.Go(func() {
+			isPresent, err := transport.CallMonitored[[]bool](ctx, c.config.Endpoint, owner, raiseStampsTimeout, raiseStampsMethod, request)
+			if err != nil || len(isPresent) != len(indexes) {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for position, index := range indexes {
+				if isPresent[position] {
+					copyCounts[index]++
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return copyCounts, context.Cause(ctx)
+}
+
+func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request raiseStampsRequest) (isPresent []bool, err error) {
+	entries := make([]blockstore.Entry, len(request.Hashes))
+	for index, hash := range request.Hashes {
+		entries[index] = blockstore.Entry{Hash: hash, Stamp: request.Generation}
+	}
+	isMissing := make(map[block.Hash]bool, len(entries))
+	err = s.RunUnderTable(ctx, from, request.Version, func(*placement.Table) error {
+		missing, err := s.config.Store.RaiseStamps(ctx, entries)
+		for _, hash := range missing {
+			isMissing[hash] = true
+		}
+		return err
+	})
+	for _, hash := range request.Hashes {
+		isPresent = append(isPresent, !isMissing[hash])
+	}
+	return isPresent, err
+}

@@ -1,0 +1,42 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const probeInterval = 200 * time.Millisecond
+
+// Every endpoint answers probeMethod.
+var probeMethod = Method{Code: 0x00fd, Lane: LaneRead, Name: "transport.probe"}
+
+var errProbeUnanswered = errors.New("a probe was not answered")
+
+// CallMonitored is CallTyped for a method that may take arbitrarily long. It returns
+// ErrUnreachable as soon as the peer leaves a probe unanswered for timeout.
+func CallMonitored[Response, Request any](
+	ctx context.Context, endpoint *Endpoint, to id.Node, timeout time.Duration, method Method, request Request,
+) (Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if to != endpoint.config.Self {
+		defer time.AfterFunc(probeInterval, func() {
+			for endpoint.probePeer(ctx, to, timeout) == nil {
+				_ = retry.Sleep(ctx, probeInterval) // The next probe fails if ctx has ended.
+			}
+			cancel(newUnreachableError(to, errProbeUnanswered))
+		}).Stop()
+	}
+	return CallTyped[Request, Response](ctx, endpoint, to, method, request)
+}
+
+func (e *Endpoint) probePeer(ctx context.Context, peer id.Node, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := e.Call(ctx, peer, probeMethod)
+	return err
+}
