@@ -44,6 +44,11 @@ func (s *moveService) CheckPeer(ctx context.Context, request *varvev1.CheckPeerR
 }
 
 func (s *moveService) RemovePeer(ctx context.Context, request *varvev1.RemovePeerRequest) (*varvev1.RemovePeerResponse, error) {
+	if request.Destroyed {
+		if err := s.Moves.AbandonMoves(ctx, request.Name); err != nil {
+			return nil, err
+		}
+	}
 	return &varvev1.RemovePeerResponse{}, s.Moves.RemovePeer(ctx, request.Name)
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -23,10 +24,14 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 		entry, err := newEntry(key, value)
 		entries, errs = append(entries, entry), append(errs, err)
 	}
+	isPaired := slices.ContainsFunc(b.Entries, func(entry Entry) bool { return strings.HasPrefix(entry.Key, PeerCollection+"/") })
+	if isPaired {
+		addRecord(unconfirmedKey, now)
+	}
 	var gcState GCState
 	for _, entry := range b.Entries {
 		switch {
-		case entry.Lease != 0, layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
+		case entry.Lease != 0, isPaired && entry.Key == unconfirmedKey, layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
 			// Leases are gone, and the indexes are rebuilt from the volumes.
 		case layout.gcState.containsKey(entry.Key):
 			errs = append(errs, decodeValue(entry, &gcState))
@@ -34,6 +39,9 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 			var volume Volume
 			errs = append(errs, decodeValue(entry, &volume))
 			volume.Epoch = max(volume.Epoch+1, id.Epoch(counter))
+			if isPaired {
+				volume.Leaving = cmp.Or(volume.Leaving, UnconfirmedMove)
+			}
 			addRecord(entry.Key, volume)
 			if volume.Name != "" {
 				addRecord(layout.volumeNames.prefix+volume.Name, volume.ID)

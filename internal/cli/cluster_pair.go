@@ -78,6 +78,15 @@ func loadPeerCluster(path, peerName, localName string) (config.Cluster, error) {
 	return configuration.SelectCluster(peerName)
 }
 
+// connectToPeer returns a client of another cluster of the configuration. The caller must close it.
+func (app *application) connectToPeer(name string) (*client.Client, error) {
+	cluster, err := loadPeerCluster(app.configPath, name, "")
+	if err != nil {
+		return nil, err
+	}
+	return client.New(cluster)
+}
+
 func printPeers(w io.Writer, peers ...*varvev1.Peer) {
 	fmt.Fprintln(w, "PEER\tBUDGET\tCREDENTIAL EXPIRES\tGATEWAYS")
 	for _, peer := range peers {
@@ -108,8 +117,9 @@ func newClusterUnpairCommand(app *application) *cobra.Command {
 		Example: "  varve cluster unpair west",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 	}
+	destroyed := command.Flags().Bool("destroyed", false, "declare the peer gone for good, which ends the open moves with it")
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
-		if _, err := cluster.RemovePeer(ctx, &varvev1.RemovePeerRequest{Name: arguments[0]}); err != nil {
+		if _, err := cluster.RemovePeer(ctx, &varvev1.RemovePeerRequest{Name: arguments[0], Destroyed: *destroyed}); err != nil {
 			return err
 		}
 		return app.listPeers(ctx, cluster, nil)

@@ -15,9 +15,10 @@ func newDemoCommand(app *application) *cobra.Command {
 	var timeout time.Duration
 	command := &cobra.Command{
 		Use:   "demo",
-		Short: "Show a recovery from ransomware and two node crashes on a temporary cluster",
-		Long: "Starts five nodes in a temporary directory, writes a volume through NBD, overwrites it with encrypted\n" +
-			"data, kills two nodes, restores the instant before the overwrite, verifies every byte and cleans up.",
+		Short: "Show a recovery from ransomware and two node crashes, and a move, on temporary clusters",
+		Long: "Starts two clusters in a temporary directory, writes a volume through NBD, overwrites it with encrypted\n" +
+			"data, kills two nodes, restores the instant before the overwrite, moves the volume to the other\n" +
+			"cluster, verifies every byte and cleans up.",
 		Example: "  varve demo",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,7 +37,7 @@ func newDemoCommand(app *application) *cobra.Command {
 				return err
 			}
 			return app.printResult(result, func(w io.Writer) {
-				fmt.Fprintf(w, "\nAll %d bytes equal the content before the overwrite, with two nodes down. Total: %.1f s.\n",
+				fmt.Fprintf(w, "\nAll %d bytes equal the content before the overwrite, in another cluster, with two nodes down. Total: %.1f s.\n",
 					result.VerifiedBytes, result.TotalSeconds)
 			})
 		},

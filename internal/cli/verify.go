@@ -23,6 +23,7 @@ type verifyOptions struct {
 	config      verify.Config
 	duration    time.Duration
 	nodes       []string
+	peers       []string
 	outputPath  string
 	resumePaths []string
 }
@@ -35,7 +36,8 @@ func newVerifyCommand(app *application) *cobra.Command {
 response, and checks the record against each promise. Inject faults while it runs. It touches no
 other volume, and exits with status 1 and a counterexample if a promise is violated.`,
 		Example: `  varve verify --duration 5m
-  varve verify --retention 5s --contents 2000 --gc-interval 10ms`,
+  varve verify --retention 5s --contents 2000 --gc-interval 10ms
+  varve verify --peers b,c`,
 		Args: cobra.NoArgs,
 	}
 	options, clockUncertainty := addWorkloadFlags(command), addClockUncertaintyFlag(command)
@@ -105,6 +107,7 @@ func addWorkloadFlags(command *cobra.Command) *verifyOptions {
 	addDurationFlag(command, &o.config.GCInterval, "gc-interval", "0", "collect garbage repeatedly with this pause; 0 requests no collection")
 	addDurationFlag(command, &o.config.StallTimeout, "stall-timeout", "5m", "fail if an operator action does not succeed for this long")
 	flags.StringSliceVar(&o.nodes, "node", nil, "`NODES` whose NBD sockets are on this machine (default: found by address)")
+	flags.StringSliceVar(&o.peers, "peers", nil, "further `CLUSTERS` of the configuration, all paired with each other, between which volumes move")
 	flags.Uint64Var(&o.config.Seed, "seed", 0, "`SEED` of the actions and offsets (default random)")
 	flags.StringVar(&o.outputPath, "out", "", "new `FILE` for the record")
 	flags.StringArrayVar(&o.resumePaths, "resume", nil, "continue on the volumes in the record `FILE` of a run that has ended (repeatable)")
@@ -134,6 +137,21 @@ func (app *application) recordWorkload(ctx context.Context, cluster *client.Clie
 		return "", err
 	}
 	config.Clusters = []verify.Cluster{target}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(options.peers))) {
+		if name == target.Name {
+			continue
+		}
+		peer, err := app.connectToPeer(name)
+		if err != nil {
+			return "", err
+		}
+		defer func() { _ = peer.Close() }()
+		discovered, err := discoverNodes(discoveryCtx, peer, options.nodes)
+		if err != nil {
+			return "", err
+		}
+		config.Clusters = append(config.Clusters, discovered)
+	}
 	output, err := createRecordFile(options.outputPath)
 	if err != nil {
 		return "", err

@@ -19,6 +19,7 @@ import (
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/devcluster"
+	"github.com/varve-storage/varve/internal/devcluster/wan"
 	"github.com/varve-storage/varve/internal/nbd"
 )
 
@@ -46,7 +47,7 @@ type scenario struct {
 
 func (s *scenario) listActions() []action {
 	return []action{
-		{"Start a cluster of five node processes", s.startCluster},
+		{"Start clusters a and b, five node processes each, 30 ms apart", s.startCluster},
 		{"Create a 1 TiB volume and attach it to node a-0", s.createVolume},
 		{"Write 64 MiB of records through NBD", s.writeRecords},
 		{"Overwrite them with encrypted data, as ransomware would", s.encryptRecords},
@@ -57,6 +58,8 @@ func (s *scenario) listActions() []action {
 		{"Verify that every acknowledged write survived", func(ctx context.Context) error { return s.verifyContent(ctx, s.encrypted) }},
 		{"Restore the instant before the overwrite and attach it to node a-3", s.restoreVolume},
 		{"Verify every byte against the original records", func(ctx context.Context) error { return s.verifyContent(ctx, s.original) }},
+		{"Move the volume to cluster b and attach it to node b-0", s.moveVolume},
+		{"Verify every byte there, while the blocks follow by hash", func(ctx context.Context) error { return s.verifyContent(ctx, s.original) }},
 	}
 }
 
@@ -67,19 +70,37 @@ func (s *scenario) startCluster(ctx context.Context) (err error) {
 	if s.runtimeDirectory, err = os.MkdirTemp("/tmp", "varve-demo-sockets-"); err != nil {
 		return err
 	}
-	options := devcluster.Options{NodeArguments: []string{"--runtime-dir", s.runtimeDirectory}}
+	options := devcluster.Options{
+		ClusterNames: []string{"a", "b"}, WAN: wan.Shape{BitsPerSecond: 1e9, RoundTrip: 30 * time.Millisecond},
+		NodeArguments: []string{"--runtime-dir", s.runtimeDirectory},
+	}
 	if s.environment, err = devcluster.Prepare(s.directory, options); err != nil {
 		return err
 	}
 	if err := s.environment.StartAll(ctx, devcluster.Launcher{Executable: s.executable}); err != nil {
 		return err
 	}
+	return s.connectToCluster(0)
+}
+
+func (s *scenario) connectToCluster(index int) error {
 	configuration, err := config.LoadClient(s.environment.GetConfigPath())
 	if err != nil {
 		return err
 	}
-	s.cluster, err = client.New(configuration.Clusters[0])
+	s.cluster, err = client.New(configuration.Clusters[index])
 	return err
+}
+
+func (s *scenario) moveVolume(ctx context.Context) error {
+	source := s.cluster
+	if _, err := source.MoveVolumes(ctx, &varvev1.PrepareMoveRequest{Names: []string{volumeName}, Peer: "b"}, nil); err != nil {
+		return err
+	}
+	if err := errors.Join(s.connectToCluster(1), source.Close()); err != nil {
+		return err
+	}
+	return s.attachVolume(ctx, "b-0")
 }
 
 func (s *scenario) removeCluster(ctx context.Context) error {

@@ -59,7 +59,9 @@ func (e *Environment) listClusterPairs() (pairs [][2]string) {
 	return pairs
 }
 
-// listProcesses returns the nodes, followed by the links, which have no Cluster.
+func (n Node) isLink() bool { return n.Cluster == "" }
+
+// listProcesses returns the nodes, followed by the links.
 func (e *Environment) listProcesses() []Node {
 	processes := slices.Clone(e.manifest.Nodes)
 	for _, l := range e.manifest.Links {

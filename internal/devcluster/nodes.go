@@ -70,7 +70,7 @@ func (e *Environment) GetStatus() (Status, error) {
 			return Status{}, err
 		}
 		list := &status.Nodes
-		if node.Cluster == "" {
+		if node.isLink() {
 			list = &status.Links
 		}
 		*list = append(*list, NodeStatus{
@@ -122,7 +122,7 @@ func (e *Environment) StartNode(ctx context.Context, name id.Node, launcher Laun
 	if err != nil {
 		return err
 	}
-	if _, err := e.ensureResponding(ctx, node, launcher, livenessPath); err != nil {
+	if _, err := e.ensureResponding(ctx, node, launcher, livenessPath); err != nil || node.isLink() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rejoinTimeout)
@@ -254,7 +254,7 @@ func probeNode(ctx context.Context, node Node, path string) bool {
 }
 
 func (e *Environment) buildArguments(node Node) []string {
-	if node.Cluster == "" {
+	if node.isLink() {
 		return []string{"dev", "link", "--dir", e.directory, "--timeout", "0", string(node.Name)}
 	}
 	return append([]string{

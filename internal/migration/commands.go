@@ -95,12 +95,7 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 		if move.Direction != registry.Outgoing || move.Name != name {
 			continue
 		}
-		if _, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
-			if move.State == registry.Warming {
-				return s.markAborted(move, reasonAborted)
-			}
-			return newTransition(registry.Aborting, registry.Leaving)(move)
-		}); err != nil {
+		if _, err := s.Registry.UpdateMove(ctx, move.ID, s.requestAbort); err != nil {
 			return err
 		}
 		if _, err := s.waitForOutcome(ctx, move.ID); err != nil {
@@ -114,6 +109,14 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 		}
 	}
 	return err
+}
+
+// requestAbort needs no answer from the destination only if the volume was never offered.
+func (s *Service) requestAbort(move *registry.Move) error {
+	if move.State == registry.Warming {
+		return s.markAborted(move, reasonAborted)
+	}
+	return newTransition(registry.Aborting, registry.Leaving)(move)
 }
 
 // markAborted applies to a move whose outcome is not an import.

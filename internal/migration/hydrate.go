@@ -40,8 +40,8 @@ func (s *Service) warmUntilDecided(ctx context.Context, move registry.Move) erro
 		}
 		current, err := callPeer[offer](ctx, s, move.Peer, offerMethod, move.ID)
 		switch {
-		case errors.Is(err, registry.ErrUnknownMove), errors.Is(err, registry.ErrNotPaired), current.State == registry.Aborted:
-			_, err = s.refuseMove(ctx, move.Peer, move.ID, "the source has aborted it")
+		case errors.Is(err, registry.ErrUnknownMove), errors.Is(err, registry.ErrNotPaired), current.State == registry.Aborted, current.State.IsImported():
+			_, err = s.refuseMove(ctx, move.Peer, move.ID, "the source no longer offers the volume")
 			return err
 		case err != nil:
 			return err

@@ -83,6 +83,7 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.Registry.Run(ctx) })
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
 	group.Go(func() error { return s.driveMoves(ctx) })
+	group.Go(func() error { return s.confirmOwnership(ctx) })
 	return group.Wait()
 }
 

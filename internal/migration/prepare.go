@@ -106,7 +106,8 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	if err != nil {
 		return candidate{}, err
 	}
-	move := registry.Move{Proposal: registry.Proposal{ID: id.NewRandom[id.Move](), Name: name}, Direction: registry.Outgoing, Peer: peer, Volume: record.ID}
+	proposal := registry.Proposal{ID: id.NewRandom[id.Move](), Name: name, SourceVolume: record.ID}
+	move := registry.Move{Proposal: proposal, Direction: registry.Outgoing, Peer: peer, Volume: record.ID}
 	move.BlockCount, move.StoredBytes = index.EstimateRetainedData()
 	return candidate{volume: record, move: move}, nil
 }

@@ -29,6 +29,7 @@ var (
 	importMethod  = transport.Method{Code: 0x0803, Lane: transport.LaneLog, Name: "move.import"}
 	refuseMethod  = transport.Method{Code: 0x0804, Lane: transport.LaneLog, Name: "move.refuse"}
 	reportMethod  = transport.Method{Code: 0x0805, Lane: transport.LaneLog, Name: "move.report"}
+	importsMethod = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
 )
 
 // The destination calls these methods of the source.
@@ -82,6 +83,7 @@ func (s *Service) registerHandlers() {
 	link.Handle(s.Link, importMethod, s.handleImport)
 	link.Handle(s.Link, refuseMethod, s.handleRefuse)
 	link.Handle(s.Link, reportMethod, s.handleReport)
+	link.Handle(s.Link, importsMethod, s.handleImports)
 	link.Handle(s.Link, offerMethod, s.handleOffer)
 	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
 	link.Handle(s.Link, releaseMethod, s.handleRelease)

@@ -125,7 +125,7 @@ func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided 
 	case err != nil:
 	case decided.State.IsImported():
 		err = s.Catalog.RemoveVolume(ctx, record, s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
-			move.ImportedAt = s.readTime()
+			move.ImportedAt, move.Departed = s.readTime(), &record
 			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
 		}))
 	case decided.State == registry.Aborted:

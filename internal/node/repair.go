@@ -11,7 +11,7 @@ import (
 func (p *process) openRepair() error {
 	p.repair.Store(repair.NewService(repair.Config{
 		Boot: p.self.Boot, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
-		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, IsSweeping: p.collector.IsSweeping,
+		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, OpenReader: p.openImportReader, IsSweeping: p.collector.IsSweeping,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	return nil

@@ -25,6 +25,8 @@ const (
 	readConcurrency  = 16
 	// readAttemptTimeout is how often a waiting read checks whether a holder has gone down.
 	readAttemptTimeout = 5 * time.Second
+	// remotePageTimeout is how long a scrub waits for the source of a move before it reports an incomplete walk.
+	remotePageTimeout = 30 * time.Second
 )
 
 var (
@@ -35,10 +37,10 @@ var (
 // rootChecker counts and restores the copies of the blocks of one pinned root.
 type rootChecker struct {
 	*Service
-	hasImports bool
-	visited    map[block.Hash]struct{}
-	unchecked  []block.Hash
-	result     rootScrubResult
+	imports   []id.Move
+	visited   map[block.Hash]struct{}
+	unchecked []block.Hash
+	result    rootScrubResult
 }
 
 func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubResult {
@@ -178,7 +180,7 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 }
 
 func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
-	if c.hasImports {
+	if len(c.imports) > 0 {
 		return retry.Permanent(errRemoteBlock)
 	}
 	if current := c.backlog.getView(); slices.ContainsFunc(
@@ -207,10 +209,20 @@ func (e *unreadablePageError) Unwrap() error { return e.cause }
 
 // GetMany implements timeindex.Reader.
 func (c *rootChecker) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+	var remoteIndexes []int
+	var remoteHashes []block.Hash
 	for index, err := range c.readBlocks(ctx, hashes, deliver) {
-		if err != nil {
+		if errors.Is(err, errRemoteBlock) && c.config.OpenReader != nil {
+			remoteIndexes, remoteHashes = append(remoteIndexes, index), append(remoteHashes, hashes[index])
+		} else if err != nil {
 			return &unreadablePageError{hash: hashes[index], cause: err}
 		}
 	}
-	return nil
+	if len(remoteHashes) == 0 {
+		return nil
+	}
+	// Local blocks may lie under a page that is not hydrated yet.
+	ctx, cancel := context.WithTimeout(ctx, remotePageTimeout)
+	defer cancel()
+	return c.config.OpenReader(c.imports).GetMany(ctx, remoteHashes, func(position int, content []byte) { deliver(remoteIndexes[position], content) })
 }

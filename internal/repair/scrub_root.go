@@ -69,7 +69,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if err != nil {
 		return rootScrubResult{}, err
 	}
-	checker := &rootChecker{Service: s, hasImports: len(pin.Imports) > 0, visited: map[block.Hash]struct{}{}}
+	checker := &rootChecker{Service: s, imports: pin.Imports, visited: map[block.Hash]struct{}{}}
 	result := checker.checkRoot(pool.WithBackground(ctx), pin.Root)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired

@@ -63,6 +63,8 @@ type Config struct {
 	BytesPerSecond int
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
+	// OpenReader returns the reader of a root whose pages may be in another cluster. Without it, a scrub stops at the first such page.
+	OpenReader func(imports []id.Move) pool.Reader
 	// IsSweeping reports whether this node has deleted garbage that other nodes
 	// still have. It is optional, and postpones periodic comparisons.
 	IsSweeping func() bool

@@ -16,6 +16,9 @@ type action struct {
 	execute func(*volumeDriver, context.Context) error
 }
 
+// moveAction is drawn only if the run has several clusters.
+const moveAction = "move"
+
 var allActions = []action{
 	{"failover", 6, (*volumeDriver).forceAttach},
 	{"reattach", 3, (*volumeDriver).detachAndAttach},
@@ -26,6 +29,7 @@ var allActions = []action{
 	{"lookup", 2, (*volumeDriver).lookUpBlock},
 	{"resize", 1, (*volumeDriver).growVolume},
 	{"undelete", 1, (*volumeDriver).deleteAndUndelete},
+	{moveAction, 6, (*volumeDriver).moveVolume},
 }
 
 // ListActions returns the names of all operator actions.
@@ -39,7 +43,7 @@ func ListActions() (names []string) {
 func (d *volumeDriver) runRandomAction(ctx context.Context) error {
 	var weighted []action
 	for _, candidate := range allActions {
-		if slices.Contains(d.config.Actions, candidate.name) {
+		if slices.Contains(d.config.Actions, candidate.name) && (candidate.name != moveAction || len(d.config.Clusters) > 1) {
 			weighted = append(weighted, slices.Repeat([]action{candidate}, candidate.weight)...)
 		}
 	}

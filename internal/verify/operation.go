@@ -50,6 +50,7 @@ const (
 	KindResize         Kind = "resize"
 	KindDelete         Kind = "delete"
 	KindUndelete       Kind = "undelete"
+	KindMove           Kind = "move"   // Its Cluster is the source.
 	KindView           Kind = "view"   // A read-only attachment of an instant, read completely.
 	KindLookup         Kind = "lookup" // `volume map` at an instant, then `block get`.
 	KindGC             Kind = "gc"
@@ -60,7 +61,7 @@ func (k Kind) isWrite() bool { return k == KindWrite || k == KindTrim || k == Ki
 
 // isFencing reports whether a successful request ends the session before it.
 func (k Kind) isFencing() bool {
-	return k == KindAttach || k == KindDetach || k == KindRestore || k == KindDelete
+	return k == KindAttach || k == KindDetach || k == KindRestore || k == KindDelete || k == KindMove
 }
 
 // Request is what a client sent.

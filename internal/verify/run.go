@@ -88,7 +88,7 @@ func (r *run) planVolumes() (volumes []volumeState, err error) {
 	return volumes, nil
 }
 
-// findRemainingVolumes returns the cluster name of each volume that was scanned and certainly not deleted since.
+// findRemainingVolumes returns the cluster name of each volume that was scanned and certainly not deleted or moved since.
 func findRemainingVolumes(records []Record) map[string]string {
 	attachedIn, remaining := map[string]string{}, map[string]string{}
 	for _, record := range sortRecords(records) {
@@ -98,7 +98,7 @@ func findRemainingVolumes(records []Record) map[string]string {
 				attachedIn[operation.Volume] = operation.Cluster
 			case KindScan:
 				remaining[operation.Volume] = attachedIn[operation.Volume]
-			case KindDelete:
+			case KindDelete, KindMove:
 				delete(remaining, operation.Volume)
 			}
 		}

@@ -14,6 +14,7 @@ type Timings struct {
 	WriteStall Distribution `json:"write_stall"`
 	// ForcedAttachToFirstWrite starts at the attach that succeeded, and includes the scan of the volume.
 	ForcedAttachToFirstWrite Distribution `json:"forced_attach_to_first_write"`
+	MoveToFirstWrite         Distribution `json:"move_to_first_write"`
 	DetachPlusAttach         Distribution `json:"detach_plus_attach"`
 }
 
@@ -75,6 +76,8 @@ func (t *Timings) addSession(session *sessionHistory) {
 	switch {
 	case len(fences) == 1 && fences[0].Force:
 		t.ForcedAttachToFirstWrite.addSample(fences[0], firstWriteAt)
+	case len(fences) == 2 && fences[0].Kind == KindMove:
+		t.MoveToFirstWrite.addSample(fences[0], firstWriteAt)
 	case len(fences) == 2 && fences[0].Kind == KindDetach && !fences[1].Force:
 		t.DetachPlusAttach.addSample(fences[0], fences[1].ReceivedAt)
 	}
@@ -89,4 +92,7 @@ func (t *Timings) writeTimings(w io.Writer) {
 	writeRow("write", t.WriteStall)
 	writeRow("forced attach to first write", t.ForcedAttachToFirstWrite)
 	writeRow("detach plus attach", t.DetachPlusAttach)
+	if t.MoveToFirstWrite.Count > 0 {
+		writeRow("move, with warm-up, to first write", t.MoveToFirstWrite)
+	}
 }

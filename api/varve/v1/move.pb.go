@@ -313,8 +313,10 @@ func (*CheckPeerResponse) Descriptor() ([]byte, []int) {
 }
 
 type RemovePeerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Declares the peer gone for good, which ends the open moves with it.
+	Destroyed     bool `protobuf:"varint,2,opt,name=destroyed,proto3" json:"destroyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *RemovePeerRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemovePeerRequest) GetDestroyed() bool {
+	if x != nil {
+		return x.Destroyed
+	}
+	return false
 }
 
 type RemovePeerResponse struct {
@@ -950,9 +959,10 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"&\n" +
 	"\x10CheckPeerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
-	"\x11CheckPeerResponse\"'\n" +
+	"\x11CheckPeerResponse\"E\n" +
 	"\x11RemovePeerRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"\x14\n" +
 	"\x12RemovePeerResponse\"\x12\n" +
 	"\x10ListPeersRequest\"9\n" +
 	"\x11ListPeersResponse\x12$\n" +

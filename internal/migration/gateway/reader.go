@@ -22,16 +22,33 @@ const (
 
 // Reader is a pool.Reader that pulls the blocks that this cluster lacks. While the link is down, those reads wait.
 type Reader struct {
-	gateway     *Gateway
-	imports     []id.Move
-	priority    Priority
-	isForwarded bool
+	gateway      *Gateway
+	imports      []id.Move
+	usesAllMoves bool
+	priority     Priority
+	isForwarded  bool
 }
 
 // OpenReader returns the reader of a root with imports. A context from
 // pool.WithBackground lowers PriorityDemand to PriorityIndex.
 func (g *Gateway) OpenReader(imports []id.Move, priority Priority) Reader {
 	return Reader{gateway: g, imports: imports, priority: priority}
+}
+
+// OpenClusterReader returns the reader of blocks of any root. It reads through all moves that are hydrating at the time.
+func (g *Gateway) OpenClusterReader() Reader { return Reader{gateway: g, usesAllMoves: true} }
+
+func (r Reader) listImports() (imports []id.Move) {
+	if !r.usesAllMoves {
+		return r.imports
+	}
+	moves, _ := r.gateway.config.Registry.ListCachedMoves()
+	for _, move := range moves {
+		if move.Direction == registry.Incoming && move.State == registry.Hydrating {
+			imports = append(imports, move.ID)
+		}
+	}
+	return imports
 }
 
 // Get implements pool.Reader.
@@ -76,7 +93,7 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 			remaining, deliver = call.selectRemaining()
 			return local.GetMany(ctx, remaining, deliver)
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
-			return fmt.Errorf("pull blocks of moves %v: %w", r.imports, err)
+			return fmt.Errorf("pull blocks of moves %v: %w", r.listImports(), err)
 		}
 	}
 }
@@ -84,7 +101,7 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 func (r Reader) pullRemaining(ctx context.Context, call *readCall) error {
 	ctx, cancel := context.WithTimeout(ctx, localRetryInterval)
 	defer cancel()
-	for _, moveID := range r.imports {
+	for _, moveID := range r.listImports() {
 		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {
 			if err := r.pullBlocks(ctx, moveID, hashes, deliver); err != nil && !errors.Is(err, ErrMoveClosed) {
 				return err

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pki"
@@ -73,6 +74,8 @@ type Move struct {
 
 	// Root has every acknowledged write. It is zero until the source's writer is fenced.
 	Root block.Hash
+	// Departed is the record that the source has removed. It is kept while the move needs the source.
+	Departed *catalog.Volume `cbor:",omitempty"`
 	// Imports are the earlier moves through which the source reads the volume.
 	Imports []id.Move `cbor:",omitempty"`
 	// Pins are deleted when the move no longer needs the source.
@@ -82,8 +85,9 @@ type Move struct {
 // Proposal is the part of a Move that both clusters share from the start.
 type Proposal struct {
 	ID id.Move
-	// Name is the name of the volume.
-	Name string
+	// Name is the name of the volume, and SourceVolume its ID at the source.
+	Name         string
+	SourceVolume id.Volume
 	// WarmRoot is the volume's root at the start, and HeatRoot that of its heat map, or zero.
 	WarmRoot, HeatRoot block.Hash
 	// BlockCount and StoredBytes estimate the volume with its history.

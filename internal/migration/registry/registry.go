@@ -163,7 +163,7 @@ func (r *Registry) ChangeMove(moveID id.Move, mutate func(*Move) error) catalog.
 			for _, pinID := range move.Pins {
 				err = errors.Join(err, catalog.DeletePin(pinID)(tx))
 			}
-			move.Pins = nil
+			move.Pins, move.Departed = nil, nil
 		}
 		if move.State.IsFinal() {
 			return errors.Join(err, r.open.Remove(tx, key), r.progress.Remove(tx, key), r.closed.Write(tx, key, move))

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const (
+	// PeerCollection holds the paired clusters.
+	PeerCollection = "peer"
+	// UnconfirmedMove is the Volume.Leaving of a restored volume that may have moved to a peer after the backup.
+	UnconfirmedMove id.Move = math.MaxUint64
+	// unconfirmedKey exists while any volume may have UnconfirmedMove.
+	unconfirmedKey = "restore/unconfirmed"
+)
+
+// IsOwnershipUnconfirmed reports whether the catalog was restored and needs ConfirmOwnership.
+func (c *Catalog) IsOwnershipUnconfirmed(ctx context.Context) (bool, error) {
+	entry, err := c.getEntry(ctx, unconfirmedKey)
+	return entry.Revision != 0, err
+}
+
+// ConfirmOwnership lets the restored volumes be used. Those that a peer owns must have been removed.
+func (c *Catalog) ConfirmOwnership(ctx context.Context) error {
+	volumes, err := c.ListVolumes(ctx)
+	var updates errgroup.Group
+	updates.SetLimit(backupConcurrency)
+	for _, volume := range volumes {
+		updates.Go(func() error {
+			_, err := c.UpdateVolume(ctx, volume, func(volume *Volume) error {
+				if volume.Leaving == UnconfirmedMove {
+					volume.Leaving = 0
+				}
+				return nil
+			})
+			return err
+		})
+	}
+	if err := errors.Join(err, updates.Wait()); err != nil {
+		return err
+	}
+	_, err = c.Transact(ctx, func(tx *Transaction) error { return tx.deleteKey(unconfirmedKey) })
+	return err
+}

@@ -1,0 +1,61 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/test/e2e/harness"
+	"github.com/varve-storage/varve/test/faults/testbed"
+)
+
+// TestMovesUnderFaults has a slow link, so that most volumes move again before they are hydrated.
+func TestMovesUnderFaults(t *testing.T) {
+	t.Parallel()
+	var clusters []*testbed.Cluster
+	var targets []verify.Cluster
+	var injectors []*testbed.Injector
+	for index, name := range selectSize([]string{"a", "b"}, []string{"a", "b", "c"}) {
+		cluster := testbed.StartCluster(t, testbed.Options{Name: name})
+		for _, earlier := range clusters {
+			earlier.CLI.Run(t, "cluster", "pair", "--peer-config", cluster.CLI.ConfigPath, "--wan-rate", "100Mbit")
+		}
+		clusters, injectors = append(clusters, cluster), append(injectors, cluster.NewInjector(*firstSeed+uint64(index)))
+		targets = append(targets, cluster.NewWorkloadConfig(cluster.Nodes...).Clusters...)
+	}
+	config := clusters[0].NewWorkloadConfig()
+	config.Clusters, config.Seed, config.Actions = targets, *firstSeed, verify.ListActions()
+	config.Retention, config.SharedContentCount, config.GCInterval = 10*time.Second, 2000, 100*time.Millisecond
+	workload := clusters[0].StartWorkload(config)
+
+	injectedCount := 0
+	for round := 0; round < len(clusters) || injectedCount < *faultCount; round++ {
+		index := round % len(clusters)
+		injectedCount -= injectors[index].FaultCount
+		injectors[index].RunRound()
+		injectedCount += injectors[index].FaultCount
+		if testbed.HasNamespaces() {
+			heal := testbed.PartitionNodes(t, clusters[index].Nodes, clusters[(index+1)%len(clusters)].Nodes)
+			time.Sleep(3 * time.Second)
+			heal()
+		}
+		workload.RequireRunning()
+	}
+	report := workload.RequirePromises()
+	require.Positive(t, report.Requests[verify.KindMove].SuccessCount)
+
+	for _, cluster := range clusters {
+		harness.WaitUntil(t, "every move that was cut over has ended", func() bool {
+			moves, err := cluster.Client.ListAllMoves(harness.NewContext(t), &varvev1.ListMovesRequest{})
+			require.NoError(t, err)
+			return !slices.ContainsFunc(moves, func(move *varvev1.Move) bool { return move.State != "warming" })
+		})
+		require.Zero(t, cluster.RequireCleanScrub().RemoteBlockCount)
+	}
+	t.Logf("result: %d moves, %d collections, %d faults",
+		report.Requests[verify.KindMove].SuccessCount, report.Requests[verify.KindGC].SuccessCount, injectedCount)
+}
