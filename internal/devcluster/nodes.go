@@ -196,7 +196,7 @@ func (e *Environment) stopNodes(stop func(process) error) error {
 			if err != nil {
 				return err
 			}
-			if err := stop(p); err != nil {
+			if err := stop(p); err != nil || node.isLink() {
 				return err
 			}
 			return varvenode.RemoveDevices(e.getJoinPath(node), node.Name)
