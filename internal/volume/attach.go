@@ -128,7 +128,7 @@ func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 	if request.TakeoverDelay > 0 {
 		return m.fenceDeadWriter(ctx, volume, request.TakeoverDelay)
 	}
-	_, err = callNode[empty](ctx, m, volume.Attachment.Node, writerTimeout, detachMethod, getWriterID(volume))
+	err = callWriter(ctx, m, volume.Attachment.Node, detachMethod, getWriterID(volume))
 	if !isWriterAbsent(err) {
 		return err
 	}

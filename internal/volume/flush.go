@@ -37,7 +37,7 @@ func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
 		}
 		request.Epoch, err = volume.Epoch, errNoWriter
 		if volume.Attachment != nil {
-			_, err = callNode[empty](ctx, m, volume.Attachment.Node, writerTimeout, flushMethod, request)
+			err = callWriter(ctx, m, volume.Attachment.Node, flushMethod, request)
 		}
 		if isWriterAbsent(err) {
 			err = m.flushWithoutWriter(ctx, volume, request)

@@ -16,6 +16,8 @@ const (
 	pingInterval = 200 * time.Millisecond
 	// writerTimeout is how long a writer's node may be silent before a command proceeds without it.
 	writerTimeout = 500 * time.Millisecond
+	// writerProgressTimeout is the same limit for a node that answers, but may be cut off from the catalog or its log.
+	writerProgressTimeout = 5 * time.Second
 	// targetTimeout is how long a node that a command needs may be silent before the command fails.
 	targetTimeout = 10 * time.Second
 )
@@ -93,6 +95,17 @@ func (m *Manager) pingUntilFailure(ctx context.Context, node id.Node, timeout ti
 			return
 		}
 	}
+}
+
+// callWriter asks a writer's node for work that this node can also do, at a higher cost.
+func callWriter[Request any](ctx context.Context, m *Manager, node id.Node, method transport.Method, request Request) error {
+	callContext, cancel := context.WithTimeout(ctx, writerProgressTimeout)
+	defer cancel()
+	_, err := callNode[empty](callContext, m, node, writerTimeout, method, request)
+	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
+		return errNoWriter
+	}
+	return err
 }
 
 // isWriterAbsent reports whether a call to a writer's node failed for lack of a writer.

@@ -17,8 +17,10 @@ import (
 // takeover is a raised epoch whose predecessor may still have an open log and a lease.
 type takeover struct {
 	volume catalog.Volume
-	// leaseHolder is the only writer that can hold a lease. It is nil if that writer is not known.
-	leaseHolder *writerID
+	// fenced is nil if the volume was detached.
+	fenced *writerID
+	// isOnlyLeaseHolder means that no writer other than fenced can hold a lease.
+	isOnlyLeaseHolder bool
 }
 
 // writerID identifies the writer of one epoch.
@@ -37,11 +39,11 @@ func getWriterID(volume catalog.Volume) writerID {
 // sets its new attachment, in the same transaction.
 func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (result takeover, err error) {
 	result.volume, err = m.config.Catalog.UpdateVolume(ctx, volume, func(volume *catalog.Volume) error {
-		result.leaseHolder = nil
-		// A writer that has opened a segment has outlasted the leases of all earlier epochs.
-		if count := len(volume.Segments); volume.Attachment != nil && count > 0 && volume.Segments[count-1].Epoch == volume.Epoch {
-			result.leaseHolder = new(getWriterID(*volume))
+		if result.fenced = nil; volume.Attachment != nil {
+			result.fenced = new(getWriterID(*volume))
 		}
+		// A writer that has opened a segment has outlasted the leases of all earlier epochs.
+		result.isOnlyLeaseHolder = len(volume.Segments) > 0 && volume.Segments[len(volume.Segments)-1].Epoch == volume.Epoch
 		if err := mutate(volume); err != nil {
 			return err
 		}
@@ -55,9 +57,10 @@ func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate 
 // so that the caller can load or destage the tail before it calls waitForLease.
 func (m *Manager) closeLog(ctx context.Context, taken takeover) (volume catalog.Volume, waitForLease func(context.Context) error, err error) {
 	leaseContext, endLease := context.WithCancel(context.Background())
-	if holder := taken.leaseHolder; holder != nil {
+	if fenced := taken.fenced; fenced != nil {
 		go func() {
-			if _, err := transport.CallTyped[writerID, empty](leaseContext, m.config.Endpoint, holder.Node, surrenderMethod, *holder); err == nil {
+			_, err := transport.CallTyped[writerID, empty](leaseContext, m.config.Endpoint, fenced.Node, surrenderMethod, *fenced)
+			if err == nil && taken.isOnlyLeaseHolder {
 				endLease()
 			}
 		}()

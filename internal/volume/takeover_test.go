@@ -53,8 +53,8 @@ func TestLogOfADeadWriterIsPublishedWithoutACommand(t *testing.T) {
 func TestHealthNamesTheNodesThatARecoveryNeeds(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	f.createDisk("data").writeData(0, generateBlock(1))
+	f.Nodes[0].CatalogStore.SetUnavailable(true)
 	for _, index := range []int{1, 2, 0} {
-		f.Nodes[0].CatalogStore.SetUnavailable(true)
 		f.CrashNode(index)
 	}
 	health, err := f.manager.GetHealth(f.ctx)
@@ -85,6 +85,22 @@ func TestIsolatedWriterAdoptsTheRootOfAnotherNode(t *testing.T) {
 	f.publishVolume("data")
 	require.EqualValues(t, 2*volumeBytes, target.GetSize())
 	f.attachVolume("data", 1).requireData(0, expected)
+}
+
+func TestCommandsProceedWithoutAWriterThatLacksTheCatalog(t *testing.T) {
+	for name, command := range map[string]func(*fixture){
+		"detach":  func(f *fixture) { f.detachVolume("data") },
+		"restore": func(f *fixture) { f.restoreVolume("data", f.readInstant()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, volumetest.Options{})
+			target, _ := f.createOverwrittenDisk("data")
+			f.Nodes[0].CatalogStore.SetUnavailable(true)
+			command(f)
+			target.requireFenced()
+			f.attachVolume("data", 1).requireData(0, generateBlock(2))
+		})
+	}
 }
 
 func TestAttachmentsSurviveRestarts(t *testing.T) {

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -196,6 +197,9 @@ func (w *Writer) Abort() {
 
 func (w *Writer) releaseResources() {
 	cause := context.Cause(w.ctx)
+	if !errors.Is(cause, ErrClosed) {
+		w.logger.Warn("writer stopped", "error", cause)
+	}
 	w.mutex.Lock()
 	failed := w.pending
 	w.refusal, w.pending = cause, nil
