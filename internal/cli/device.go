@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"log/slog"
+
 	"github.com/spf13/cobra"
 
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/node"
 )
 
 func newDeviceCommand(app *application) *cobra.Command {
-	command := &cobra.Command{Use: "device", Short: "Run the processes that support block devices"}
-	command.AddCommand(newDeviceHoldCommand(), &cobra.Command{
+	command := &cobra.Command{Use: "device", Short: "Keep or remove the block devices of a node on this machine"}
+	command.AddCommand(newDeviceHoldCommand(), newDeviceRemoveCommand(app), &cobra.Command{
 		Use:    "control",
 		Short:  "Configure one block device for the parent node process",
 		Hidden: true,
@@ -18,6 +21,25 @@ func newDeviceCommand(app *application) *cobra.Command {
 			return kernel.RunControl(command.InOrStdin(), app.stdout)
 		},
 	})
+	return command
+}
+
+func newDeviceRemoveCommand(app *application) *cobra.Command {
+	var dataDirectory, holderSocket string
+	command := &cobra.Command{
+		Use:   "remove --data-dir DIR",
+		Short: "Remove all block devices of a stopped node",
+		Long: `Remove all block devices of a stopped node. Their I/O otherwise waits for the node to
+start again. It now fails, so that the file systems can be unmounted.`,
+		Example: "  varve device remove --data-dir /var/lib/varve",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return node.RemoveDevicesOfDirectory(dataDirectory, holderSocket, app.newLogger(slog.LevelWarn))
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "data `DIR` of the node")
+	command.Flags().StringVar(&holderSocket, "device-holder", "", "`SOCKET` that the node was given, if any")
+	requireFlags(command, "data-dir")
 	return command
 }
 

@@ -2,12 +2,16 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -21,17 +25,34 @@ func RemoveDevices(joinPath string, name id.Node) error {
 	if err != nil {
 		return err
 	}
-	return device.RemoveAll(device.Config{Owner: getDeviceOwner(identity, name)})
+	return device.RemoveAll(device.Config{Owner: getDeviceOwner(identity.Issuer, name)})
+}
+
+// RemoveDevicesOfDirectory is RemoveDevices for the node that owns dataDirectory. It fails if that node is running.
+func RemoveDevicesOfDirectory(dataDirectory, holderSocket string, logger *slog.Logger) error {
+	var stored directoryIdentity
+	if err := catalog.LoadCacheFile(filepath.Join(dataDirectory, identityFileName), &stored, logger); err != nil {
+		return err
+	}
+	if stored.Node == "" {
+		return fmt.Errorf("%s is not the data directory of a node; pass the --data-dir of `varve node run`", dataDirectory)
+	}
+	lock, err := lockDirectory(dataDirectory)
+	if err != nil {
+		return fmt.Errorf("data directory %s: %w", dataDirectory, err)
+	}
+	err = device.RemoveAll(device.Config{Owner: getDeviceOwner(stored.Issuer, stored.Node), HolderSocket: holderSocket, Logger: logger})
+	return errors.Join(err, lock.Close())
 }
 
 // getDeviceOwner does not depend on the data directory, so devices survive its replacement.
-func getDeviceOwner(identity pki.Identity, name id.Node) string {
-	return identity.Issuer + "/" + string(name)
+func getDeviceOwner(issuer string, name id.Node) string {
+	return issuer + "/" + string(name)
 }
 
 func (p *process) newDeviceSet(metrics *nbd.Metrics) *device.Set {
 	return device.NewSet(device.Config{
-		Owner: getDeviceOwner(p.credential.Load().identity, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
+		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Logger: p.logger,
 	})
 }

@@ -36,3 +36,16 @@ func ReportMissing(t testing.TB, requirement string) {
 	}
 	t.Skipf("missing: %s", requirement)
 }
+
+// RequireBlockDevices requires root, and a kernel with NBD or with both FUSE and loop devices.
+func RequireBlockDevices(t testing.TB) {
+	t.Helper()
+	RequireRoot(t)
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	if hasLoop := exists("/dev/fuse") && exists("/dev/loop-control"); !hasLoop && !exists("/sys/module/nbd") {
+		ReportMissing(t, "the kernel module nbd, or /dev/fuse and /dev/loop-control")
+	}
+}

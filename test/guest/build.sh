@@ -21,8 +21,9 @@ depmod --basedir . "$version"
 cp "$(find packages -type f -path '*/bin/busybox')" root/bin/busybox
 modprobe --dirname . --set-version "$version" --show-depends --all virtio_pci 9pnet_virtio 9p overlay |
   awk '$1 == "insmod" && !seen[$2]++ { print $2 }' | while read -r module; do
-  cp "$module" root/modules/
-  basename "$module" >>root/modules/order
+  name=$(basename "$module" .xz)
+  xz --decompress --stdout --force "$module" >"root/modules/$name"
+  echo "$name" >>root/modules/order
 done
 printf '%s' "$2" >root/init
 chmod +x root/init

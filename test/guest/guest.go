@@ -83,6 +83,7 @@ func Start(t testing.TB, config Config) *Guest {
 	g := &Guest{statusPath: filepath.Join(controlDirectory, "status"), exited: make(chan struct{})}
 	go func() {
 		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
+		defer runtime.UnlockOSThread()
 		g.exitError = command.Run()
 		close(g.exited)
 	}()
@@ -120,7 +121,7 @@ func buildImage(t testing.TB) string {
 	if runtime.GOARCH != "amd64" {
 		testenv.ReportMissing(t, "architecture amd64")
 	}
-	for _, program := range []string{"apt-get", "depmod"} {
+	for _, program := range []string{"apt-get", "depmod", "xz"} {
 		testenv.RequireProgram(t, program)
 	}
 	cacheDirectory, err := os.UserCacheDir()

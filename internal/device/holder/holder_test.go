@@ -1,0 +1,107 @@
+package holder
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func createSocketPath(t testing.TB) string {
+	directory, err := os.MkdirTemp("/tmp", "holder") // t.TempDir can exceed the length limit of a socket path.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return filepath.Join(directory, "socket")
+}
+
+func TestDescriptorSurvivesAlternatingRestartsUntilRemove(t *testing.T) {
+	var holders sync.WaitGroup
+	stopFunctions := make(chan context.CancelFunc, 1)
+	config := Config{SocketPath: createSocketPath(t), Logger: slog.New(slog.DiscardHandler)}
+	config.StartHolder = func() error {
+		holders.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		holders.Go(func() { assert.NoError(t, Run(ctx, config.SocketPath, true)) })
+		stopFunctions <- stop
+		return nil
+	}
+	var pipe [2]int
+	require.NoError(t, unix.Pipe2(pipe[:], unix.O_NONBLOCK|unix.O_CLOEXEC))
+	reader := os.NewFile(uintptr(pipe[0]), "pipe")
+	require.NoError(t, reader.SetDeadline(time.Now().Add(time.Minute)))
+
+	store, err := Open(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, stopFunctions, "an empty store needs no holder")
+	require.NoError(t, store.Add("pipe", pipe[1]))
+	stopHolder := <-stopFunctions
+	for _, letter := range []byte("abc") {
+		stopHolder()
+		stopHolder = <-stopFunctions
+		require.Equal(t, []string{"pipe"}, store.ListNames()) // This also waits until the new holder has its copy.
+		store.Close()
+		store, err = Open(t.Context(), config)
+		require.NoError(t, err)
+		descriptor, exists := store.Get("pipe")
+		require.True(t, exists)
+		_, err = unix.Write(descriptor, []byte{letter})
+		require.NoError(t, err)
+	}
+	store.Remove("pipe")
+	content, err := io.ReadAll(reader) // It returns only when all copies are closed.
+	require.NoError(t, err)
+	require.Equal(t, "abc", string(content))
+	store.Close()
+	holders.Wait()
+	require.NoFileExists(t, config.SocketPath)
+}
+
+func TestRunReplacesOnlyStaleSocket(t *testing.T) {
+	path := createSocketPath(t)
+	listener, err := listenPrivately(path)
+	require.NoError(t, err)
+	require.ErrorContains(t, Run(t.Context(), path, true), "in use")
+	listener.SetUnlinkOnClose(false)
+	require.NoError(t, listener.Close())
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, Run(ctx, path, true))
+
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	require.ErrorContains(t, Run(ctx, path, true), "in use")
+	require.FileExists(t, path)
+}
+
+func FuzzReceiveMessage(f *testing.F) {
+	for _, seed := range []string{"\x01", "\x01\x01name", "\x01\x02name", "\x02\x03"} {
+		f.Add([]byte(seed))
+	}
+	path := createSocketPath(f)
+	listener, err := net.ListenUnix(network, &net.UnixAddr{Name: path})
+	require.NoError(f, err)
+	sender, err := dialHolder(path)
+	require.NoError(f, err)
+	receiver, err := listener.AcceptUnix()
+	require.NoError(f, err)
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		if len(packet) == 0 || len(packet) > maxMessageSize {
+			t.Skip()
+		}
+		_, err := sender.Write(packet)
+		require.NoError(t, err)
+		m, err := receiveMessage(receiver)
+		if err == nil {
+			require.Equal(t, packet, append([]byte{protocolVersion, byte(m.kind)}, m.name...))
+			require.NotEqual(t, kindAdd, m.kind, "the packet had no descriptor")
+		}
+	})
+}

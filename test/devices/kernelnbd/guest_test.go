@@ -1,0 +1,43 @@
+// Package kernelnbd repeats the tests of block devices in a guest whose kernel has the NBD driver.
+package kernelnbd
+
+import (
+	"flag"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/test/e2e/harness"
+	"github.com/varve-storage/varve/test/guest"
+)
+
+const guestScript = `
+modprobe -a nbd ext4 xfs
+dmesg --console-off
+cp /shared/* /tmp
+/tmp/device.test -test.v -test.timeout 5m
+VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 20m -test.parallel 1 \
+  -test.run 'FileSystem|MountSurvivesRestarts|FencedDevice|LostDevice'
+`
+
+var useGuest = flag.Bool("guest", false, "run the test, which downloads a kernel from Debian")
+
+func TestMain(m *testing.M) { harness.RunTests(m) }
+
+func TestKernelNBDInGuest(t *testing.T) {
+	if !*useGuest {
+		t.Skip("needs the flag -guest")
+	}
+	directory := t.TempDir()
+	harness.RunProgram(t, "cp", harness.GetBinary(t), filepath.Join(directory, "varve"))
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", directory, "..", "../../../internal/device").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	var console strings.Builder
+	config := guest.Config{Script: guestScript, SharedDirectory: directory, MemoryMiB: 4096, Console: io.MultiWriter(&console, t.Output())}
+	require.NoError(t, guest.Start(t, config).Wait(t.Context()))
+	require.Contains(t, console.String(), "the device is /dev/nbd")
+}
