@@ -13,13 +13,13 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-// runCampaign divides totalCount among parallel clusters. Four consecutive seeds cover five and seven nodes in both data modes.
-func runCampaign(t *testing.T, totalCount int, run func(t *testing.T, cluster *testbed.Cluster, config verify.Config, count int)) {
+// runCampaign divides totalCount among parallel clusters. Four consecutive seeds cover two node counts in both data modes.
+func runCampaign(t *testing.T, nodeCounts [2]int, totalCount int, run func(t *testing.T, cluster *testbed.Cluster, config verify.Config, count int)) {
 	for index := range *clusterCount {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			options := testbed.Options{NodeCount: []int{7, 5}[seed%2]}
+			options := testbed.Options{NodeCount: nodeCounts[seed%2]}
 			if testbed.HasNamespaces() {
 				options.DataMode = []testbed.DataMode{testbed.DataJournal, testbed.DataOrdered}[seed/2%2]
 			}
@@ -33,13 +33,17 @@ func runCampaign(t *testing.T, totalCount int, run func(t *testing.T, cluster *t
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	runCampaign(t, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+	runCampaign(t, [2]int{7, 5}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
 		config.GCInterval = 10 * time.Second
 		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		// A busy writer without failovers has long log tails, and must outlast every fault.
+		config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
+		busyWorkload := cluster.StartWorkload(config)
 		for injector.FaultCount < faultCount {
 			injector.RunRound()
 			workload.RequireRunning()
 		}
+		busyWorkload.RequirePromises()
 		report := workload.RequirePromises()
 		cluster.RequireCleanScrub()
 		for promise, result := range report.Promises {
@@ -49,9 +53,24 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
+func TestNodeReplacementUnderFaults(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, [2]int{8, 6}, *replacementCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, roundCount int) {
+		config.Retention, config.GCInterval = 20*time.Second, time.Second
+		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		injector.ReplacesNodes = true
+		for range roundCount {
+			injector.RunRound()
+			workload.RequireRunning()
+		}
+		workload.RequirePromises()
+		t.Logf("result: %d replacements, %d faults", roundCount, injector.FaultCount)
+	})
+}
+
 func TestGarbageCollectionUnderFaults(t *testing.T) {
 	t.Parallel()
-	runCampaign(t, *gcCycleCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, cycleCount int) {
+	runCampaign(t, [2]int{7, 5}, *gcCycleCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, cycleCount int) {
 		// About half of these contents are garbage at any time, so writes keep reviving blocks that a collection is about to delete.
 		config.Retention, config.SharedContentCount, config.GCInterval = 5*time.Second, 2000, time.Millisecond
 		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)

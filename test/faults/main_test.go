@@ -9,11 +9,12 @@ import (
 )
 
 var (
-	faultCount   = flag.Int("faults", 10, "least number of faults in TestRandomFaults, over all clusters")
-	gcCycleCount = flag.Int("gc-cycles", 10, "least number of collections in TestGarbageCollectionUnderFaults, over all clusters")
-	clusterCount = flag.Int("clusters", 1, "number of clusters that share a campaign")
-	firstSeed    = flag.Uint64("seed", 1, "seed of the first cluster of a campaign; the others count up from it")
-	isFullSize   = flag.Bool("full-size", false, "run the scenarios at full size")
+	faultCount       = flag.Int("faults", 10, "least number of faults in TestRandomFaults, over all clusters")
+	gcCycleCount     = flag.Int("gc-cycles", 10, "least number of collections in TestGarbageCollectionUnderFaults, over all clusters")
+	replacementCount = flag.Int("replacements", 2, "least number of removed nodes in TestNodeReplacementUnderFaults, over all clusters")
+	clusterCount     = flag.Int("clusters", 1, "number of clusters that share a campaign")
+	firstSeed        = flag.Uint64("seed", 1, "seed of the first cluster of a campaign; the others count up from it")
+	isFullSize       = flag.Bool("full-size", false, "run the scenarios at full size")
 )
 
 func TestMain(m *testing.M) { testbed.RunTests(m) }

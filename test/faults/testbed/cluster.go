@@ -108,7 +108,7 @@ func (c *Cluster) AddNode() *Node {
 
 func (c *Cluster) stopFinally(node *Node) {
 	switch {
-	case node.command == nil:
+	case node.command == nil, node.isLeaving && node.hasExited():
 	case node.hasExited():
 		c.t.Errorf("node %s exited by itself with %s; see %s", node.Name, node.command.ProcessState, node.getLogPath())
 	case c.t.Failed():

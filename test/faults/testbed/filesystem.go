@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -37,7 +38,7 @@ type FileSystem struct {
 // CreateFileSystem mounts a new file system in the directory of node until the test ends.
 func (c *Cluster) CreateFileSystem(node *Node, name string, mode DataMode) FileSystem {
 	RequireNamespaces(c.t)
-	f := FileSystem{filepath.Join(node.directory, name), mode}
+	f := FileSystem{MountPoint: filepath.Join(node.directory, name), mode: mode}
 	require.NoError(c.t, os.Mkdir(f.MountPoint, 0o700))
 	runProgram(c.t, "", testenv.RequireProgram(c.t, "mkfs.ext4"), "-q", "-N", "8192", "-J", "size=16", f.getImagePath(), "2G")
 	f.mountImage(c.t)
@@ -47,8 +48,33 @@ func (c *Cluster) CreateFileSystem(node *Node, name string, mode DataMode) FileS
 
 func (f FileSystem) getImagePath() string { return f.MountPoint + ".img" }
 
+// attachLoopDevice returns a device that is detached once it is closed and unmounted. mount(8) would
+// inspect every loop device of the machine, and so hang while another test pauses the server of one.
+func attachLoopDevice(t testing.TB, imagePath string) *os.File {
+	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err != nil {
+		testenv.ReportMissing(t, "loop devices: "+err.Error())
+	}
+	image, err := os.OpenFile(imagePath, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, errors.Join(control.Close(), image.Close())) }()
+	for {
+		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
+		require.NoError(t, err)
+		device, err := os.OpenFile(fmt.Sprintf("/dev/loop%d", number), os.O_RDWR, 0)
+		require.NoError(t, err)
+		err = unix.IoctlLoopConfigure(int(device.Fd()), &unix.LoopConfig{Fd: uint32(image.Fd()), Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}})
+		if err == nil {
+			return device
+		}
+		require.NoError(t, device.Close())
+		require.ErrorIs(t, err, unix.EBUSY) // Another process was given the same number.
+	}
+}
+
 func (f FileSystem) mountImage(t testing.TB) {
-	runProgram(t, "", "mount", "-t", "ext4", "-o", "loop,discard,data="+string(f.mode), f.getImagePath(), f.MountPoint)
+	device := attachLoopDevice(t, f.getImagePath())
+	require.NoError(t, errors.Join(unix.Mount(device.Name(), f.MountPoint, "ext4", 0, "discard,data="+string(f.mode)), device.Close()))
 }
 
 // ShutDown makes all further I/O fail, and keeps unsynced pages and journal entries from reaching the device.

@@ -66,12 +66,15 @@ type Injector struct {
 	FaultCount int
 	// CountsByName divides FaultCount by the kind of fault.
 	CountsByName map[string]int
+	// ReplacesNodes makes each round drain or destroy one node, alternately. It needs more nodes than voters.
+	ReplacesNodes bool
 
 	cluster *Cluster
 	random  *rand.Rand
 	// queue holds the kinds that remain of one permutation, so that a short run has every kind.
-	queue           []fault
-	damageableNodes []*Node
+	queue            []fault
+	damageableNodes  []*Node
+	replacementCount int
 }
 
 // NewInjector returns an injector of all faults that the cluster supports.
@@ -83,10 +86,16 @@ func (c *Cluster) NewInjector(seed uint64) *Injector {
 // requires that the cluster becomes healthy by itself and has lost no block.
 func (i *Injector) RunRound() {
 	i.damageableNodes = i.selectNodes(i.cluster.Nodes, maxDamagedNodeCount)
+	finishReplacement := func() {}
+	if i.ReplacesNodes {
+		i.replacementCount++
+		finishReplacement = i.cluster.StartReplacement(i.damageableNodes[0], i.replacementCount%2 == 0)
+	}
 	for endCount := i.FaultCount + faultsPerRound; i.FaultCount < endCount; {
 		i.runFault(nil)
 		i.sleepUpTo(1500 * time.Millisecond)
 	}
+	finishReplacement()
 	i.cluster.RequireCleanScrub()
 	i.cluster.WaitUntilHealthy()
 }
@@ -98,7 +107,8 @@ func (i *Injector) runFault(busyNodes []*Node) {
 	if next.damagesData {
 		candidates = i.damageableNodes
 	}
-	targets := i.selectNodes(slices.DeleteFunc(slices.Clone(candidates), func(node *Node) bool { return slices.Contains(busyNodes, node) }), count)
+	isExempt := func(node *Node) bool { return node.isLeaving || slices.Contains(busyNodes, node) }
+	targets := i.selectNodes(slices.DeleteFunc(slices.Clone(candidates), isExempt), count)
 	if len(targets) == 0 {
 		return
 	}

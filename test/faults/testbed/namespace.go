@@ -10,12 +10,17 @@
 package testbed
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
@@ -50,8 +55,28 @@ func RunTests(m *testing.M) {
 	harness.RunTests(m)
 }
 
+// releaseInheritedMounts drops this namespace's copies of other tests' temporary mounts. The originals
+// are not affected, but their devices would stay busy for as long as a copy exists.
+func releaseInheritedMounts() error {
+	mounts, mountsErr := procfs.GetMounts()
+	workingDirectory, err := os.Getwd()
+	if err := errors.Join(mountsErr, err); err != nil {
+		return err
+	}
+	isWithin := func(path, directory string) bool { return strings.HasPrefix(path+"/", directory+"/") }
+	for _, mount := range slices.Backward(mounts) {
+		path := mount.MountPoint
+		isTemporary := isWithin(path, os.TempDir()) || isWithin(path, "/tmp") || isWithin(path, "/dev/shm")
+		isNeeded := mount.FSType == "tmpfs" || path == "/tmp" || isWithin(os.TempDir(), path) || isWithin(workingDirectory, path)
+		if isTemporary && !isNeeded {
+			_ = syscall.Unmount(path, syscall.MNT_DETACH) // It fails if the owner has removed the mount point since.
+		}
+	}
+	return nil
+}
+
 func prepareNamespaces() error {
-	if err := os.MkdirAll(namespaceDirectory, 0o755); err != nil {
+	if err := errors.Join(releaseInheritedMounts(), os.MkdirAll(namespaceDirectory, 0o755)); err != nil {
 		return err
 	}
 	if err := syscall.Mount("tmpfs", namespaceDirectory, "tmpfs", 0, ""); err != nil {

@@ -35,6 +35,8 @@ type Node struct {
 	// command is nil while the node is meant to be down.
 	command *exec.Cmd
 	exited  chan struct{}
+	// isLeaving exempts the node from faults, and lets it exit by itself.
+	isLeaving bool
 }
 
 func (n *Node) String() string { return n.Name }
@@ -88,7 +90,7 @@ func (c *Cluster) StartNodes(nodes ...*Node) {
 
 func (c *Cluster) requireNoCrash() {
 	for _, node := range c.Nodes {
-		require.False(c.t, node.command != nil && node.hasExited(), "node %s has crashed", node.Name)
+		require.False(c.t, node.command != nil && !node.isLeaving && node.hasExited(), "node %s has crashed", node.Name)
 	}
 }
 

@@ -1,0 +1,43 @@
+# Checking the promises from outside
+
+## The checker
+
+A restore must be an exact prefix of the writes, so the check needs the order of writes and not only per-block registers.
+
+| Option | Outcome |
+| --- | --- |
+| A general linearizability search per block | Not built. It cannot see a gap or a torn request across blocks, and each unacknowledged write doubles the search. |
+| One connection per volume and a hash of the image after each write | Not built. It tests no concurrency, and a hash mismatch explains nothing. |
+| One connection per region, a token in each sector, a scan at each attach | Chosen. A legal state is one prefix length per region, so the check is a few binary searches, and a mismatch names both writes. |
+
+Regions end in the middle of a block, so two connections race on one block's read-modify-write. The scan settles which
+unacknowledged writes survived, so uncertainty never carries into the next session. Regions are tied together by
+intersecting the intervals of time in which each had its content. The price: two connections never write the same
+sector, and volumes are small enough to scan, so deep index trees are left to the tests of the index.
+
+The client of a paused writer is blocked on its requests in flight, and would never send one after the fence. It therefore
+sends three more at the instant of the fence. Those are what catch a missing read lease.
+
+## Losing unsynced writes
+
+| Fixture | Catches a log without sync? |
+| --- | --- |
+| SIGKILL | Not tried: the page cache survives. |
+| ext4 on a loop device, shut down without a flush | No, in 3 minutes of power cuts. The log uses O_DIRECT, and a loop device has no volatile cache. |
+| The same with `data=journal`, which turns direct into buffered writes | Yes, at the first cut. |
+
+With `data=journal` any sync commits all files, which hides missing syncs of packs sooner. The campaigns use both modes.
+Neither tears or reorders writes; the in-process tests on a crashable file system do. A FUSE-backed device with a real
+volatile cache was rejected: a test process that dies while it waits for its own file system cannot be killed.
+
+Replacing a disk's directory by a file does not fail the disk, because open descriptors keep working. The ext4 shutdown does.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+| --- | --- | --- |
+| A full pool could never free space. Acknowledged log tails (up to 128 MiB a volume) used the whole reserve, so trims had no room for index pages, and restore and `cluster gc` waited for the tail forever. | The full-pool scenario | A part of the reserve that only index pages may use; log budgets that shrink with the free space; flushes that fail instead of waiting; trim, detach and delete that proceed without the tail. |
+| A detach or delete that was repeated after its node died returned success before the old writer was sealed. A writer cut off from the catalog could go on serving. | Reading the code for the bug above | The repeated command completes the fence. |
+| A restore that the client repeated after a lost reply reported an undo time that led to the restored state. | Writing the checker's rule for undo | The volume record keeps its last restore, and a repetition without writes in between reports the first undo time. |
+| Corrupt blocks appeared only in the log, without the name of their disk. | The corrupt-disk scenario | A count per disk, and a warning in the status. |
+| A scrub did not notice a failed disk without packs, and each restart put the next pack on the first disk. | The failed-disk scenario | The scrub probes every disk, and recovery restores the rotation. |
