@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -136,11 +137,11 @@ func (a *appender) createPack(target *disk) error {
 	if p.file, err = target.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	disableReadahead(p.file)
+	fileio.DisableReadahead(p.file)
 	a.engine.addPack(p)
 	a.active = p
 	a.buffer = appendFileHeader(a.buffer, *a.engine.label.Load())
-	return syncDirectory(target.fs, target.directory)
+	return fileio.SyncDirectory(target.fs, target.directory)
 }
 
 func (a *appender) writeGroup(target *disk, group []*appendRequest) error {

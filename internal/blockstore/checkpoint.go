@@ -1,88 +1,179 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"math"
 
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/varve-storage/varve/internal/hashindex"
+	"github.com/varve-storage/varve/internal/id"
 )
 
 const (
-	// checkpointReplayCost bounds the replay after a crash to 512 MiB or 131,072 records.
-	checkpointReplayCost = 512 << 20
-	minimumReplayCost    = block.Size
-
-	finalCheckpointTimeout = 30 * time.Second
+	// A checkpoint is due after checkpointBytes of records or checkpointChangeCount
+	// index changes. That bounds the replay after a crash.
+	checkpointBytes       = 512 << 20
+	checkpointChangeCount = 1 << 17
+	// At maxUnflushedCount changes, updates wait for a checkpoint. That bounds memory when checkpoints fail.
+	maxUnflushedCount = 4 * checkpointChangeCount
+	// maxPacedRunCount is the number of index runs above which merges no longer yield to gets and puts.
+	maxPacedRunCount = 24
 )
 
-func (e *engine) runCheckpoints() {
+// checkpointMetadata is stored atomically with the entries of the index.
+type checkpointMetadata struct {
+	_ struct{} `cbor:",toarray"`
+	// Number is zero in a new index, and in a checkpoint of an unfinished recovery.
+	Number                     uint64
+	MinimumStamp, HighestStamp id.Generation
+	DiskCount                  int
+	Packs                      []indexedPack
+}
+
+// indexedPack is the stored form of a pack's identity and packState.
+type indexedPack struct {
+	_                                     struct{} `cbor:",toarray"`
+	ID                                    packID
+	Salt, IndexedSize, ReferencedSize     uint32
+	BlockCount, ContentBytes, StoredBytes uint64
+}
+
+func parseCheckpointMetadata(data []byte) (metadata checkpointMetadata, err error) {
+	if len(data) == 0 {
+		return metadata, nil
+	}
+	decoder, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+	if err != nil {
+		return metadata, err
+	}
+	if err := decoder.Unmarshal(data, &metadata); err != nil {
+		return metadata, fmt.Errorf("%w: checkpoint metadata: %w", hashindex.ErrCorrupt, err)
+	}
+	return metadata, nil
+}
+
+// runOnSignal runs a background task after each signal, until the engine stops.
+func (e *engine) runOnSignal(signal <-chan struct{}, name string, run func(*backgroundTask) error) {
 	for {
 		select {
 		case <-e.lifetime.Done():
 			return
-		case <-e.checkpointSignal:
+		case <-signal:
 		}
-		if e.replayCost.Load() < checkpointReplayCost {
-			continue
-		}
-		if err := e.writeCheckpoint(e.lifetime); err != nil && e.lifetime.Err() == nil {
-			e.config.Logger.Warn("hash index checkpoint failed", "error", err)
+		if err := run(e.newBackgroundTask(e.lifetime)); err != nil && e.lifetime.Err() == nil {
+			e.config.Logger.Warn("background task failed", "task", name, "error", err)
 		}
 	}
 }
 
-// writeCheckpoint makes the index durable, and moves the start of replay to the end of every pack.
-func (e *engine) writeCheckpoint(ctx context.Context) error {
-	if err := e.advanceIndexedSizes(); err != nil {
+func (e *engine) isCheckpointDue() bool {
+	return e.replayBytes.Load() >= checkpointBytes || e.index.CountUnflushed() >= checkpointChangeCount
+}
+
+func (e *engine) writeCheckpointIfDue(task *backgroundTask) error {
+	if !e.isCheckpointDue() {
+		return nil
+	}
+	return e.writeCheckpoint(func() error {
+		if e.index.CountUnflushed() >= maxUnflushedCount/2 {
+			return e.lifetime.Err()
+		}
+		return task.yield()
+	})
+}
+
+// limitUnflushedChanges must not be called with checkpointBarrier held.
+func (e *engine) limitUnflushedChanges() error {
+	if e.index.CountUnflushed() < maxUnflushedCount {
+		return nil
+	}
+	return e.writeCheckpoint(e.lifetime.Err)
+}
+
+// writeCheckpoint makes the index durable, and moves the start of replay to the
+// end of every pack. It calls yield between writes.
+func (e *engine) writeCheckpoint(yield func() error) error {
+	if err := e.freezeIndex(); err != nil {
 		return err
 	}
-	if err := e.index.flush(ctx); err != nil {
-		return e.checkIndexError(err)
+	if err := e.writeIndex(e.index.Flush, yield); err != nil {
+		return err
 	}
-	e.indexBytes.Store(int64(e.index.getFileBytes()))
+	sendSignal(e.mergeSignal)
 	return nil
 }
 
-func (e *engine) writeFinalCheckpoint() error {
-	ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
-	defer cancel()
-	if err := e.advanceIndexedSizes(); err != nil {
-		return err
-	}
-	return e.index.flush(ctx)
+func (e *engine) mergeIndex(task *backgroundTask) error {
+	return e.writeIndex(e.index.Merge, func() error {
+		if e.index.GetStatistics().RunCount > maxPacedRunCount {
+			return context.Cause(task.ctx)
+		}
+		return task.yield()
+	})
 }
 
-func (e *engine) advanceIndexedSizes() error {
+// writeIndex runs a flush or a merge. An error from yield is not a failure of the index.
+func (e *engine) writeIndex(write func(yield func() error) error, yield func() error) error {
+	var yieldError error
+	err := write(func() error {
+		yieldError = yield()
+		return yieldError
+	})
+	e.indexBytes.Store(int64(e.index.GetStatistics().FileBytes))
+	if yieldError != nil {
+		return cmp.Or(context.Cause(e.lifetime), yieldError)
+	}
+	return e.checkIndexError(err)
+}
+
+// writeFinalCheckpoint runs after the end of the engine's lifetime.
+func (e *engine) writeFinalCheckpoint() error {
+	if err := e.freezeIndex(); err != nil {
+		return err
+	}
+	return e.index.Flush(func() error { return nil })
+}
+
+func (e *engine) freezeIndex() error {
 	e.checkpointBarrier.Lock()
 	defer e.checkpointBarrier.Unlock()
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
-	if e.hasUnappliedRecords {
-		return context.Cause(e.lifetime)
+	e.replayBytes.Store(0)
+	metadata := checkpointMetadata{MinimumStamp: e.minimumStamp, HighestStamp: e.label.Load().highestStamp, DiskCount: len(e.disks)}
+	if e.isReplayed {
+		e.checkpointNumber++
+		metadata.Number = e.checkpointNumber
 	}
-	e.replayCost.Store(0)
-	e.checkpointNumber++
-	batch := indexBatch{header: &indexHeader{e.checkpointNumber, e.minimumStamp}}
 	e.packsMutex.RLock()
 	for _, p := range e.packs {
-		if size := p.size.Load(); size > p.state.indexedSize {
-			p.state.indexedSize = size
-			batch.packs = append(batch.packs, indexedPack{p.id, p.salt, p.state})
+		if e.isReplayed {
+			p.state.indexedSize = max(p.state.indexedSize, p.size.Load())
 		}
+		metadata.Packs = append(metadata.Packs, indexedPack{
+			ID: p.id, Salt: p.salt, IndexedSize: p.state.indexedSize, ReferencedSize: p.state.referencedSize,
+			BlockCount: p.state.live.BlockCount, ContentBytes: p.state.live.ContentBytes, StoredBytes: p.state.live.StoredBytes,
+		})
 	}
 	e.packsMutex.RUnlock()
-	return e.checkIndexError(e.index.apply(batch))
+	data, err := cbor.Marshal(metadata)
+	if err == nil {
+		e.index.Freeze(data)
+	}
+	return err
 }
 
 // writeLabeledCheckpoint also records the checkpoint in the disk labels, so that
 // recovery detects an index that has silently returned to an earlier state.
-func (e *engine) writeLabeledCheckpoint(ctx context.Context) error {
+func (e *engine) writeLabeledCheckpoint(task *backgroundTask) error {
 	e.stateMutex.Lock()
 	nextNumber := e.checkpointNumber + 1
 	e.stateMutex.Unlock()
-	if err := e.writeCheckpoint(ctx); err != nil {
+	if err := e.writeCheckpoint(task.yield); err != nil {
 		return err
 	}
 	return e.raiseLabels(fileHeader{checkpointNumber: nextNumber})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -26,14 +27,10 @@ const (
 // and returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		if err := e.compactPacks(task, 0); err != nil || !e.hasDeletedEntries.Swap(false) {
+		if err := e.compactPacks(task, 0); err != nil {
 			return err
 		}
-		if err := e.index.compact(task.ctx); err != nil {
-			return e.checkIndexError(err)
-		}
-		e.indexBytes.Store(int64(e.index.getFileBytes()))
-		return nil
+		return e.mergeIndex(task)
 	})
 }
 
@@ -83,14 +80,14 @@ func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64
 		// Removing emptied packs in batches bounds both the checkpoints and the temporary space.
 		liveBytes := e.getLiveTotals(p).StoredBytes
 		if liveBytes > 0 && copiedBytes+liveBytes > min(4*e.limits.packBytes, e.getAvailableBytes(e.limits.reserveBytes)) {
-			if err := e.removePacks(task.ctx, emptied); err != nil {
+			if err := e.removePacks(task, emptied); err != nil {
 				return err
 			}
 			emptied, copiedBytes = nil, 0
 		}
 		if liveBytes > 0 && p.disk != nil {
 			if _, err := e.visitRecords(task, p, e.relocateRecords); err != nil {
-				return errors.Join(err, e.removePacks(task.ctx, emptied))
+				return errors.Join(err, e.removePacks(task, emptied))
 			}
 		}
 		if copiedBytes += liveBytes; e.getLiveTotals(p).BlockCount == 0 {
@@ -102,7 +99,7 @@ func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64
 	if err := e.discardReferences(task, damaged); err != nil {
 		return err
 	}
-	return e.removePacks(task.ctx, append(emptied, damaged...))
+	return e.removePacks(task, append(emptied, damaged...))
 }
 
 // selectPacks returns the packs to rewrite: the emptiest first, then small, missing and truncated ones.
@@ -186,47 +183,40 @@ func (e *engine) discardReferences(task *backgroundTask, packs []*pack) error {
 					lost = append(lost, entry)
 				}
 			}
-			return e.discardEntries(lost)
+			e.discardEntries(lost)
+			return nil
 		})
 	})
 }
 
 // removePacks deletes sealed packs that the index no longer references.
-func (e *engine) removePacks(ctx context.Context, packs []*pack) (err error) {
+func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 	if len(packs) == 0 {
 		return nil
 	}
 	if !defect.IsEnabled(defect.RemovePackBeforeCheckpoint) {
-		if err := e.writeLabeledCheckpoint(ctx); err != nil {
+		if err := e.writeLabeledCheckpoint(task); err != nil {
 			return err
 		}
 	}
-	var batch indexBatch
 	for _, p := range packs {
-		err = errors.Join(err, e.removePackFile(p))
-		batch.removedPacks = append(batch.removedPacks, p.id)
+		if err := errors.Join(e.removePackFile(p), task.yield()); err != nil {
+			return err
+		}
 	}
-	for _, d := range e.disks {
-		err = errors.Join(err, syncDirectory(d.fs, d.directory))
-	}
-	if err != nil {
-		// The index keeps the empty packs, so the next recovery does not replay them.
-		return err
-	}
-	return e.checkIndexError(e.index.apply(batch))
+	return nil
 }
 
-func (e *engine) removePackFile(p *pack) error {
+// removePackFile keeps the pack in checkpoints until its removal is durable, because recovery replays an unknown pack.
+func (e *engine) removePackFile(p *pack) (err error) {
+	if p.disk != nil {
+		if err = p.disk.fs.Remove(p.getPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = fileio.SyncDirectory(p.disk.fs, p.disk.directory)
+		}
+	}
 	e.packsMutex.Lock()
 	delete(e.packs, p.id)
 	e.packsMutex.Unlock()
 	e.packBytes.Add(-int64(p.size.Load()))
-	if p.disk == nil {
-		return nil
-	}
-	err := p.disk.fs.Remove(p.getPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
 	return errors.Join(err, p.closeFile())
 }

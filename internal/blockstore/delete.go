@@ -55,7 +55,7 @@ func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generat
 
 func (e *engine) dropBatch(limits []Entry) (dropped Totals, err error) {
 	hashes := collectHashes(limits, func(entry *Entry) block.Hash { return entry.Hash })
-	err = e.updateEntries(hashes, func(current []indexEntry) (err error) {
+	err = e.updateEntries(hashes, func(current []indexEntry) error {
 		var selected []indexEntry
 		for i, entry := range current {
 			if entry.exists() && (entry.Stamp <= limits[i].Stamp || defect.IsEnabled(defect.SkipStampRecheck)) {
@@ -63,26 +63,21 @@ func (e *engine) dropBatch(limits []Entry) (dropped Totals, err error) {
 			}
 		}
 		slices.SortFunc(selected, compareEntryHashes)
-		dropped, err = e.deleteEntries(slices.Compact(selected))
-		return err
+		dropped = e.deleteEntries(slices.Compact(selected))
+		return nil
 	})
 	return dropped, err
 }
 
 // deleteEntries removes distinct existing entries. The caller holds the hash locks.
-func (e *engine) deleteEntries(entries []indexEntry) (deleted Totals, err error) {
+func (e *engine) deleteEntries(entries []indexEntry) (deleted Totals) {
 	changes := make([]indexChange, len(entries))
 	for i, entry := range entries {
 		changes[i].before = entry
 		deleted.AddEntry(entry.Entry)
 	}
-	if err := e.applyChanges(changes); err != nil {
-		return Totals{}, err
-	}
-	if len(entries) > 0 {
-		e.hasDeletedEntries.Store(true)
-	}
-	return deleted, nil
+	e.applyChanges(changes)
+	return deleted
 }
 
 func compareEntryHashes(a, b indexEntry) int { return a.Hash.Compare(b.Hash) }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -61,7 +63,7 @@ func (d *disk) lockDirectory() error {
 	if d.lock != nil {
 		return nil
 	}
-	if err := createDirectory(d.fs, d.directory); err != nil {
+	if err := fileio.CreateDirectory(d.fs, d.directory); err != nil {
 		return err
 	}
 	lock, err := d.fs.Lock(d.getPath(lockName))
@@ -72,55 +74,19 @@ func (d *disk) lockDirectory() error {
 	return err
 }
 
-func createDirectory(fileSystem vfs.FS, directory string) error {
-	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := fileSystem.PathDir(directory)
-	if parent != directory {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 // readLabel bypasses the page cache, so it also probes the disk.
 func (d *disk) readLabel() (fileHeader, error) {
 	file, err := d.fs.Open(d.getPath(labelName))
 	if err != nil {
 		return fileHeader{}, err
 	}
-	evictPages(file)
+	fileio.EvictRange(file, 0, 0)
 	header, err := readFileHeader(file)
 	return header, errors.Join(err, file.Close())
 }
 
 func (d *disk) writeLabel(header fileHeader) error {
-	temporaryPath := d.getPath(labelName + ".tmp")
-	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(appendFileHeader(nil, header))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(temporaryPath, d.getPath(labelName)); err != nil {
-		return err
-	}
-	return syncDirectory(d.fs, d.directory)
+	return fileio.ReplaceFile(d.fs, d.getPath(labelName), appendFileHeader(nil, header))
 }
 
 func readFileHeader(file vfs.File) (fileHeader, error) {
@@ -178,16 +144,4 @@ func (d *disk) getStatus() DiskStatus {
 		status.Failure = "write failed: " + d.writeFailure.Error()
 	}
 	return status
-}
-
-// disableReadahead keeps a get from reading more pages than its record occupies.
-func disableReadahead(file vfs.File) { adviseKernel(file, unix.FADV_RANDOM) }
-
-// evictPages drops the file's clean pages from the page cache.
-func evictPages(file vfs.File) { adviseKernel(file, unix.FADV_DONTNEED) }
-
-func adviseKernel(file vfs.File, advice int) {
-	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		_ = unix.Fadvise(int(descriptor), 0, 0, advice) // It fails only on invalid arguments.
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
+	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -24,13 +25,14 @@ type engine struct {
 	metrics *metrics
 	// disks are the readable disks.
 	disks     []*disk
-	index     hashIndex
+	index     *hashindex.Index
 	indexDisk *disk
 	limits    spaceLimits
 	// truncatedSizes has the size of each pack that recovery found shorter than
 	// the index expects, or missing. It is constant after recovery.
-	truncatedSizes                 map[packID]uint32
-	isRecovered, recoveredWithLoss bool
+	truncatedSizes map[packID]uint32
+	// isReplayed is set when the index has all records and minimumStamp is final.
+	isReplayed, recoveredWithLoss bool
 
 	// lifetime ends with ErrClosed, or with a cause that matches ErrUnavailable.
 	lifetime context.Context
@@ -48,8 +50,6 @@ type engine struct {
 	stateMutex       sync.Mutex
 	summaries        summaryTable
 	checkpointNumber uint64
-	// hasUnappliedRecords forbids checkpoints after a failed index update.
-	hasUnappliedRecords bool
 
 	packsMutex sync.RWMutex
 	packs      map[packID]*pack
@@ -61,13 +61,12 @@ type engine struct {
 	minimumStamp id.Generation
 
 	packBytes, indexBytes atomic.Int64
-	// replayCost estimates the work of replaying from the last checkpoint, in bytes.
-	replayCost atomic.Uint64
+	// replayBytes is the size of the records since the last checkpoint.
+	replayBytes atomic.Uint64
 	// foregroundCallCount counts gets and puts, so that background work can yield to them.
 	foregroundCallCount atomic.Uint64
-	hasDeletedEntries   atomic.Bool
 
-	checkpointSignal, deletionSignal chan struct{}
+	checkpointSignal, mergeSignal, deletionSignal chan struct{}
 }
 
 func newEngine(s *Store) *engine {
@@ -81,6 +80,7 @@ func newEngine(s *Store) *engine {
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},
 		checkpointSignal: make(chan struct{}, 1),
+		mergeSignal:      make(chan struct{}, 1),
 		deletionSignal:   make(chan struct{}, 1),
 	}
 	e.label.Store(&fileHeader{})
@@ -102,7 +102,7 @@ func (e *engine) failIndex(err error) {
 	if _, probeError := e.indexDisk.readLabel(); probeError != nil && isDiskFault(probeError) {
 		err = e.indexDisk.markUnreadable(probeError)
 	} else if errors.Is(err, unix.EIO) {
-		err = fmt.Errorf("%w: %w", errIndexCorrupt, err)
+		err = fmt.Errorf("%w: %w", hashindex.ErrCorrupt, err)
 	}
 	e.fail(err)
 }
@@ -114,8 +114,6 @@ func (e *engine) checkIndexError(err error) error {
 		return nil
 	case isOutOfSpace(err):
 		return fmt.Errorf("%w: %w", ErrFull, err)
-	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
-		return cmp.Or(context.Cause(e.lifetime), err)
 	}
 	e.failIndex(err)
 	return context.Cause(e.lifetime)
@@ -132,10 +130,10 @@ func (e *engine) bindContext(ctx context.Context) (context.Context, context.Canc
 func (e *engine) close() (err error) {
 	e.users.Wait()
 	if e.index != nil {
-		if e.isRecovered && errors.Is(context.Cause(e.lifetime), ErrClosed) {
+		if e.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
 			err = e.writeFinalCheckpoint()
 		}
-		err = errors.Join(err, e.index.close())
+		e.index.Close()
 	}
 	for _, p := range e.packs {
 		err = errors.Join(err, p.closeFile())
@@ -171,51 +169,33 @@ func (e *engine) isPresent(entry *indexEntry) bool {
 
 // applyChanges updates the index together with the counters of the affected
 // packs, so the counters are exact after a crash too. The caller holds the hash locks.
-func (e *engine) applyChanges(changes []indexChange) error {
-	if len(changes) == 0 {
-		return nil
-	}
+func (e *engine) applyChanges(changes []indexChange) {
+	encoded := make([]hashindex.Change, len(changes))
 	e.stateMutex.Lock()
 	defer e.stateMutex.Unlock()
-	if e.hasUnappliedRecords {
-		return context.Cause(e.lifetime)
-	}
-	affected := map[packID]*pack{}
-	getState := func(identifier packID) *packState {
-		p := affected[identifier]
-		if p == nil {
-			p = e.getPack(identifier)
-			affected[identifier] = p
-		}
-		return &p.state
-	}
+	e.packsMutex.RLock()
+	defer e.packsMutex.RUnlock()
 	for i := range changes {
 		before, after := &changes[i].before, &changes[i].after
 		if before.exists() {
-			getState(before.location.pack).live.subtractEntry(before.Entry)
+			e.packs[before.location.pack].state.live.subtractEntry(before.Entry)
 		}
 		if e.isPresent(before) {
 			e.summaries.subtractEntry(before.Entry)
 		}
 		if after.exists() {
-			state := getState(after.location.pack)
+			state := &e.packs[after.location.pack].state
 			state.live.AddEntry(after.Entry)
 			state.referencedSize = max(state.referencedSize, after.getRecordEnd())
 		}
 		if e.isPresent(after) {
 			e.summaries.addEntry(after.Entry)
 		}
+		encoded[i] = changes[i].encode()
 	}
-	batch := indexBatch{changes: changes}
-	for _, p := range affected {
-		batch.packs = append(batch.packs, indexedPack{p.id, p.salt, p.state})
+	if e.index.Apply(encoded); e.isCheckpointDue() {
+		sendSignal(e.checkpointSignal)
 	}
-	if err := e.index.apply(batch); err != nil {
-		e.hasUnappliedRecords = true
-		e.failIndex(err)
-		return context.Cause(e.lifetime)
-	}
-	return nil
 }
 
 // commitChanges makes records[i] durable and then applies changes[i], pointing
@@ -230,18 +210,16 @@ func (e *engine) commitChanges(records []record, changes []indexChange, keepFree
 	if err != nil {
 		return err
 	}
-	var cost uint64
+	start := next.offset
 	for i := range records {
 		if len(records[i].payload) > 0 {
 			changes[i].after.location = next
 		}
 		next.offset += uint32(records[i].getSize())
-		cost += uint64(max(records[i].getSize(), minimumReplayCost))
 	}
-	if e.replayCost.Add(cost) >= checkpointReplayCost {
-		sendSignal(e.checkpointSignal)
-	}
-	return e.applyChanges(changes)
+	e.replayBytes.Add(uint64(next.offset - start))
+	e.applyChanges(changes)
+	return nil
 }
 
 func sendSignal(signal chan<- struct{}) {

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/hashindex"
 )
 
 // FuzzPackScanner checks that the scanner terminates and returns only records that are in the file at their offsets.
@@ -52,23 +54,21 @@ func TestRecordImageInsidePayloadIsNotParsed(t *testing.T) {
 	require.Equal(t, []block.Hash{last.hash}, hashes)
 }
 
-func FuzzIndexValues(f *testing.F) {
-	f.Add(appendFields(nil, formatVersion, 24, 4097, 4096, 3, 9000))
-	f.Add([]byte{0xff})
-	f.Fuzz(func(t *testing.T, value []byte) {
-		entryKey, packKey := appendEntryKey(nil, block.Hash{1}), appendPackKey(nil, 1)
-		if entry, err := parseEntry(entryKey, value); err == nil {
-			reparsed, err := parseEntry(entryKey, appendEntryValue(nil, &entry))
-			require.NoError(t, err)
-			require.Equal(t, entry, reparsed)
+func FuzzCheckpointMetadata(f *testing.F) {
+	valid, err := cbor.Marshal(checkpointMetadata{Number: 3, Packs: []indexedPack{{ID: 1, BlockCount: 9000}}})
+	require.NoError(f, err)
+	f.Add(valid)
+	f.Add(valid[:len(valid)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed, err := parseCheckpointMetadata(data)
+		if err != nil {
+			require.ErrorIs(t, err, hashindex.ErrCorrupt)
+			return
 		}
-		if parsed, err := parsePack(packKey, value); err == nil {
-			reparsed, err := parsePack(packKey, appendPackValue(nil, parsed))
-			require.NoError(t, err)
-			require.Equal(t, parsed, reparsed)
-		}
-		if _, err := parseIndexHeader(value); len(value) > 0 && value[0] == formatVersion+1 {
-			require.ErrorIs(t, err, ErrUnknownVersion)
-		}
+		encoded, err := cbor.Marshal(parsed)
+		require.NoError(t, err)
+		reparsed, err := parseCheckpointMetadata(encoded)
+		require.NoError(t, err)
+		require.Equal(t, parsed, reparsed)
 	})
 }

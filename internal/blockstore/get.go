@@ -50,17 +50,6 @@ func (s *Store) GetEntry(hash block.Hash) (Entry, error) {
 	return entry.Entry, err
 }
 
-func (e *engine) findEntry(hash block.Hash) (indexEntry, error) {
-	entry, err := e.index.get(hash)
-	if err != nil {
-		return indexEntry{}, e.checkIndexError(err)
-	}
-	if !e.isPresent(&entry) {
-		return indexEntry{}, ErrNotFound
-	}
-	return entry, nil
-}
-
 func (e *engine) verifyBlock(hash block.Hash) error {
 	return e.readBlock(hash, func(payload block.Encoded) error { return verifyPayload(hash, payload) })
 }
@@ -88,10 +77,10 @@ func (e *engine) readBlock(hash block.Hash, use func(block.Encoded) error) error
 		}
 		isReplaced := false
 		err = e.updateEntries([]block.Hash{hash}, func(current []indexEntry) error {
-			if isReplaced = current[0].location != entry.location; isReplaced {
-				return nil
+			if isReplaced = current[0].location != entry.location; !isReplaced {
+				e.discardEntries(current)
 			}
-			return e.discardEntries(current)
+			return nil
 		})
 		if err != nil {
 			return err
@@ -135,21 +124,18 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 }
 
 // discardEntries deletes the entries of lost copies and reports them. The caller holds the hash locks.
-func (e *engine) discardEntries(entries []indexEntry) error {
+func (e *engine) discardEntries(entries []indexEntry) {
 	if len(entries) == 0 {
-		return nil
-	}
-	if _, err := e.deleteEntries(entries); err != nil {
-		return err
+		return
 	}
 	for _, entry := range entries {
 		if p := e.getPack(entry.location.pack); p != nil && p.disk != nil {
 			p.disk.corruptCount.Add(1)
 		}
 	}
+	e.deleteEntries(entries)
 	first, last := slices.MinFunc(entries, compareEntryHashes), slices.MaxFunc(entries, compareEntryHashes)
 	e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", first.Hash, "pack", first.location.pack)
 	e.metrics.lostBlocks.Add(float64(len(entries)))
 	e.config.OnLoss(Loss{Range: HashRange{GetPrefix(first.Hash), GetPrefix(last.Hash)}, BlockCount: uint64(len(entries))})
-	return nil
 }

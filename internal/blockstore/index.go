@@ -1,15 +1,9 @@
 package blockstore
 
 import (
-	"context"
-	"errors"
-
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/hashindex"
 )
-
-// errIndexCorrupt marks the index errors that require a rebuild.
-var errIndexCorrupt = errors.New("hash index is corrupt")
 
 // location is the position of a record.
 type location struct {
@@ -34,52 +28,65 @@ type indexChange struct {
 	before, after indexEntry
 }
 
-// indexedPack is a pack as the index knows it.
-type indexedPack struct {
-	id    packID
-	salt  uint32
-	state packState
+func (c *indexChange) encode() hashindex.Change {
+	after := &c.after
+	if !after.exists() {
+		return hashindex.Change{Entry: hashindex.Entry{Hash: c.before.Hash}, Replaces: true}
+	}
+	return hashindex.Change{Replaces: c.before.exists(), Entry: hashindex.Entry{
+		Hash: after.Hash, Stamp: after.Stamp, StoredSize: after.StoredSize, ContentSize: after.ContentSize,
+		Pack: uint32(after.location.pack), Offset: after.location.offset,
+	}}
 }
 
-// indexHeader is the zero value in an index that has had no checkpoint.
-type indexHeader struct {
-	checkpointNumber uint64
-	minimumStamp     id.Generation
+// decodeEntry applies the minimum stamp.
+func (e *engine) decodeEntry(stored *hashindex.Entry) indexEntry {
+	if !stored.Exists() {
+		return indexEntry{}
+	}
+	return indexEntry{
+		Entry:    Entry{Hash: stored.Hash, Stamp: max(stored.Stamp, e.minimumStamp), StoredSize: stored.StoredSize, ContentSize: stored.ContentSize},
+		location: location{packID(stored.Pack), stored.Offset},
+	}
 }
 
-// indexBatch is one atomic update.
-type indexBatch struct {
-	changes      []indexChange
-	packs        []indexedPack
-	removedPacks []packID
-	// header is nil if it does not change.
-	header *indexHeader
+func (e *engine) findEntry(hash block.Hash) (indexEntry, error) {
+	stored, err := e.index.Get(hash)
+	if err != nil {
+		return indexEntry{}, e.checkIndexError(err)
+	}
+	entry := e.decodeEntry(&stored)
+	if !e.isPresent(&entry) {
+		return indexEntry{}, ErrNotFound
+	}
+	return entry, nil
 }
 
-// hashIndex maps hashes to entries. A crash restores it to a batch boundary at
-// or after the last flush. Its methods are safe for concurrent use, except for
-// setMinimumStamp and close.
-type hashIndex interface {
-	// get is optimized for a hash that exists, and getMany for hashes that do not.
-	get(hash block.Hash) (indexEntry, error)
-	getMany(hashes []block.Hash) ([]indexEntry, error)
-	// openCursor returns the entries of hashRange as of the call, in hash order.
-	openCursor(hashRange HashRange) (indexCursor, error)
-	listPacks() ([]indexedPack, error)
-	apply(batch indexBatch) error
-	readHeader() (indexHeader, error)
-	// setMinimumStamp makes every lower stamp read as stamp, until the index is closed.
-	setMinimumStamp(stamp id.Generation)
-
-	flush(ctx context.Context) error
-	// compact frees the space of deleted entries.
-	compact(ctx context.Context) error
-	getFileBytes() uint64
-	close() error
+// findEntries also returns entries that are absent or lie outside their packs.
+func (e *engine) findEntries(hashes []block.Hash) ([]indexEntry, error) {
+	stored, err := e.index.GetMany(hashes)
+	if err != nil {
+		return nil, e.checkIndexError(err)
+	}
+	entries := make([]indexEntry, len(stored))
+	for i := range stored {
+		entries[i] = e.decodeEntry(&stored[i])
+	}
+	return entries, nil
 }
 
-type indexCursor interface {
-	// readNext returns an absent entry at the end.
-	readNext() (indexEntry, error)
-	close() error
+func (e *engine) openCursor(hashRange HashRange) (*hashindex.Cursor, error) {
+	cursor, err := e.index.OpenCursor(hashindex.Range{First: hashRange.First, Last: hashRange.Last})
+	return cursor, e.checkIndexError(err)
+}
+
+// consumeCursor visits entries until visit returns false, and closes the cursor.
+func (e *engine) consumeCursor(cursor *hashindex.Cursor, visit func(indexEntry) bool) error {
+	defer cursor.Close()
+	for {
+		stored, err := cursor.ReadNext()
+		if err != nil || !stored.Exists() || !visit(e.decodeEntry(&stored)) {
+			return e.checkIndexError(err)
+		}
+	}
 }

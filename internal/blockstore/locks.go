@@ -51,10 +51,13 @@ func collectHashes[T any](items []T, getHash func(*T) block.Hash) []block.Hash {
 
 // updateEntries locks hashes and calls update with their current entries.
 func (e *engine) updateEntries(hashes []block.Hash, update func(current []indexEntry) error) error {
+	if err := e.limitUnflushedChanges(); err != nil {
+		return err
+	}
 	defer e.hashLocks.lock(hashes)()
-	current, err := e.index.getMany(hashes)
+	current, err := e.findEntries(hashes)
 	if err != nil {
-		return e.checkIndexError(err)
+		return err
 	}
 	return update(current)
 }

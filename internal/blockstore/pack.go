@@ -109,8 +109,10 @@ func (s *packScanner) readChunk() ([]scannedRecord, error) {
 		s.buffer = make([]byte, length)
 	}
 	data, isLastChunk := s.buffer[:length], s.offset+length == s.end
-	if err := s.readSectors(data); err != nil {
+	if err := s.readSectors(data); err != nil && isDiskFault(err) {
 		return nil, s.pack.disk.markUnreadable(err)
+	} else if err != nil {
+		return nil, err
 	}
 	s.records = s.records[:0]
 	for {
@@ -146,7 +148,7 @@ func (s *packScanner) readSectors(data []byte) error {
 		sector := data[:min(len(data), int(sectorSize-offset%sectorSize))]
 		clear(sector)
 		if err := s.pack.readAt(sector, offset); err != nil && !errors.Is(err, io.EOF) {
-			if badSectorCount++; badSectorCount > maxBadSectorCount {
+			if badSectorCount++; badSectorCount > maxBadSectorCount || !isDiskFault(err) {
 				return err
 			}
 		}

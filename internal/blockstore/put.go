@@ -140,7 +140,8 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 		options.Reserve = IndexReserve
 	}
 	keepFreeBytes := e.limits.getKeepFreeBytes(options.Reserve)
-	if err := errors.Join(e.discardEntries(corrupt), e.commitChanges(records, changes, keepFreeBytes)); err != nil {
+	e.discardEntries(corrupt)
+	if err := e.commitChanges(records, changes, keepFreeBytes); err != nil {
 		return nil, err
 	}
 	e.metrics.storedBlocks.Add(float64(storedCount))

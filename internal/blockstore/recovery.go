@@ -9,57 +9,83 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/hashindex"
 )
 
 // diskContents is what recovery finds on one disk.
 type diskContents struct {
-	packs    []*pack
-	hasIndex bool
-	header   fileHeader
+	packs              []*pack
+	hasIndex, hasLabel bool
+	// header is the maximum of label and the headers of packs.
+	label, header fileHeader
+}
+
+// storeContents is what recovery finds on all readable disks.
+type storeContents struct {
+	packs      []*pack
+	indexDisks []*disk
+	labels     map[*disk]fileHeader
 }
 
 // recoverState brings the index up to date with the packs. It runs before any other use of the engine.
 func (e *engine) recoverState(discardIndex bool) error {
-	found, indexDisks, err := e.loadDisks()
+	var metadata checkpointMetadata
+	found, err := e.loadDisks()
 	if err == nil {
 		e.limits = computeSpaceLimits(e.config, e.disks)
-		err = e.openIndex(indexDisks, discardIndex)
+		metadata, err = e.openIndex(found.indexDisks, discardIndex)
 	}
 	if err == nil {
-		err = e.matchPacks(found)
+		err = e.matchPacks(found.packs, metadata.Packs)
 	}
 	if err != nil {
-		return errors.Join(err, closePacks(found))
+		return errors.Join(err, closePacks(found.packs))
 	}
+	// A removed or emptied disk may have had packs that are newer than the checkpoint.
+	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels) < metadata.DiskCount
 	for _, p := range e.listPacks() {
 		if err := e.replayPack(p); err != nil {
 			return err
 		}
 	}
-	if err := e.restoreStamps(); err != nil {
-		return err
+	e.restoreStamps(metadata)
+	e.isReplayed = true
+	err = e.writeCheckpoint(e.lifetime.Err)
+	if err == nil {
+		e.repairLabels(found.labels)
+	} else if errors.Is(err, ErrFull) && e.minimumStamp == metadata.MinimumStamp {
+		// The next recovery can repeat this one, so a full disk need not prevent reads.
+		e.config.Logger.Warn("opened the block store without an index checkpoint", "error", err)
+		return nil
 	}
-	err = e.writeCheckpoint(e.lifetime)
-	e.isRecovered = err == nil
 	return err
+}
+
+// repairLabels writes the labels that are missing, corrupt or outdated. It follows the
+// checkpoint, because a missing label is the only evidence of an emptied disk.
+func (e *engine) repairLabels(found map[*disk]fileHeader) {
+	for _, d := range e.disks {
+		if label, exists := found[d]; exists && label == *e.label.Load() {
+			continue
+		}
+		if err := d.writeLabel(*e.label.Load()); err != nil {
+			e.config.Logger.Warn("disk label was not written", "error", e.recordWriteFailure(d, err))
+		}
+	}
 }
 
 // restoreStamps raises every stamp if a stamp record may be lost. Compaction discards
 // stamp records, so packs with a new or outdated index give only lower bounds.
 // A higher stamp is always safe: it postpones a deletion by one GC cycle.
-func (e *engine) restoreStamps() error {
-	header, err := e.index.readHeader()
-	if err != nil {
-		return err
-	}
+func (e *engine) restoreStamps(metadata checkpointMetadata) {
 	label := e.label.Load()
-	isOutdated := header.checkpointNumber < max(label.checkpointNumber, 1)
-	e.checkpointNumber, e.minimumStamp = max(header.checkpointNumber, label.checkpointNumber), header.minimumStamp
+	label.merge(fileHeader{highestStamp: metadata.HighestStamp})
+	isOutdated := metadata.Number < max(label.checkpointNumber, 1)
+	e.checkpointNumber, e.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
 	if (isOutdated || e.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
 		e.minimumStamp = max(e.minimumStamp, label.highestStamp)
 	}
-	e.index.setMinimumStamp(e.minimumStamp)
-	return nil
 }
 
 func closePacks(packs []*pack) (err error) {
@@ -70,7 +96,8 @@ func closePacks(packs []*pack) (err error) {
 }
 
 // loadDisks opens all packs and reduces e.disks to the readable disks.
-func (e *engine) loadDisks() (packs []*pack, indexDisks []*disk, err error) {
+func (e *engine) loadDisks() (storeContents, error) {
+	found := storeContents{labels: map[*disk]fileHeader{}}
 	var readable []*disk
 	var failures []error
 	for _, d := range e.disks {
@@ -78,7 +105,7 @@ func (e *engine) loadDisks() (packs []*pack, indexDisks []*disk, err error) {
 		if err := contents.load(d); err != nil {
 			err = errors.Join(err, closePacks(contents.packs))
 			if !isDiskFault(err) {
-				return packs, nil, fmt.Errorf("%s: %w", d.directory, err)
+				return found, fmt.Errorf("%s: %w", d.directory, err)
 			}
 			d.setReadFailure(err)
 			e.config.Logger.Error("continuing without an unreadable disk", "directory", d.directory, "error", err)
@@ -86,16 +113,19 @@ func (e *engine) loadDisks() (packs []*pack, indexDisks []*disk, err error) {
 			failures = append(failures, fmt.Errorf("%s: %w", d.directory, err))
 			continue
 		}
-		readable, packs = append(readable, d), append(packs, contents.packs...)
+		readable, found.packs = append(readable, d), append(found.packs, contents.packs...)
+		if contents.hasLabel {
+			found.labels[d] = contents.label
+		}
 		if contents.hasIndex {
-			indexDisks = append(indexDisks, d)
+			found.indexDisks = append(found.indexDisks, d)
 		}
 		e.label.Load().merge(contents.header)
 	}
 	if e.disks = readable; len(readable) == 0 {
-		return nil, nil, fmt.Errorf("no disk is readable: %w", errors.Join(failures...))
+		return found, fmt.Errorf("no disk is readable: %w", errors.Join(failures...))
 	}
-	return packs, indexDisks, nil
+	return found, nil
 }
 
 func (c *diskContents) load(d *disk) error {
@@ -106,12 +136,10 @@ func (c *diskContents) load(d *disk) error {
 		return err
 	}
 	var err error
-	if c.header, err = d.readLabel(); errors.Is(err, fs.ErrNotExist) {
-		err = d.writeLabel(fileHeader{})
-	}
-	if err != nil {
+	if c.label, err = d.readLabel(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	c.header, c.hasLabel = c.label, err == nil
 	names, err := d.fs.List(d.directory)
 	if err != nil {
 		return err
@@ -132,7 +160,7 @@ func (c *diskContents) openPack(p *pack) (err error) {
 		return err
 	}
 	c.packs = append(c.packs, p)
-	disableReadahead(p.file)
+	fileio.DisableReadahead(p.file)
 	information, err := p.file.Stat()
 	if err != nil {
 		return err
@@ -149,37 +177,39 @@ func (c *diskContents) openPack(p *pack) (err error) {
 
 // openIndex opens the existing index, or creates one. Two indexes mean that a
 // failed disk has returned; neither is then known to be the newer one.
-func (e *engine) openIndex(indexDisks []*disk, discard bool) error {
+func (e *engine) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata, error) {
 	if len(indexDisks) == 1 && !discard {
 		e.indexDisk = indexDisks[0]
 	} else {
 		for _, d := range indexDisks {
-			if err := errors.Join(d.fs.RemoveAll(d.getPath(indexName)), syncDirectory(d.fs, d.directory)); err != nil {
-				return d.markUnreadable(err)
+			if err := errors.Join(d.fs.RemoveAll(d.getPath(indexName)), fileio.SyncDirectory(d.fs, d.directory)); err != nil {
+				return checkpointMetadata{}, d.markUnreadable(err)
 			}
 		}
 		e.indexDisk = e.rankDisks()[0]
 	}
-	index, err := openPebbleIndex(e.indexDisk, e.limits.indexCacheBytes, e.config.Logger, e.failIndex)
-	if err != nil && discard && isDiskFault(err) {
-		return fmt.Errorf("create hash index: %w", e.indexDisk.markUnreadable(err))
-	} else if err != nil {
-		return fmt.Errorf("open %s: %w", e.indexDisk.getPath(indexName), err)
+	path := e.indexDisk.getPath(indexName)
+	index, metadata, err := hashindex.Open(hashindex.Config{FS: e.indexDisk.fs, Directory: path})
+	switch {
+	case err == nil:
+		e.index = index
+		return parseCheckpointMetadata(metadata)
+	case errors.Is(err, hashindex.ErrUnknownVersion):
+		err = fmt.Errorf("%w: %w", ErrUnknownVersion, err)
+	case isDiskFault(err) && discard:
+		err = e.indexDisk.markUnreadable(err)
+	case isDiskFault(err) && !errors.Is(err, hashindex.ErrCorrupt):
+		err = fmt.Errorf("%w: %w", hashindex.ErrCorrupt, err)
 	}
-	e.index = index
-	return nil
+	return checkpointMetadata{}, fmt.Errorf("open %s: %w", path, err)
 }
 
 // matchPacks fills e.packs from the files that were found and the packs that the index references.
-func (e *engine) matchPacks(found []*pack) error {
-	indexed, err := e.index.listPacks()
-	if err != nil {
-		return e.checkIndexError(err)
-	}
+func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
 	var lastIndexedID packID
 	for _, p := range indexed {
-		e.addPack(&pack{id: p.id, salt: p.salt, state: p.state})
-		lastIndexedID = max(lastIndexedID, p.id)
+		e.addPack(&pack{id: p.ID, salt: p.Salt, state: packState{p.IndexedSize, p.ReferencedSize, Totals{p.BlockCount, p.ContentBytes, p.StoredBytes}}})
+		lastIndexedID = max(lastIndexedID, p.ID)
 	}
 	lastID := lastIndexedID
 	for _, p := range found {
@@ -200,29 +230,27 @@ func (e *engine) matchPacks(found []*pack) error {
 			oldPath := p.getPath()
 			lastID++
 			p.id = lastID
-			if err := errors.Join(p.disk.fs.Rename(oldPath, p.getPath()), syncDirectory(p.disk.fs, p.disk.directory)); err != nil {
+			if err := errors.Join(p.disk.fs.Rename(oldPath, p.getPath()), fileio.SyncDirectory(p.disk.fs, p.disk.directory)); err != nil {
 				return p.disk.markUnreadable(err)
 			}
 		}
 		e.addPack(p)
 	}
 	e.appender.lastPackID = lastID
-	return e.findTruncatedPacks()
+	e.findTruncatedPacks()
+	return nil
 }
 
 // findTruncatedPacks fills e.truncatedSizes. If such a pack returns after some of
 // its entries were discarded, it is replayed from its start.
-func (e *engine) findTruncatedPacks() error {
-	var batch indexBatch
+func (e *engine) findTruncatedPacks() {
 	for _, p := range e.packs {
 		if size := p.size.Load(); p.disk == nil || size < max(p.state.indexedSize, p.state.referencedSize) {
 			e.truncatedSizes[p.id] = size
 			e.recoveredWithLoss = e.recoveredWithLoss || p.state.live.BlockCount > 0
 			p.state.indexedSize = 0
-			batch.packs = append(batch.packs, indexedPack{p.id, p.salt, p.state})
 		}
 	}
-	return e.checkIndexError(e.index.apply(batch))
 }
 
 // countLostBlocks returns an upper bound on the entries that lie outside their packs.
@@ -241,10 +269,10 @@ func (e *engine) replayPack(p *pack) error {
 	}
 	// After a process crash the page cache holds unsynced records, and after a
 	// failed sync it holds clean pages that never reached the disk.
-	if err := errors.Join(p.file.Sync(), syncDirectory(p.disk.fs, p.disk.directory)); err != nil {
+	if err := errors.Join(p.file.Sync(), fileio.SyncDirectory(p.disk.fs, p.disk.directory)); err != nil {
 		return p.disk.markUnreadable(err)
 	}
-	evictPages(p.file)
+	fileio.EvictRange(p.file, 0, 0)
 	for !scanner.isDone() {
 		records, err := scanner.readChunk()
 		if err == nil {
@@ -258,14 +286,15 @@ func (e *engine) replayPack(p *pack) error {
 		e.config.Logger.Warn("skipped torn or corrupt records", "pack", p.getPath(), "bytes", scanner.skippedBytes)
 		e.recoveredWithLoss = true
 	}
+	p.state.indexedSize = p.size.Load() // An interrupted rebuild continues after this pack.
 	return nil
 }
 
 // replayRecords is idempotent: it keeps the highest stamp and the last intact copy of each block.
 func (e *engine) replayRecords(records []scannedRecord) error {
-	entries, err := e.index.getMany(collectHashes(records, func(r *scannedRecord) block.Hash { return r.hash }))
+	entries, err := e.findEntries(collectHashes(records, func(r *scannedRecord) block.Hash { return r.hash }))
 	if err != nil {
-		return e.checkIndexError(err)
+		return err
 	}
 	latest := make(map[block.Hash]indexEntry, len(records))
 	changes := make([]indexChange, 0, len(records))
@@ -288,5 +317,6 @@ func (e *engine) replayRecords(records []scannedRecord) error {
 			changes = append(changes, indexChange{before, after})
 		}
 	}
-	return e.applyChanges(changes)
+	e.applyChanges(changes)
+	return e.limitUnflushedChanges()
 }

@@ -1,11 +1,10 @@
 package blockstore
 
 import (
-	"context"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -42,11 +41,16 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		require.NoError(t, store.RebuildIndex(t.Context()))
 		return checkBlocks(store, blocks, 7)
 	},
-	defect.SkipRelocatedRead: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
+	defect.SkipRelocatedRead: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
+		require.NoError(t, store.Close())
+		var injector faultInjector
+		store = openStore(t, makeConfig(injector.wrapFS(fs)))
 		dropBlocks(t, store, blocks[1:], 1)
-		store.engine.index = &pausingIndex{hashIndex: store.engine.index, afterFirstGet: func() {
-			require.NoError(t, store.Compact(context.Background()))
-		}}
+		injector.setFunction(func(errorfs.Op) error { // The next operation is the index read of the get.
+			injector.setFunction(nil)
+			require.NoError(t, store.Compact(t.Context()))
+			return nil
+		})
 		return checkBlocks(store, blocks[:1], 1)
 	},
 	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
@@ -55,21 +59,6 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		require.NoError(t, store.Compact(t.Context()))
 		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 7)
 	},
-}
-
-// pausingIndex runs a function between a reader's index lookup and its data read.
-type pausingIndex struct {
-	hashIndex
-	afterFirstGet func()
-	hasPaused     atomic.Bool
-}
-
-func (x *pausingIndex) get(hash block.Hash) (indexEntry, error) {
-	entry, err := x.hashIndex.get(hash)
-	if !x.hasPaused.Swap(true) {
-		x.afterFirstGet()
-	}
-	return entry, err
 }
 
 func openAfterPowerLoss(t testingT, fs *vfs.MemFS) *Store {

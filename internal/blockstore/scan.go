@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"context"
-	"errors"
 )
 
 // scanPageCount is the number of entries that a scan reads from one index snapshot.
@@ -45,9 +44,9 @@ func (p *entryPager) readPage(e *engine) ([]indexEntry, error) {
 	if p.remaining.First > p.remaining.Last {
 		return nil, nil
 	}
-	cursor, err := e.index.openCursor(p.remaining)
+	cursor, err := e.openCursor(p.remaining)
 	if err != nil {
-		return nil, e.checkIndexError(err)
+		return nil, err
 	}
 	err = e.consumeCursor(cursor, func(entry indexEntry) bool {
 		prefix := GetPrefix(entry.Hash)
@@ -59,16 +58,6 @@ func (p *entryPager) readPage(e *engine) ([]indexEntry, error) {
 		return true
 	})
 	return p.entries, err
-}
-
-// consumeCursor visits entries until visit returns false, and closes the cursor.
-func (e *engine) consumeCursor(cursor indexCursor, visit func(indexEntry) bool) error {
-	for {
-		entry, err := cursor.readNext()
-		if err != nil || !entry.exists() || !visit(entry) {
-			return e.checkIndexError(errors.Join(err, cursor.close()))
-		}
-	}
 }
 
 // visitPages scans hashRange as background work.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // Scrub reads every pack sequentially from the disk, verifies each block
@@ -54,7 +55,7 @@ func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (
 		e.fail(err)
 		return false, context.Cause(e.lifetime)
 	}
-	evictPages(p.file)
+	fileio.EvictRange(p.file, 0, 0)
 	return e.visitRecords(task, p, func(records []scannedRecord) (err error) {
 		for i := 0; i < len(records) && err == nil; i++ {
 			switch r := &records[i]; {

@@ -17,9 +17,8 @@ type spaceLimits struct {
 	capacityBytes uint64
 	// reserveBytes stays free after ordinary puts. PutOptions.Reserve and stamp
 	// raises may use one half. The other is for compaction, the index and GC marks.
-	reserveBytes    uint64
-	packBytes       uint64
-	indexCacheBytes uint64
+	reserveBytes uint64
+	packBytes    uint64
 }
 
 func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
@@ -33,8 +32,6 @@ func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
 		capacityBytes: capacity,
 		reserveBytes:  reserve,
 		packBytes:     cmp.Or(config.PackBytes, min(256<<20, max(reserve/4/uint64(len(disks)), block.Size))),
-		// 1.5 bytes per uncompressed block hold the Bloom filters. The cache allocates on demand.
-		indexCacheBytes: max(16<<20, capacity/block.Size*3/2),
 	}
 }
 

@@ -27,6 +27,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/hashindex"
 )
 
 // reopenInterval separates attempts to recover from a disk or index failure.
@@ -95,9 +97,9 @@ func (s *Store) RebuildIndex(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.fail(fmt.Errorf("%w: rebuild requested", errIndexCorrupt))
+	e.fail(fmt.Errorf("%w: rebuild requested", hashindex.ErrCorrupt))
 	e.release()
-	if cause := context.Cause(e.lifetime); !errors.Is(cause, errIndexCorrupt) {
+	if cause := context.Cause(e.lifetime); !errors.Is(cause, hashindex.ErrCorrupt) {
 		return cause
 	}
 	select {
@@ -133,7 +135,8 @@ func (s *Store) startEngine(discardIndex bool) (*engine, error) {
 		err := e.recoverState(discardIndex)
 		if err == nil {
 			lostCount := e.countLostBlocks()
-			e.users.Go(e.runCheckpoints)
+			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
+			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
 			e.users.Go(e.runCompactions)
 			s.setEngine(e, nil)
 			if e.recoveredWithLoss {
@@ -144,7 +147,7 @@ func (s *Store) startEngine(discardIndex bool) (*engine, error) {
 		e.fail(err)
 		_ = e.close() // err is the cause of any error in close.
 		switch {
-		case errors.Is(err, errIndexCorrupt) && !discardIndex:
+		case errors.Is(err, hashindex.ErrCorrupt) && !discardIndex:
 			s.config.Logger.Error("rebuilding the hash index from the packs", "error", err)
 			discardIndex = true
 		case errors.Is(err, errDiskUnreadable): // The next attempt has one disk fewer.
@@ -169,7 +172,7 @@ func (s *Store) superviseEngine(e *engine) {
 		s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
 		s.metrics.recoveries.Inc()
 		failed := e
-		if e = s.restartEngine(errors.Is(cause, errIndexCorrupt)); e != nil {
+		if e = s.restartEngine(errors.Is(cause, hashindex.ErrCorrupt)); e != nil {
 			close(failed.replaced)
 		}
 	}

@@ -114,9 +114,9 @@ func (e *engine) addBucketSummaries(summary *Summary, buckets HashRange) error {
 // scan. The group collects the changes that follow the cursor's snapshot.
 func (e *engine) loadSummaryGroup(groupIndex uint64) error {
 	first := groupIndex << groupShift
-	cursor, err := e.index.openCursor(HashRange{first, first | groupMask})
+	cursor, err := e.openCursor(HashRange{first, first | groupMask})
 	if err != nil {
-		return e.checkIndexError(err)
+		return err
 	}
 	group, scanned := new(summaryGroup), new(summaryGroup)
 	e.summaries.groups[groupIndex] = group

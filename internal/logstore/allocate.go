@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -147,7 +149,7 @@ func (s *Store) addFile() error {
 	if err != nil {
 		return errors.Join(err, file.handle.Close(), fileSystem.Remove(temporaryPath))
 	}
-	if err := syncDirectory(fileSystem, s.config.Directory); err != nil {
+	if err := fileio.SyncDirectory(fileSystem, s.config.Directory); err != nil {
 		return errors.Join(err, file.handle.Close(), fileSystem.Remove(file.path))
 	}
 	s.addSpareFile(file, file.size)
@@ -156,7 +158,7 @@ func (s *Store) addFile() error {
 
 // prewriteFile writes every block. After fallocate alone, each commit would have to convert an extent.
 func prewriteFile(file *logFile) error {
-	zeros := allocateAligned(zeroChunkSize)
+	zeros := fileio.AllocateAligned(zeroChunkSize)
 	for offset := int64(0); offset < file.size; offset += zeroChunkSize {
 		if _, err := file.handle.Write(zeros); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -52,7 +53,7 @@ func (s *Store) reserveGroupLocked(size int) *group {
 	if count := len(s.idleGroups); count > 0 {
 		added, s.idleGroups = s.idleGroups[count-1], s.idleGroups[:count-1]
 	} else {
-		added = &group{buffer: allocateAligned(groupCapacity)[:0]}
+		added = &group{buffer: fileio.AllocateAligned(groupCapacity)[:0]}
 	}
 	s.queue = append(s.queue, added)
 	if !s.isCommitting {

@@ -2,11 +2,10 @@ package logstore
 
 import (
 	"crypto/rand"
-	"errors"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -35,7 +34,7 @@ func (f *logFile) resetHeader() error {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	f.salt, f.writeOffset, f.entryCount = salt(byteOrder.Uint64(random[:])), pageSize, 0
-	page := allocateAligned(pageSize)
+	page := fileio.AllocateAligned(pageSize)
 	encodeFileHeader(page, f.salt)
 	if _, err := f.handle.WriteAt(page, 0); err != nil {
 		return err
@@ -49,27 +48,12 @@ func (s *Store) openHandle(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if descriptor := handle.Fd(); descriptor != vfs.InvalidFd && !s.config.BufferedIO {
-		if _, err := unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT); err != nil {
+	if !s.config.BufferedIO {
+		if err := fileio.EnableDirectIO(handle); err != nil {
 			s.config.Logger.Debug("O_DIRECT is not supported; using the page cache", "file", path, "error", err)
 		}
 	}
 	return handle, nil
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
-// allocateAligned returns size zero bytes that start on a page boundary, as O_DIRECT requires.
-func allocateAligned(size int) []byte {
-	buffer := make([]byte, size+pageSize)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % pageSize)
-	return buffer[start : start+size : start+size]
 }
 
 func alignDown(offset int) int { return offset &^ (pageSize - 1) }

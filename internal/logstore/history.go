@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -79,5 +80,5 @@ func (s *Store) writeHistory(history bootHistory) error {
 	if err := fileSystem.Rename(path+temporarySuffix, path); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, s.config.Directory)
+	return fileio.SyncDirectory(fileSystem, s.config.Directory)
 }

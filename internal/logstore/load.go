@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // loadDirectory rebuilds the index from the files. It runs before any other goroutine uses the store.
@@ -53,7 +55,7 @@ func (s *Store) lockDirectory() (err error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := syncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+	if err := fileio.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
 		return err
 	}
 	s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
@@ -79,7 +81,7 @@ func (s *Store) loadFile(path string) error {
 		return err
 	}
 
-	content := allocateAligned(alignUp(int(file.size)))
+	content := fileio.AllocateAligned(alignUp(int(file.size)))
 	count, err := handle.ReadAt(content, 0)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -126,7 +127,7 @@ func (w *readWindow) readEntry(locations []location) ([]byte, error) {
 		w.file, w.offset = target.file, alignDown(start)
 		size := alignUp(windowEnd) - w.offset
 		if size > cap(w.buffer) {
-			w.buffer = allocateAligned(size)
+			w.buffer = fileio.AllocateAligned(size)
 		}
 		count, err := w.file.handle.ReadAt(w.buffer[:size], int64(w.offset))
 		if w.buffer = w.buffer[:count]; w.offset+count < end {

@@ -15,7 +15,7 @@ import (
 // Patterns of files in a data directory, for FlipBits.
 const (
 	PackFiles  = "pool/*.pack"
-	IndexFiles = "pool/index/[0-9M]*" // Tables, write-ahead logs and the manifest.
+	IndexFiles = "pool/index/*"
 	LogFiles   = "log/*.log"
 )
 

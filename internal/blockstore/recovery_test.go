@@ -1,0 +1,73 @@
+package blockstore
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestEmptiedOrRemovedDiskDoesNotLowerStamps(t *testing.T) {
+	for name, directories := range map[string][]string{"emptied": {"/disk1"}, "removed": nil} {
+		t.Run(name, func(t *testing.T) {
+			fs := vfs.NewCrashableMem()
+			store, blocks := openStore(t, makeConfig(fs, "/disk1")), makeBlocks(0, 8)
+			putBlocks(t, store, blocks, 1)
+			store.engine.appender.sealPacks(store.engine.listPacks())
+			putBlocks(t, store, blocks, 7)
+			require.Len(t, listFiles(t, fs, "/disk1", ".pack"), 1)
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			require.NoError(t, fs.RemoveAll("/disk1"))
+			require.NoError(t, checkBlocks(openStore(t, makeConfig(fs, directories...)), blocks, 7))
+		})
+	}
+}
+
+func TestCorruptLabelIsRepairedBeforeLaterRebuild(t *testing.T) {
+	fs := vfs.NewMem()
+	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 8)
+	putBlocks(t, store, blocks, 1)
+	store.engine.appender.sealPacks(store.engine.listPacks())
+	putBlocks(t, store, blocks, 7)
+	require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
+	require.NoError(t, store.Close())
+	flipBit(t, fs, "/disk0/"+labelName, 12)
+	require.NoError(t, openStore(t, makeConfig(fs)).Close())
+	require.NoError(t, fs.RemoveAll("/disk0/"+indexName))
+	require.NoError(t, checkBlocks(openStore(t, makeConfig(fs)), blocks, 7))
+}
+
+func TestStoreOpensOnFullDisk(t *testing.T) {
+	fs, blocks := vfs.NewCrashableMem(), makeBlocks(0, 40)
+	putBlocks(t, openStore(t, makeConfig(fs)), blocks, 1)
+	var injector faultInjector
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return unix.ENOSPC
+		}
+		return nil
+	})
+	defer injector.setFunction(nil)
+	require.NoError(t, checkBlocks(openStore(t, makeConfig(injector.wrapFS(fs.CrashClone(vfs.CrashCloneCfg{})))), blocks, 1))
+}
+
+func TestCompactionKeepsBlocksWhenReadsLackMemory(t *testing.T) {
+	var injector faultInjector
+	fs := vfs.NewMem()
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(fs))), makeBlocks(0, 8)
+	putBlocks(t, store, blocks, 1)
+	dropBlocks(t, store, blocks[:1], 1)
+	path := listFiles(t, fs, "/disk0", ".pack")[0]
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && operation.Path == path {
+			return unix.ENOMEM
+		}
+		return nil
+	})
+	err := store.Compact(t.Context())
+	injector.setFunction(nil)
+	require.Zero(t, len(listMissing(t, store, blocks[1:], 1)))
+	require.ErrorIs(t, err, unix.ENOMEM)
+}

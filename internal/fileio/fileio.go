@@ -1,0 +1,91 @@
+// Package fileio has the file operations that the stores need and vfs.FS lacks.
+// The hints to the kernel do nothing on a file without a descriptor.
+package fileio
+
+import (
+	"errors"
+	"io/fs"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// Alignment is the multiple of the addresses, offsets and lengths of direct I/O.
+const Alignment = 4096
+
+// CreateDirectory durably creates directory and its missing parents.
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
+	if _, err := fileSystem.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := fileSystem.PathDir(directory)
+	if parent != directory {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// SyncDirectory makes the names in directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// ReplaceFile atomically and durably sets the content of path. It may modify content.
+func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
+	temporaryPath := path + ".tmp"
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+}
+
+// EnableDirectIO makes reads and writes through file bypass the page cache.
+func EnableDirectIO(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err
+}
+
+// AllocateAligned returns size zero bytes at an address that suits direct I/O.
+func AllocateAligned(size int) []byte { return AlignBuffer(make([]byte, size+Alignment)) }
+
+// AlignBuffer returns the len(buffer)-Alignment bytes that start at the first aligned address of buffer.
+func AlignBuffer(buffer []byte) []byte {
+	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % Alignment)
+	end := start + len(buffer) - Alignment
+	return buffer[start:end:end]
+}
+
+// DisableReadahead keeps a read from loading pages outside its range.
+func DisableReadahead(file vfs.File) { adviseKernel(file, 0, 0, unix.FADV_RANDOM) }
+
+// EvictRange drops clean pages from the page cache. A length of zero extends to the end of the file.
+func EvictRange(file vfs.File, offset, length int64) {
+	adviseKernel(file, offset, length, unix.FADV_DONTNEED)
+}
+
+func adviseKernel(file vfs.File, offset, length int64, advice int) {
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), offset, length, advice) // It fails only on invalid arguments.
+	}
+}
