@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -23,6 +24,7 @@ type index interface {
 	applyChanges([]hashindex.Change) error
 	// startFlush waits for the previous flush. Merges run in the background.
 	startFlush() error
+	waitForMerges() error
 	countEntries(lastPrefix uint64) (int, error)
 	// finishAndClose returns the bytes that flushes and merges have written.
 	finishAndClose() (writtenBytes uint64, err error)
@@ -51,7 +53,7 @@ func (x *tieredIndex) startFlush() error {
 	skipYield := func() error { return nil }
 	x.flushes.Go(func() error {
 		defer x.merges.TryGo(func() error { return x.Merge(skipYield) })
-		return x.Flush(skipYield)
+		return errors.Join(x.Flush(skipYield), x.MergeExcessRuns(skipYield))
 	})
 	return err
 }
@@ -69,9 +71,12 @@ func (x *tieredIndex) countEntries(lastPrefix uint64) (count int, err error) {
 	}
 }
 
+func (x *tieredIndex) waitForMerges() error { return errors.Join(x.flushes.Wait(), x.merges.Wait()) }
+
 func (x *tieredIndex) finishAndClose() (uint64, error) {
 	defer x.Close()
-	err := errors.Join(x.flushes.Wait(), x.merges.Wait())
+	err := x.waitForMerges()
+	fmt.Printf("%+v\n", x.GetStatistics())
 	return x.GetStatistics().WrittenBytes, err
 }
 
@@ -170,15 +175,20 @@ func (x *pebbleIndex) countEntries(lastPrefix uint64) (count int, err error) {
 	return count, iterator.Close()
 }
 
-func (x *pebbleIndex) finishAndClose() (writtenBytes uint64, err error) {
+func (x *pebbleIndex) waitForMerges() error {
 	if x.flushed != nil {
 		<-x.flushed
 		for x.database.Metrics().Compact.NumInProgress > 0 {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+	return nil
+}
+
+func (x *pebbleIndex) finishAndClose() (writtenBytes uint64, err error) {
+	err = x.waitForMerges()
 	for _, level := range x.database.Metrics().Levels {
 		writtenBytes += level.TableBytesFlushed + level.TableBytesCompacted
 	}
-	return writtenBytes, x.database.Close()
+	return writtenBytes, errors.Join(err, x.database.Close())
 }

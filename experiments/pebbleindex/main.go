@@ -1,5 +1,5 @@
 // Command pebbleindex compares Pebble with internal/hashindex as the hash index of a node.
-// Run it once with -load, and then without, to measure the index that it left in -directory.
+// Run it once with -load, and then without or with -puts, to measure the index that it left in -directory.
 // docs/performance/hash-index.md has the results.
 package main
 
@@ -32,7 +32,8 @@ const (
 var (
 	usePebble   = flag.Bool("pebble", false, "use Pebble instead of internal/hashindex")
 	directory   = flag.String("directory", "index", "directory of the index")
-	shouldLoad  = flag.Bool("load", false, "insert the keys; the last 2 million are looked up first, as in a put")
+	shouldLoad  = flag.Bool("load", false, "insert the keys")
+	putCount    = flag.Int("puts", 0, "look up and insert this many keys after the existing ones")
 	keyCount    = flag.Int("keys", 200_000_000, "number of keys")
 	cachePerKey = flag.Float64("cache", 2, "Pebble's block cache, in bytes per key")
 	duration    = flag.Duration("duration", 2*time.Second, "length of each measurement")
@@ -57,15 +58,16 @@ func makeEntry(number int) hashindex.Entry {
 func main() {
 	flag.Parse()
 	var x index
+	isWriting := *shouldLoad || *putCount > 0
 	err := measurePhase("open", func() (_ int, _ []time.Duration, err error) {
 		if *usePebble {
-			x, err = openPebbleIndex(*directory, int64(*cachePerKey*float64(*keyCount)), !*shouldLoad)
+			x, err = openPebbleIndex(*directory, int64(*cachePerKey*float64(*keyCount)), !isWriting)
 		} else {
 			x, err = openTieredIndex(*directory)
 		}
 		return 1, nil, err
 	})
-	if err == nil && *shouldLoad {
+	if err == nil && isWriting {
 		err = loadKeys(x)
 	} else if err == nil {
 		err = measureReads(x)
@@ -104,31 +106,31 @@ func measurePhase(name string, run func() (operationCount int, latencies []time.
 	return nil
 }
 
+// loadKeys includes the merges that the new keys cause.
 func loadKeys(x index) error {
-	insertKeys := func(first, end int, lookUp bool) (count int, latencies []time.Duration, err error) {
+	name, first, end := "insert", 0, *keyCount
+	if !*shouldLoad {
+		name, first, end = "put", *keyCount, *keyCount+*putCount
+	}
+	err := measurePhase(name, func() (count int, latencies []time.Duration, err error) {
 		changes := make([]hashindex.Change, batchSize)
 		for number := first; number < end && err == nil; number += batchSize {
 			start := time.Now()
-			if lookUp {
+			if !*shouldLoad {
 				err = lookUpAbsentKeys(x, number)
 			}
 			for i := range changes {
 				changes[i].Entry = makeEntry(number + i)
 			}
-			if err = errors.Join(err, x.applyChanges(changes)); (number+batchSize)%flushInterval == 0 {
+			if err = errors.Join(err, x.applyChanges(changes)); (number-first+batchSize)%flushInterval == 0 {
 				err = errors.Join(err, x.startFlush())
 			}
 			latencies = append(latencies, time.Since(start))
 		}
-		return end - first, latencies, err
-	}
-	firstPut := max(*keyCount-2_000_000, 0) / batchSize * batchSize
-	err := errors.Join(
-		measurePhase("insert", func() (int, []time.Duration, error) { return insertKeys(0, firstPut, false) }),
-		measurePhase("put", func() (int, []time.Duration, error) { return insertKeys(firstPut, *keyCount, true) }),
-		x.startFlush())
+		return end - first, latencies, errors.Join(err, x.startFlush(), x.waitForMerges())
+	})
 	writtenBytes, closeError := x.finishAndClose()
-	fmt.Printf("written per key: %d B\n", writtenBytes/uint64(*keyCount))
+	fmt.Printf("written per key: %d B\n", writtenBytes/uint64(end-first))
 	return errors.Join(err, closeError)
 }
 

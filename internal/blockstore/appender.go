@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,19 +26,23 @@ const (
 	writeRetryInterval = time.Minute
 )
 
-// appender group-commits records to the active pack. It has no goroutine: the
+// appender group-commits records to one active pack. It has no goroutine: the
 // caller that holds turn writes and syncs the queued requests of all callers.
 type appender struct {
 	engine *engine
+	// diskIndex selects the disk that gets the packs, unless it is full or failing.
+	diskIndex int
+	// pendingBytes is the size of the requests that have not completed.
+	pendingBytes atomic.Int64
+	newestPackID atomic.Uint32
 
 	queueMutex sync.Mutex
 	queue      []*appendRequest // one element per blocked caller
 
 	// turn is a lock that guards the fields below it.
-	turn       chan struct{}
-	active     *pack // nil until the next append
-	lastPackID packID
-	buffer     []byte
+	turn   chan struct{}
+	active *pack // nil until the next append
+	buffer []byte
 }
 
 type appendRequest struct {
@@ -45,6 +50,8 @@ type appendRequest struct {
 	size    uint64
 	// keepFreeBytes is the part of the reserve that the request must not use.
 	keepFreeBytes uint64
+	// minimumPack is the newest pack with a record that these records update. Replay must reach them after it.
+	minimumPack packID
 
 	done  chan struct{}
 	start location
@@ -52,11 +59,9 @@ type appendRequest struct {
 }
 
 // appendRecords makes records durable, contiguously, and returns the location of the first.
-func (a *appender) appendRecords(records []record, keepFreeBytes uint64) (location, error) {
-	request := &appendRequest{records: records, keepFreeBytes: keepFreeBytes, done: make(chan struct{})}
-	for i := range records {
-		request.size += uint64(records[i].getSize())
-	}
+func (a *appender) appendRecords(request *appendRequest) (location, error) {
+	a.pendingBytes.Add(int64(request.size))
+	defer a.pendingBytes.Add(-int64(request.size))
 	a.queueMutex.Lock()
 	a.queue = append(a.queue, request)
 	a.queueMutex.Unlock()
@@ -92,6 +97,11 @@ func (a *appender) dequeueGroup() (group []*appendRequest, size uint64) {
 
 // commitGroup completes every request of group. After a failure it retries in a new pack, once per disk.
 func (a *appender) commitGroup(group []*appendRequest, size uint64) {
+	for _, request := range group {
+		if a.active != nil && a.active.id < request.minimumPack {
+			a.active = nil
+		}
+	}
 	var err error
 	for range len(a.engine.disks) + 1 {
 		var target *disk
@@ -116,10 +126,10 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 // selectDisk returns the disk for the next size bytes, and seals the active pack if they do not belong in it.
 func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 	e := a.engine
-	if p := a.active; p != nil && uint64(p.size.Load()) < e.limits.packBytes && e.hasSpace(p.disk, size, keepFreeBytes) {
+	if p := a.active; p != nil && uint64(p.size.Load()) < e.getPackLimit() && e.hasSpace(p.disk, size, keepFreeBytes) {
 		return p.disk, nil
 	}
-	for _, d := range e.rankDisks() {
+	for _, d := range e.rankDisks(a.diskIndex) {
 		if e.hasSpace(d, size, keepFreeBytes) {
 			a.active = nil
 			return d, nil
@@ -130,9 +140,7 @@ func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 }
 
 func (a *appender) createPack(target *disk) error {
-	a.lastPackID++
-	target.lastPackID = a.lastPackID
-	p := &pack{id: a.lastPackID, salt: rand.Uint32(), disk: target}
+	p := &pack{id: packID(a.engine.appenders.lastPackID.Add(1)), salt: rand.Uint32(), disk: target}
 	var err error
 	if p.file, err = target.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
@@ -140,6 +148,8 @@ func (a *appender) createPack(target *disk) error {
 	fileio.DisableReadahead(p.file)
 	a.engine.addPack(p)
 	a.active = p
+	a.newestPackID.Store(uint32(p.id))
+	sendSignal(a.engine.reserveSignal)
 	a.buffer = appendFileHeader(a.buffer, *a.engine.label.Load())
 	return fileio.SyncDirectory(target.fs, target.directory)
 }
@@ -167,11 +177,12 @@ func (a *appender) writeRecords(group []*appendRequest) error {
 		request.start = location{p.id, getOffset()}
 		for i := range request.records {
 			a.buffer = appendRecord(a.buffer, &request.records[i], p.salt, getOffset())
-			if len(a.buffer) <= maxWriteSize {
+			// An aligned end keeps the next write off the pages under writeback, and lets the kernel use large folios.
+			length := maxWriteSize - int(p.size.Load()%maxWriteSize)
+			if len(a.buffer) <= length {
 				continue
 			}
-			// Ending on a page boundary keeps the next write off the pages under writeback.
-			if err := a.writeBuffer(maxWriteSize - int(p.size.Load()%sectorSize)); err != nil {
+			if err := a.writeBuffer(length); err != nil {
 				return err
 			}
 			if _, err := p.file.SyncTo(int64(p.size.Load())); err != nil {
@@ -193,15 +204,6 @@ func (a *appender) writeBuffer(length int) error {
 	a.engine.metrics.writtenBytes.Add(float64(written))
 	a.buffer = a.buffer[:copy(a.buffer, a.buffer[length:])]
 	return err
-}
-
-// sealPacks ensures that nothing more is appended to packs.
-func (a *appender) sealPacks(packs []*pack) {
-	a.turn <- struct{}{}
-	if slices.Contains(packs, a.active) {
-		a.active = nil
-	}
-	<-a.turn
 }
 
 // recordWriteFailure returns the error to report for a failed write to d.

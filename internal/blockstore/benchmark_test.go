@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // makeHash returns a uniform key without the cost of SHA-256. The store does not verify hashes on put or get.
@@ -87,41 +90,77 @@ func BenchmarkGet(b *testing.B) {
 	require.NoError(b, err)
 }
 
-// BenchmarkLogSyncBesidePuts measures a 4 KiB overwrite with fdatasync, as the write log does it,
-// while the store takes 30,000 blocks per second in batches of 4 MiB on the same disk.
-func BenchmarkLogSyncBesidePuts(b *testing.B) {
-	const batchCount = 1024
-	for _, blocksPerSecond := range []rate.Limit{0, 30_000} {
-		b.Run(fmt.Sprintf("puts=%v", blocksPerSecond), func(b *testing.B) {
-			store := openStore(b, Config{Directories: []string{b.TempDir()}})
-			logFile, err := vfs.Default.Create(b.TempDir()+"/log", vfs.WriteCategoryUnspecified)
-			require.NoError(b, err)
-			ctx, cancel := context.WithCancel(b.Context())
-			var writer errgroup.Group
-			writer.Go(func() (err error) {
-				limiter, payload := rate.NewLimiter(blocksPerSecond, batchCount), makeBlock(0).Encoded
-				for batch := make([]block.Block, batchCount); err == nil && limiter.WaitN(ctx, batchCount) == nil; {
-					for i := range batch {
-						batch[i] = block.Block{Hash: makeHash(rand.Uint64()), Encoded: payload}
-					}
-					err = store.Put(b.Context(), batch, 1, PutOptions{})
-				}
-				return err
-			})
-			var latencies []time.Duration
-			page := make([]byte, block.Size)
-			for b.Loop() {
-				start := time.Now()
-				_, err := logFile.WriteAt(page, 0)
-				require.NoError(b, errors.Join(err, logFile.SyncData()))
-				latencies = append(latencies, time.Since(start))
+// BenchmarkLogSync measures a 4 KiB overwrite with fdatasync, as the write log does it, beside
+// each kind of work of the store on the same disk. One is scheduled every millisecond,
+// and timed from then. Run it with -benchtime 1500x.
+func BenchmarkLogSync(b *testing.B) {
+	const blockCount, batchCount, putsPerSecond = 200_000, 256, 30_000
+	payload := makeBlock(0).Encoded
+	b.Run("idle", func(b *testing.B) {
+		measureLogSyncs(b, func(ctx context.Context) error { return retry.Sleep(ctx, time.Hour) })
+	})
+	store := openStore(b, Config{Directories: []string{b.TempDir()}})
+	putGeneratedBlocks(b, store, 0, blockCount, batchCount, payload)
+	newWriter := func(limit rate.Limit, payload block.Encoded, count int) func(context.Context) error {
+		limiter, batch := rate.NewLimiter(limit, count), make([]block.Block, count)
+		return func(ctx context.Context) error {
+			for i := range batch {
+				batch[i] = block.Block{Hash: makeHash(rand.Uint64()), Encoded: payload}
 			}
-			cancel()
-			require.NoError(b, errors.Join(writer.Wait(), logFile.Close()))
-			slices.Sort(latencies)
-			b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
-			b.ReportMetric(float64(latencies[len(latencies)*999/1000].Microseconds()), "p99.9-µs")
-			b.ReportMetric(float64(store.GetUsage().BlockCount)/b.Elapsed().Seconds(), "puts/s")
-		})
+			return errors.Join(limiter.WaitN(ctx, count), store.Put(ctx, batch, 1, PutOptions{}))
+		}
 	}
+	b.Run("puts", func(b *testing.B) { measureLogSyncs(b, newWriter(putsPerSecond, payload, batchCount)) })
+	b.Run("compaction", func(b *testing.B) {
+		measureLogSyncs(b, func(ctx context.Context) error {
+			_, err := store.Sweep(ctx, AllHashes, 2, func(Entry) (bool, error) { return rand.IntN(8) > 0, nil })
+			return errors.Join(err, store.Compact(ctx))
+		}, store)
+	})
+	// One-byte blocks at ten times the rate give ten times the index flushes and merges.
+	b.Run("merges", func(b *testing.B) {
+		measureLogSyncs(b, newWriter(10*putsPerSecond, block.New([]byte{1}).Encoded, maxBatchCount))
+	})
+	valid := openStore(b, Config{Directories: []string{b.TempDir()}})
+	require.NoError(b, valid.Put(b.Context(), makeBlocks(0, 30_000), 1, PutOptions{}))
+	b.Run("scrub", func(b *testing.B) {
+		measureLogSyncs(b, func(ctx context.Context) error {
+			_, err := valid.Scrub(ctx)
+			return err
+		}, valid)
+	})
+}
+
+// measureLogSyncs repeats load meanwhile. Each sync is followed by a get from busyStores, so their background work is paced.
+func measureLogSyncs(b *testing.B, load func(context.Context) error, busyStores ...*Store) {
+	logFile, err := vfs.Default.Create(b.TempDir()+"/log", vfs.WriteCategoryUnspecified)
+	require.NoError(b, err)
+	require.NoError(b, fileio.EnableDirectIO(logFile))
+	ctx, cancel := context.WithCancel(b.Context())
+	var loader errgroup.Group
+	loader.Go(func() (err error) {
+		for err == nil {
+			err = load(ctx)
+		}
+		return err
+	})
+	var latencies []time.Duration
+	page, scheduled := fileio.AllocateAligned(block.Size), time.Now()
+	for b.Loop() {
+		for scheduled = scheduled.Add(time.Millisecond); time.Until(scheduled) > 0; {
+			runtime.Gosched() // A sleep would add its wake-up delay to the latency.
+		}
+		_, err := logFile.WriteAt(page, 0)
+		require.NoError(b, errors.Join(err, logFile.SyncData()))
+		latencies = append(latencies, time.Since(scheduled))
+		for _, store := range busyStores {
+			require.NoError(b, store.GetMany(nil, nil))
+		}
+	}
+	cancel()
+	require.ErrorIs(b, loader.Wait(), context.Canceled)
+	require.NoError(b, logFile.Close())
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-µs")
 }

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// A checkpoint is due after checkpointBytes of records or checkpointChangeCount
+	// A checkpoint is due after checkpointBytes of records or Config.CheckpointChangeCount
 	// index changes. That bounds the replay after a crash.
-	checkpointBytes       = 512 << 20
-	checkpointChangeCount = 1 << 17
-	// At maxUnflushedCount changes, updates wait for a checkpoint. That bounds memory when checkpoints fail.
-	maxUnflushedCount = 4 * checkpointChangeCount
+	checkpointBytes              = 512 << 20
+	defaultCheckpointChangeCount = 1 << 17
+	// Updates wait while the changes of maxUnflushedCheckpoints are unflushed. That bounds memory when checkpoints fail.
+	maxUnflushedCheckpoints = 4
 	// maxPacedRunCount is the number of index runs above which merges no longer yield to gets and puts.
 	maxPacedRunCount = 24
 )
@@ -71,15 +71,15 @@ func (e *engine) runOnSignal(signal <-chan struct{}, name string, run func(*back
 }
 
 func (e *engine) isCheckpointDue() bool {
-	return e.replayBytes.Load() >= checkpointBytes || e.index.CountUnflushed() >= checkpointChangeCount
+	return e.replayBytes.Load() >= checkpointBytes || e.index.CountUnflushed() >= e.config.CheckpointChangeCount
 }
 
 func (e *engine) writeCheckpointIfDue(task *backgroundTask) error {
 	if !e.isCheckpointDue() {
 		return nil
 	}
-	return e.writeCheckpoint(func() error {
-		if e.index.CountUnflushed() >= maxUnflushedCount/2 {
+	return e.writeThrottledCheckpoint(func() error {
+		if e.index.CountUnflushed() >= maxUnflushedCheckpoints/2*e.config.CheckpointChangeCount {
 			return e.lifetime.Err()
 		}
 		return task.yield()
@@ -88,10 +88,18 @@ func (e *engine) writeCheckpointIfDue(task *backgroundTask) error {
 
 // limitUnflushedChanges must not be called with checkpointBarrier held.
 func (e *engine) limitUnflushedChanges() error {
-	if e.index.CountUnflushed() < maxUnflushedCount {
+	if e.index.CountUnflushed() < maxUnflushedCheckpoints*e.config.CheckpointChangeCount {
 		return nil
 	}
-	return e.writeCheckpoint(e.lifetime.Err)
+	return e.writeThrottledCheckpoint(e.lifetime.Err)
+}
+
+// writeThrottledCheckpoint takes longer when merges are behind, or do not run yet, as in a rebuild.
+func (e *engine) writeThrottledCheckpoint(yield func() error) error {
+	if err := e.writeCheckpoint(yield); err != nil {
+		return err
+	}
+	return e.writeIndex(e.index.MergeExcessRuns, e.lifetime.Err)
 }
 
 // writeCheckpoint makes the index durable, and moves the start of replay to the

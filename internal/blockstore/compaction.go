@@ -19,7 +19,7 @@ const (
 	toleratedGarbageDivisor = 8
 	// reclaimDelay collects the drops of a handoff before packs are rewritten.
 	reclaimDelay = time.Minute
-	// maxSmallPackCount is the number of packs below a quarter of the pack size above which they are merged.
+	// maxSmallPackCount is the number of packs below a quarter of the smallest pack limit above which they are merged.
 	maxSmallPackCount = 16
 )
 
@@ -67,11 +67,16 @@ func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64
 	if e.compactionLock.Acquire(task.ctx, 1) != nil {
 		return context.Cause(task.ctx)
 	}
+	defer sendSignal(e.reserveSignal)
 	defer e.compactionLock.Release(1)
+	return e.retryWithReserveFiles(func() error { return e.rewritePacks(task, toleratedGarbageBytes) })
+}
+
+func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64) error {
 	// The barrier keeps records that the index does not have yet from counting as garbage.
 	e.checkpointBarrier.Lock()
 	selected := e.selectPacks(toleratedGarbageBytes)
-	e.appender.sealPacks(selected)
+	e.appenders.sealPacks(selected)
 	e.checkpointBarrier.Unlock()
 
 	var emptied, damaged []*pack
@@ -117,7 +122,7 @@ func (e *engine) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
 		case garbageBytes > toleratedGarbageBytes || usage.live.BlockCount == 0:
 			selected = append(selected, usage.pack)
 			garbageBytes -= usage.garbageBytes
-		case usage.size < e.limits.packBytes/4:
+		case usage.size < min(minPackBytes, e.limits.packBytes)/4:
 			small = append(small, usage.pack)
 		}
 	}
@@ -138,7 +143,7 @@ func (e *engine) getLiveTotals(p *pack) Totals {
 	return p.state.live
 }
 
-// relocateRecords copies the intact records that the index references to the
+// relocateRecords copies the intact records that the index references to an
 // active pack, with their current stamps. Stamp records are not copied.
 func (e *engine) relocateRecords(scanned []scannedRecord) error {
 	scanned = slices.DeleteFunc(scanned, func(r scannedRecord) bool { return len(r.payload) == 0 })

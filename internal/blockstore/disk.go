@@ -28,12 +28,12 @@ var (
 
 // disk is one of Config.Directories.
 type disk struct {
-	fs        vfs.FS
-	directory string
-	lock      io.Closer
-	// lastPackID is guarded by appender.turn.
-	lastPackID   packID
+	fs           vfs.FS
+	directory    string
+	lock         io.Closer
 	corruptCount atomic.Uint64
+	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
+	reservedBytes uint64
 
 	mutex sync.Mutex
 	// readFailure excludes the disk until the next Open, or until no disk is left.

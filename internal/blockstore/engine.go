@@ -44,7 +44,7 @@ type engine struct {
 	hashLocks      hashLocks
 	// checkpointBarrier is held shared from the append of records until the index has them.
 	checkpointBarrier sync.RWMutex
-	appender          appender
+	appenders         *appenderSet
 
 	// stateMutex makes an index update atomic with the pack states and summaries derived from it.
 	stateMutex       sync.Mutex
@@ -66,7 +66,7 @@ type engine struct {
 	// foregroundCallCount counts gets and puts, so that background work can yield to them.
 	foregroundCallCount atomic.Uint64
 
-	checkpointSignal, mergeSignal, deletionSignal chan struct{}
+	checkpointSignal, mergeSignal, reserveSignal, deletionSignal chan struct{}
 }
 
 func newEngine(s *Store) *engine {
@@ -81,10 +81,10 @@ func newEngine(s *Store) *engine {
 		packs:            map[packID]*pack{},
 		checkpointSignal: make(chan struct{}, 1),
 		mergeSignal:      make(chan struct{}, 1),
+		reserveSignal:    make(chan struct{}, 1),
 		deletionSignal:   make(chan struct{}, 1),
 	}
 	e.label.Store(&fileHeader{})
-	e.appender = appender{engine: e, turn: make(chan struct{}, 1)}
 	e.lifetime, e.cancel = context.WithCancelCause(s.lifetime)
 	return e
 }
@@ -206,18 +206,22 @@ func (e *engine) commitChanges(records []record, changes []indexChange, keepFree
 	}
 	e.checkpointBarrier.RLock()
 	defer e.checkpointBarrier.RUnlock()
-	next, err := e.appender.appendRecords(records, keepFreeBytes)
+	request := &appendRequest{records: records, keepFreeBytes: keepFreeBytes, done: make(chan struct{})}
+	for i := range records {
+		request.size += uint64(records[i].getSize())
+		request.minimumPack = max(request.minimumPack, changes[i].before.location.pack)
+	}
+	next, err := e.appenders.appendRecords(request)
 	if err != nil {
 		return err
 	}
-	start := next.offset
 	for i := range records {
 		if len(records[i].payload) > 0 {
 			changes[i].after.location = next
 		}
 		next.offset += uint32(records[i].getSize())
 	}
-	e.replayBytes.Add(uint64(next.offset - start))
+	e.replayBytes.Add(request.size)
 	e.applyChanges(changes)
 	return nil
 }

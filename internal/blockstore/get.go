@@ -116,11 +116,20 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 	if err != nil {
 		return err
 	}
-	parsed, result := parseRecord(data, p.salt, offset)
-	if result != recordParsed || parsed.hash != entry.Hash || parsed.getSize() != len(data) || !parsed.isPayloadIntact() {
+	payload := p.extractPayload(entry, data)
+	if payload == nil {
 		return fmt.Errorf("%w: checksum mismatch in %s at offset %d", block.ErrCorrupt, p.getPath(), offset)
 	}
-	return use(parsed.payload)
+	return use(payload)
+}
+
+// extractPayload returns nil unless data is the intact record of entry.
+func (p *pack) extractPayload(entry *indexEntry, data []byte) block.Encoded {
+	parsed, result := parseRecord(data, p.salt, entry.location.offset)
+	if result != recordParsed || parsed.hash != entry.Hash || parsed.getSize() != len(data) || !parsed.isPayloadIntact() {
+		return nil
+	}
+	return parsed.payload
 }
 
 // discardEntries deletes the entries of lost copies and reports them. The caller holds the hash locks.

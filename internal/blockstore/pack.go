@@ -16,7 +16,7 @@ const (
 	maxPackBytes = 2 << 30
 
 	// scanChunkSize bounds each read of a sequential scan. It exceeds the largest record.
-	scanChunkSize = 512 << 10
+	scanChunkSize = 256 << 10
 	sectorSize    = 4096
 	// maxBadSectorCount is the number of unreadable sectors in one chunk above which the disk counts as failed.
 	maxBadSectorCount = 64
@@ -66,6 +66,15 @@ func (p *pack) readAt(buffer []byte, offset uint32) error {
 	}
 	_, err := p.file.ReadAt(buffer, int64(offset))
 	return err
+}
+
+// startRead starts to load a range into the page cache, and does not wait for it.
+func (p *pack) startRead(start, end uint32) {
+	p.fileMutex.RLock()
+	defer p.fileMutex.RUnlock()
+	if p.file != nil {
+		_ = p.file.Prefetch(int64(start), int64(end-start)) // The read that follows reports a failure.
+	}
 }
 
 // closeFile waits for running reads.

@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,9 +78,7 @@ func (s *Store) putItems(ctx context.Context, items []putItem, options PutOption
 	defer e.release()
 	e.foregroundCallCount.Add(1)
 
-	// Of the items with one hash, only the one with the highest stamp remains.
-	slices.SortFunc(items, func(a, b putItem) int { return cmp.Or(a.Hash.Compare(b.Hash), cmp.Compare(b.Stamp, a.Stamp)) })
-	items = slices.CompactFunc(items, func(a, b putItem) bool { return a.Hash == b.Hash })
+	items = mergeDuplicates(items)
 	var highestStamp id.Generation
 	for i := range items {
 		items[i].Stamp = max(items[i].Stamp, e.minimumStamp)
@@ -105,6 +102,20 @@ func (s *Store) putItems(ctx context.Context, items []putItem, options PutOption
 		}
 	}
 	return missing, nil
+}
+
+// mergeDuplicates keeps the first item of each hash, with the highest stamp. It
+// preserves the order, so blocks that were written in sequence are read with one read.
+func mergeDuplicates(items []putItem) []putItem {
+	positions, merged := make(map[block.Hash]int, len(items)), items[:0]
+	for _, item := range items {
+		if position, exists := positions[item.Hash]; exists {
+			merged[position].Stamp = max(merged[position].Stamp, item.Stamp)
+		} else {
+			positions[item.Hash], merged = len(merged), append(merged, item)
+		}
+	}
+	return merged
 }
 
 // putBatch writes what current lacks. The caller holds the hash locks.

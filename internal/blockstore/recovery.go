@@ -51,7 +51,8 @@ func (e *engine) recoverState(discardIndex bool) error {
 	}
 	e.restoreStamps(metadata)
 	e.isReplayed = true
-	err = e.writeCheckpoint(e.lifetime.Err)
+	err = e.retryWithReserveFiles(func() error { return e.writeCheckpoint(e.lifetime.Err) })
+	sendSignal(e.reserveSignal)
 	if err == nil {
 		e.repairLabels(found.labels)
 	} else if errors.Is(err, ErrFull) && e.minimumStamp == metadata.MinimumStamp {
@@ -186,7 +187,7 @@ func (e *engine) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata
 				return checkpointMetadata{}, d.markUnreadable(err)
 			}
 		}
-		e.indexDisk = e.rankDisks()[0]
+		e.indexDisk = e.rankDisks(0)[0]
 	}
 	path := e.indexDisk.getPath(indexName)
 	index, metadata, err := hashindex.Open(hashindex.Config{FS: e.indexDisk.fs, Directory: path})
@@ -213,7 +214,7 @@ func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
 	}
 	lastID := lastIndexedID
 	for _, p := range found {
-		lastID, p.disk.lastPackID = max(lastID, p.id), max(p.disk.lastPackID, p.id)
+		lastID = max(lastID, p.id)
 	}
 	for _, p := range found {
 		known := e.getPack(p.id)
@@ -236,7 +237,7 @@ func (e *engine) matchPacks(found []*pack, indexed []indexedPack) error {
 		}
 		e.addPack(p)
 	}
-	e.appender.lastPackID = lastID
+	e.appenders = newAppenderSet(e, lastID)
 	e.findTruncatedPacks()
 	return nil
 }

@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +17,7 @@ func TestEmptiedOrRemovedDiskDoesNotLowerStamps(t *testing.T) {
 			fs := vfs.NewCrashableMem()
 			store, blocks := openStore(t, makeConfig(fs, "/disk1")), makeBlocks(0, 8)
 			putBlocks(t, store, blocks, 1)
-			store.engine.appender.sealPacks(store.engine.listPacks())
+			store.engine.appenders.sealPacks(store.engine.listPacks())
 			putBlocks(t, store, blocks, 7)
 			require.Len(t, listFiles(t, fs, "/disk1", ".pack"), 1)
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -29,7 +31,7 @@ func TestCorruptLabelIsRepairedBeforeLaterRebuild(t *testing.T) {
 	fs := vfs.NewMem()
 	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 8)
 	putBlocks(t, store, blocks, 1)
-	store.engine.appender.sealPacks(store.engine.listPacks())
+	store.engine.appenders.sealPacks(store.engine.listPacks())
 	putBlocks(t, store, blocks, 7)
 	require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
 	require.NoError(t, store.Close())
@@ -70,4 +72,57 @@ func TestCompactionKeepsBlocksWhenReadsLackMemory(t *testing.T) {
 	injector.setFunction(nil)
 	require.Zero(t, len(listMissing(t, store, blocks[1:], 1)))
 	require.ErrorIs(t, err, unix.ENOMEM)
+}
+
+func TestStampRecordOnAnotherDiskIsReplayedAfterItsBlock(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store, blocks := openStore(t, makeConfig(fs, "/disk1")), makeBlocks(0, 16)
+	putBlocks(t, store, blocks, 1)
+	putBlocks(t, store, blocks[8:], 7)
+	require.NoError(t, checkBlocks(openStore(t, makeConfig(fs.CrashClone(vfs.CrashCloneCfg{}), "/disk1")), blocks[8:], 7))
+}
+
+func TestInterruptedRebuildStillRaisesStamps(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store, blocks := openStore(t, makeConfig(fs)), makeBlocks(0, 100)
+	putBlocks(t, store, blocks, 1)
+	store.engine.appenders.sealPacks(store.engine.listPacks())
+	putBlocks(t, store, blocks, 7)
+	require.NoError(t, errors.Join(store.Compact(t.Context()), store.Close(), fs.RemoveAll("/disk0/"+indexName)))
+
+	var injector faultInjector
+	images := make(chan *vfs.MemFS, 1000)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename {
+			images <- fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return nil
+	})
+	config := makeConfig(injector.wrapFS(fs))
+	config.CheckpointChangeCount = 1
+	require.NoError(t, openStore(t, config).Close())
+	require.Greater(t, len(images), 3)
+	for close(images); len(images) > 0; {
+		recovered := openStore(t, makeConfig(<-images))
+		require.NoError(t, checkBlocks(recovered, blocks, 7))
+		requireConsistentCounters(t, recovered)
+	}
+}
+
+func TestFailingCheckpointsBoundUnflushedChanges(t *testing.T) {
+	var injector faultInjector
+	config := makeConfig(injector.wrapFS(vfs.NewMem()))
+	config.CheckpointChangeCount = 8
+	store, blocks := openStore(t, config), makeBlocks(0, 8*maxUnflushedCheckpoints+1)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, indexName) {
+			return unix.ENOSPC
+		}
+		return nil
+	})
+	putBlocks(t, store, blocks[1:], 1)
+	require.ErrorIs(t, store.Put(t.Context(), blocks[:1], 1, PutOptions{}), ErrFull)
+	injector.setFunction(nil)
+	putBlocks(t, store, blocks[:1], 1)
+	require.NoError(t, checkBlocks(store, blocks, 1))
 }

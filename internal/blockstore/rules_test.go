@@ -35,7 +35,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		return checkBlocks(store, blocks, 1)
 	},
 	defect.RebuildLowersStamps: func(t *testing.T, _ *vfs.MemFS, store *Store, blocks []block.Block) error {
-		store.engine.appender.sealPacks(store.engine.listPacks())
+		store.engine.appenders.sealPacks(store.engine.listPacks())
 		putBlocks(t, store, blocks, 7)
 		require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
 		require.NoError(t, store.RebuildIndex(t.Context()))
@@ -46,15 +46,17 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		var injector faultInjector
 		store = openStore(t, makeConfig(injector.wrapFS(fs)))
 		dropBlocks(t, store, blocks[1:], 1)
-		injector.setFunction(func(errorfs.Op) error { // The next operation is the index read of the get.
-			injector.setFunction(nil)
-			require.NoError(t, store.Compact(t.Context()))
+		injector.setFunction(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt { // The first read is the index read of the get.
+				injector.setFunction(nil)
+				require.NoError(t, store.Compact(t.Context()))
+			}
 			return nil
 		})
 		return checkBlocks(store, blocks[:1], 1)
 	},
 	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
-		store.engine.appender.sealPacks(store.engine.listPacks())
+		store.engine.appenders.sealPacks(store.engine.listPacks())
 		putBlocks(t, store, blocks, 7)
 		require.NoError(t, store.Compact(t.Context()))
 		return checkBlocks(openAfterPowerLoss(t, fs), blocks, 7)

@@ -56,6 +56,7 @@ func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (
 		return false, context.Cause(e.lifetime)
 	}
 	fileio.EvictRange(p.file, 0, 0)
+	defer fileio.EvictRange(p.file, 0, 0) // Otherwise a scrub would displace the cached index pages.
 	return e.visitRecords(task, p, func(records []scannedRecord) (err error) {
 		for i := 0; i < len(records) && err == nil; i++ {
 			switch r := &records[i]; {

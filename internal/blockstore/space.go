@@ -82,12 +82,11 @@ func (e *engine) hasSpace(d *disk, size, keepFreeBytes uint64) bool {
 	return size <= e.getAvailableBytesOn([]*disk{d}, keepFreeBytes)
 }
 
-// rankDisks orders the disks for a new file: no recent write failure first, then round robin.
-func (e *engine) rankDisks() []*disk {
-	return slices.SortedStableFunc(slices.Values(e.disks), func(a, b *disk) int {
-		return cmp.Or(a.getWriteFailureTime().Compare(b.getWriteFailureTime()),
-			cmp.Compare(a.lastPackID, b.lastPackID))
-	})
+// rankDisks orders the disks for a new file: no recent write failure first, then from preferredIndex on.
+func (e *engine) rankDisks(preferredIndex int) []*disk {
+	ranked := slices.Concat(e.disks[preferredIndex:], e.disks[:preferredIndex])
+	slices.SortStableFunc(ranked, func(a, b *disk) int { return a.getWriteFailureTime().Compare(b.getWriteFailureTime()) })
+	return ranked
 }
 
 // packUsage is a snapshot of one pack's counters.

@@ -12,6 +12,7 @@
 //   - A put that deduplicates has read and checked the stored copy.
 //   - A put, a delete and a relocation of the same hash exclude each other.
 //   - A pack is removed only after an index without references to it is durable.
+//   - A block's stamp records and replacements follow its record in the order of replay.
 //   - A pack is never written or synced again after a failed write or sync.
 //
 // Deletes are not logged. A crash or a rebuild may bring deleted blocks back,
@@ -19,6 +20,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +61,7 @@ func Open(config Config) (*Store, error) {
 	if config.PackBytes > maxPackBytes {
 		return nil, fmt.Errorf("open block store: Config.PackBytes %d exceeds %d", config.PackBytes, maxPackBytes)
 	}
+	config.CheckpointChangeCount = cmp.Or(config.CheckpointChangeCount, defaultCheckpointChangeCount)
 	if config.FS == nil {
 		config.FS = vfs.Default
 	}
@@ -137,6 +140,7 @@ func (s *Store) startEngine(discardIndex bool) (*engine, error) {
 			lostCount := e.countLostBlocks()
 			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
 			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
+			e.users.Go(func() { e.runOnSignal(e.reserveSignal, "reserve allocation", e.resizeReserveFiles) })
 			e.users.Go(e.runCompactions)
 			s.setEngine(e, nil)
 			if e.recoveredWithLoss {

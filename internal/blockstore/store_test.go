@@ -4,16 +4,21 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func TestRealFilesRoundTrip(t *testing.T) {
@@ -192,7 +197,14 @@ func TestOperationsAndCrashesMatchModel(t *testing.T) {
 }
 
 func TestConcurrentPutsGetsSweepsAndCompactions(t *testing.T) {
-	store, blocks := openStore(t, makeConfig(vfs.NewMem())), makeBlocks(0, 400)
+	runConcurrentWorkload(t, openStore(t, makeConfig(vfs.NewMem())))
+	config := makeConfig(vfs.NewMem(), "/disk1")
+	config.CheckpointChangeCount = 16
+	runConcurrentWorkload(t, openStore(t, config))
+}
+
+func runConcurrentWorkload(t *testing.T, store *Store) {
+	blocks := makeBlocks(0, 400)
 	for generation := range id.Generation(20) {
 		var tasks errgroup.Group
 		written := make([][]block.Block, 6)
@@ -222,4 +234,74 @@ func TestConcurrentPutsGetsSweepsAndCompactions(t *testing.T) {
 		require.NoError(t, checkBlocks(store, slices.Concat(written...), generation))
 	}
 	requireConsistentCounters(t, store)
+}
+
+func TestGetManyMatchesGetAndCoalescesReads(t *testing.T) {
+	var injector faultInjector
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 300)
+	hashes := collectHashes(blocks, func(b *block.Block) block.Hash { return b.Hash })
+	require.NoError(t, store.Put(t.Context(), blocks[:100], 1, PutOptions{}))
+	putBlocks(t, store, blocks[100:290], 1)
+	var readCount atomic.Int32
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	require.NoError(t, store.GetMany(hashes[20:60], func(encoded block.Encoded) { require.NotNil(t, encoded) }))
+	require.EqualValues(t, 1, readCount.Load())
+
+	const corruptIndex = 30
+	corruptRecord(t, store, hashes[corruptIndex], recordHeaderSize+1)
+	checkIndexes := func(t require.TestingT, indexes []int) {
+		require.NoError(t, store.GetMany(collectHashes(indexes, func(i *int) block.Hash { return hashes[*i] }), func(encoded block.Encoded) {
+			if i := indexes[0]; i == corruptIndex || i >= 290 {
+				require.Nil(t, encoded)
+			} else {
+				require.Equal(t, blocks[i].Encoded, encoded)
+			}
+			indexes = indexes[1:]
+		}))
+		require.Empty(t, indexes)
+	}
+	checkIndexes(t, []int{corruptIndex - 1, corruptIndex, corruptIndex + 1})
+	require.EqualValues(t, 289, store.GetUsage().BlockCount)
+	checkIndexes(t, rand.New(rand.NewPCG(1, 2)).Perm(len(blocks)))
+	rapid.Check(t, func(t *rapid.T) { checkIndexes(t, rapid.SliceOf(rapid.IntRange(0, len(blocks)-1)).Draw(t, "indexes")) })
+}
+
+func TestPutsContinueWhileOneDiskIsStalled(t *testing.T) {
+	var injector faultInjector
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()), "/disk1")), makeBlocks(0, 100)
+	putBlocks(t, store, blocks[:16], 1)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			injector.setFunction(nil)
+			putBlocks(t, store, blocks[24:], 1)
+		}
+		return nil
+	})
+	putBlocks(t, store, blocks[16:24], 1)
+	require.NoError(t, checkBlocks(store, blocks, 1))
+}
+
+func TestCompactionOnDiskFilledByAnotherProgram(t *testing.T) {
+	testenv.RequireRoot(t)
+	directory := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", directory, "tmpfs", 0, "size=32m"))
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, 0)) })
+	store, blocks := openStore(t, Config{Directories: []string{directory}, PackBytes: 128 << 10}), makeBlocks(0, 4000)
+	putBlocks(t, store, blocks, 1)
+	require.Eventually(t, func() bool {
+		var status unix.Stat_t
+		return unix.Stat(directory+"/"+reserveName, &status) == nil && status.Blocks*512 >= 240<<10
+	}, testTimeout, pollInterval)
+	require.ErrorIs(t, os.WriteFile(directory+"/other", make([]byte, 32<<20), 0o600), unix.ENOSPC)
+
+	isMarked := func(hash block.Hash) bool { return hash[31]%4 == 0 }
+	_, err := store.Sweep(t.Context(), AllHashes, 2, func(entry Entry) (bool, error) { return isMarked(entry.Hash), nil })
+	require.NoError(t, errors.Join(err, store.Compact(t.Context())))
+	require.Zero(t, store.GetUsage().GarbageBytes)
+	require.NoError(t, checkBlocks(store, slices.DeleteFunc(blocks, func(b block.Block) bool { return !isMarked(b.Hash) }), 1))
 }

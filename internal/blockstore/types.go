@@ -36,8 +36,10 @@ type Config struct {
 	Directories []string
 	// CapacityBytes limits the total size of the store's files. With zero, only the file systems do.
 	CapacityBytes uint64
-	// PackBytes is the size at which a pack is sealed. The default is 256 MiB, or less on a small store.
+	// PackBytes is the largest size at which a pack is sealed. The default is 256 MiB, or less on a small store.
 	PackBytes uint64
+	// CheckpointChangeCount is the number of index changes after which a checkpoint is due. The default is 131,072.
+	CheckpointChangeCount int
 	// OnLoss is called after the store discarded corrupt or unreadable copies. It must not block.
 	OnLoss     func(Loss)
 	Logger     *slog.Logger

@@ -378,3 +378,16 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	_, _, err := parseManifest(frameManifest(formatVersion+1, nil))
 	require.ErrorIs(t, err, ErrUnknownVersion)
 }
+
+func TestRunCountStaysBoundedWhenFlushesOutpaceMerges(t *testing.T) {
+	const flushSize, entryCount = 100, 60_000
+	index, _ := openIndex(t, vfs.NewMem(), 2*flushSize)
+	defer index.Close()
+	for count := 0; count < entryCount; count += flushSize {
+		require.NoError(t, insertEntries(index, count, flushSize))
+		_, err := index.mergeSegment(skipYield)
+		require.NoError(t, errors.Join(err, index.MergeExcessRuns(skipYield)))
+		require.Less(t, index.GetStatistics().RunCount, 70)
+	}
+	require.NoError(t, checkEntries(index, entryCount))
+}

@@ -9,6 +9,11 @@ const (
 	// All runs are merged when tombstones and replaced entries exceed a tenth of
 	// the live entries. That bounds the directories at 2 bytes per live entry.
 	obsoleteDivisor = 10
+	// A new merge preempts one in progress that has preemptionRatio times as many entries left. So
+	// neither small runs accumulate during a large merge, nor unfinished merges under overload.
+	preemptionRatio = 8
+	// maxRunCount is about twice the runs of a billion entries when merges keep up.
+	maxRunCount = 32
 )
 
 // mergePlan replaces runs[start:end] with output and what remains of inputs.
@@ -18,29 +23,27 @@ type mergePlan struct {
 	inputs     []run
 }
 
-// planMerge prefers a new merge of the newest runs to the next step of a merge
-// in progress, so a large merge does not let small runs accumulate.
+// planMerge selects a new merge of the newest runs, or the next step of the newest merge in progress.
 func planMerge(runs []run, liveCount uint64) (plan mergePlan, isDue bool) {
 	var idleCount, selectedCount int
 	var newerEntryCount uint64
 	for ; idleCount < len(runs) && runs[idleCount].inputCount == 0; idleCount++ {
-		entryCount := runs[idleCount].countEntries()
+		entryCount := countEntries(runs[idleCount : idleCount+1])
 		if float64(newerEntryCount) >= mergeSizeRatio*float64(entryCount) {
 			selectedCount = idleCount + 1
 		}
 		newerEntryCount += entryCount
 	}
-	if idleCount == len(runs) && newerEntryCount > liveCount+liveCount/obsoleteDivisor && len(runs) > 1 {
+	if idleCount < len(runs) {
+		end := idleCount + 1 + runs[idleCount].inputCount
+		inputs := runs[idleCount+1 : end]
+		if selectedCount == 0 || preemptionRatio*countEntries(runs[:selectedCount]) > countEntries(inputs) {
+			return mergePlan{start: idleCount, end: end, output: runs[idleCount], inputs: inputs}, true
+		}
+	} else if newerEntryCount > liveCount+liveCount/obsoleteDivisor && len(runs) > 1 {
 		selectedCount = len(runs)
 	}
-	switch {
-	case selectedCount > 0:
-		return mergePlan{end: selectedCount, inputs: runs[:selectedCount]}, true
-	case idleCount < len(runs):
-		end := idleCount + 1 + runs[idleCount].inputCount
-		return mergePlan{start: idleCount, end: end, output: runs[idleCount], inputs: runs[idleCount+1 : end]}, true
-	}
-	return mergePlan{}, false
+	return mergePlan{end: selectedCount, inputs: runs[:selectedCount]}, selectedCount > 0
 }
 
 // Merge merges runs until no merge is due. It commits after each output segment
@@ -53,6 +56,17 @@ func (x *Index) Merge(yield func() error) error {
 			return err
 		}
 	}
+}
+
+// MergeExcessRuns merges one segment per run above maxRunCount. A writer that calls it after
+// each Flush slows down gradually when it outpaces Merge, which bounds the cost of lookups.
+func (x *Index) MergeExcessRuns(yield func() error) error {
+	for range x.GetStatistics().RunCount - maxRunCount {
+		if _, err := x.mergeSegment(yield); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *Index) mergeSegment(yield func() error) (wasDue bool, err error) {

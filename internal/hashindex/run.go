@@ -1,6 +1,7 @@
 package hashindex
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -19,8 +20,8 @@ type run struct {
 	inputCount int
 }
 
-func (r *run) countEntries() (count uint64) {
-	for _, s := range r.segments {
+func countEntries(runs []run) (count uint64) {
+	for s := range listSegments(runs) {
 		count += uint64(s.EntryCount)
 	}
 	return count
@@ -31,21 +32,40 @@ func (r *run) skipSegments(prefix uint64) []*segment {
 	return r.segments[sort.Search(len(r.segments), func(i int) bool { return r.segments[i].Bounds.Last >= prefix }):]
 }
 
-// findEntries sets entries[i] for each i of pending whose hash it has, and returns the other indexes.
-func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int) (remaining []int, err error) {
-	remaining = pending[:0]
-	for _, i := range pending {
-		prefix, found := getPrefix(&hashes[i]), false
-		if segments := r.skipSegments(prefix); len(segments) > 0 && prefix >= max(r.firstPrefix, segments[0].Bounds.First) {
-			if found, err = segments[0].findEntry(&hashes[i], &entries[i]); err != nil {
-				return nil, err
+// candidate is the first page of a run whose filter accepts a hash.
+type candidate struct {
+	// position is that of the hash's index in pending.
+	position, pageIndex int
+	segment             *segment
+}
+
+// findEntries sets entries[i] for each i of pending whose hash it has, and returns
+// the other indexes. It starts all page reads before it waits for the first.
+func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int) ([]int, error) {
+	const resolved = -1
+	candidates := make([]candidate, 0, 8)
+	for position, i := range pending {
+		prefix := getPrefix(&hashes[i])
+		segments := r.skipSegments(prefix)
+		if len(segments) == 0 || prefix < max(r.firstPrefix, segments[0].Bounds.First) {
+			continue
+		}
+		s := segments[0]
+		if pageIndex, found := s.findAcceptingPage(&hashes[i], s.directory.findPage(prefix, s.Bounds)); found {
+			if candidates = append(candidates, candidate{position, pageIndex, s}); len(candidates) > 1 {
+				_ = s.file.Prefetch(int64(pageIndex)*pageSize, pageSize) // The read that follows reports a failure.
 			}
 		}
-		if !found {
-			remaining = append(remaining, i)
+	}
+	for _, c := range candidates {
+		i := pending[c.position]
+		if found, err := c.segment.findEntry(&hashes[i], c.pageIndex, &entries[i]); err != nil {
+			return nil, err
+		} else if found {
+			pending[c.position] = resolved
 		}
 	}
-	return remaining, nil
+	return slices.DeleteFunc(pending, func(i int) bool { return i == resolved }), nil
 }
 
 type runIterator struct {

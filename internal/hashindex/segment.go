@@ -107,17 +107,25 @@ func (s *segment) readPages(buffer []byte, firstPage int) error {
 	return nil
 }
 
-// findEntry sets entry if the segment has hash, whose prefix must be within its bounds.
-func (s *segment) findEntry(hash *block.Hash, entry *Entry) (found bool, err error) {
-	prefix, key := getPrefix(hash), computeFingerprint(hash)
-	for pageIndex := s.directory.findPage(prefix, s.Bounds); pageIndex < s.directory.pageCount; pageIndex++ {
-		if s.directory.getFilter(pageIndex).mayContain(key) {
-			if found, err := s.searchPage(pageIndex, hash, entry); found || err != nil {
-				return found, err
-			}
+// findAcceptingPage returns the first page from firstPage on whose filter accepts hash. It
+// tests more than one only when the prefix of hash may continue in the next page.
+func (s *segment) findAcceptingPage(hash *block.Hash, firstPage int) (pageIndex int, found bool) {
+	for pageIndex = firstPage; pageIndex < s.directory.pageCount; pageIndex++ {
+		if s.directory.getFilter(pageIndex).mayContain(computeFingerprint(hash)) {
+			return pageIndex, true
 		}
-		if s.directory.getFence(pageIndex) != prefix { // Otherwise the prefix may continue in the next page.
+		if s.directory.getFence(pageIndex) != getPrefix(hash) {
 			break
+		}
+	}
+	return 0, false
+}
+
+// findEntry sets entry if the segment has hash. pageIndex is the first page that accepts it.
+func (s *segment) findEntry(hash *block.Hash, pageIndex int, entry *Entry) (found bool, err error) {
+	for isAccepted := true; isAccepted; pageIndex, isAccepted = s.findAcceptingPage(hash, pageIndex+1) {
+		if found, err := s.searchPage(pageIndex, hash, entry); found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil

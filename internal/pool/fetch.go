@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"encoding/binary"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -62,13 +64,15 @@ func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, add
 }
 
 // advanceFetches asks one more holder for each unfinished fetch, in as few
-// requests as possible.
+// requests as possible. All fetches rank equal holders in the same order, so
+// blocks that were put together are mostly read from adjacent records.
 func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 	now := readMonotonic()
 	requests := map[*peer]*getRequest{}
 	for _, pending := range fetches {
+		seed := binary.LittleEndian.Uint64(fetches[0].hash[8:])
 		shard := c.lockShard(pending.hash)
-		next, isExhausted := pending.claimNextHolder(now)
+		next, isExhausted := pending.claimNextHolder(now, seed)
 		shard.mutex.Unlock()
 		if isExhausted {
 			c.finishFetch(pending, nil, nil)
@@ -94,7 +98,7 @@ func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 
 // claimNextHolder returns the best holder that was not asked yet, if any, and
 // whether the fetch should end without the block.
-func (f *fetch) claimNextHolder(now time.Duration) (next *route, isExhausted bool) {
+func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, isExhausted bool) {
 	if f.isFinished {
 		return nil, false
 	}
@@ -107,7 +111,8 @@ func (f *fetch) claimNextHolder(now time.Duration) (next *route, isExhausted boo
 		if f.triedSlots&(1<<slot) != 0 {
 			continue
 		}
-		if cost := f.computeCost(slot, &f.routing.routes[holder], now); cost < bestCost {
+		tieBreaker := uint8(rand.NewPCG(seed, uint64(holder)).Uint64())
+		if cost := computeCost(slot, &f.routing.routes[holder], now)<<8 | int(tieBreaker); cost < bestCost {
 			bestSlot, bestCost = slot, cost
 		}
 	}
@@ -120,8 +125,8 @@ func (f *fetch) claimNextHolder(now time.Duration) (next *route, isExhausted boo
 }
 
 // computeCost orders holders: responsive owners, penalized owners, other holders,
-// unresponsive nodes. Within each class the nearest is first, and the hash breaks ties.
-func (f *fetch) computeCost(slot int, candidate *route, now time.Duration) int {
+// unresponsive nodes. Within each class the nearest is first.
+func computeCost(slot int, candidate *route, now time.Duration) int {
 	class := 0
 	switch condition := candidate.gets.getCondition(candidate.isUp, now); {
 	case condition == conditionUnresponsive:
@@ -131,7 +136,7 @@ func (f *fetch) computeCost(slot int, candidate *route, now time.Duration) int {
 	case condition == conditionPenalized:
 		class = 1
 	}
-	return class<<16 | int(candidate.distance)<<8 | int(f.hash[8+slot%16])
+	return class<<8 | int(candidate.distance)
 }
 
 // finishFetch passes a verified block, or its lack if encoded is nil, to the

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,14 +41,16 @@ type hookedStore struct {
 	fixture *fixture
 }
 
-func (s hookedStore) Get(hash block.Hash, buffer []byte) (block.Encoded, error) {
-	s.fixture.getCount.Add(1)
+func (s hookedStore) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
+	s.fixture.getCount.Add(int64(len(hashes)))
 	if hook := s.fixture.hooks.Load().beforeGet; hook != nil {
-		if err := hook(s.name); err != nil {
-			return nil, err
+		if err := hook(s.name); errors.Is(err, blockstore.ErrNotFound) {
+			hashes = make([]block.Hash, len(hashes)) // No block has the zero hash.
+		} else if err != nil {
+			return err
 		}
 	}
-	return s.Store.Get(hash, buffer)
+	return s.Store.GetMany(hashes, visit)
 }
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {

@@ -8,19 +8,15 @@ import (
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
 const (
-	// The numbers of readers are also the disk queue depths.
 	maxForegroundReaders = 64
-	maxBackgroundReaders = 8
+	maxBackgroundReaders = 2
 	maxQueuedReadTasks   = 8192
-	// hashesPerReadTask is the number of blocks that one reader reads in sequence.
-	hashesPerReadTask = 8
-	// recordHeadroom lets the store read a data block with its record header in place.
-	recordHeadroom = 128
+	// hashesPerReadTask is the number of blocks that the store coalesces and reads at once.
+	hashesPerReadTask = 48
 )
 
 var errReadRefused = errors.New("read queue is full or closed")
@@ -137,23 +133,17 @@ func (j *readJob) finishTask() {
 	}
 }
 
-// readBlocks returns the reply to a get of hashes. The buffer is never nil.
-func readBlocks(store Store, hashes hashList) (*bufferpool.Buffer, error) {
-	reply := bufferpool.Get(len(hashes) / block.HashSize * (block.Size + recordHeadroom))
-	reply.Bytes = reply.Bytes[:0]
-	var absent [lengthSize]byte
-	for hash := range slices.Chunk(hashes, block.HashSize) {
-		reply.Append(absent[:])
-		end := len(reply.Bytes)
-		encoded, err := store.Get(block.Hash(hash), reply.Bytes[end:])
-		if errors.Is(err, blockstore.ErrNotFound) {
-			continue
-		}
-		if err != nil {
-			return reply, err
-		}
-		binary.LittleEndian.PutUint32(reply.Bytes[end-lengthSize:], uint32(len(encoded)))
-		reply.Append(encoded)
+// readBlocks returns the reply to a get of list. The buffer is never nil.
+func readBlocks(store Store, list hashList) (*bufferpool.Buffer, error) {
+	hashes := make([]block.Hash, len(list)/block.HashSize)
+	for index := range hashes {
+		hashes[index] = block.Hash(list[index*block.HashSize:])
 	}
-	return reply, nil
+	reply := bufferpool.Get(len(hashes) * (lengthSize + block.Size + block.EncodingOverhead))
+	reply.Bytes = reply.Bytes[:0]
+	return reply, store.GetMany(hashes, func(encoded block.Encoded) {
+		var length [lengthSize]byte
+		binary.LittleEndian.PutUint32(length[:], uint32(len(encoded)))
+		reply.Append(length[:], encoded)
+	})
 }

@@ -20,8 +20,8 @@ import (
 // Store is the part of a blockstore.Store that a Server uses.
 type Store interface {
 	Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error
-	Get(hash block.Hash, buffer []byte) (block.Encoded, error)
 	RaiseStamps(context.Context, []blockstore.Entry) (missing []block.Hash, err error)
+	GetMany(hashes []block.Hash, visit func(block.Encoded)) error
 	Verify(block.Hash) error
 }
 
