@@ -3,7 +3,10 @@ package csi
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -48,7 +51,26 @@ func (f Filesystem) growToDevice(ctx context.Context, devicePath, mountPath stri
 	if f == xfs {
 		return runProgram(ctx, "xfs_growfs", "-d", mountPath)
 	}
+	// resize2fs queries every mounted loop device, and blocks while the node of any of them is down.
+	if isGrowable, err := canGrowExt4(devicePath); err != nil || !isGrowable {
+		return err
+	}
 	return runProgram(ctx, "resize2fs", devicePath)
+}
+
+// canGrowExt4 reports whether a device is larger than the size in its ext4 superblock.
+func canGrowExt4(devicePath string) (bool, error) {
+	const superblockOffset, blockCountLowOffset, blockCountHighOffset, logBlockSizeOffset = 1024, 0x4, 0x150, 0x18
+	device, err := os.Open(devicePath)
+	if err != nil {
+		return false, err
+	}
+	var superblock [1024]byte
+	_, readErr := device.ReadAt(superblock[:], superblockOffset)
+	readField := func(offset int) uint64 { return uint64(binary.LittleEndian.Uint32(superblock[offset:])) }
+	blockCount, blockSize := readField(blockCountHighOffset)<<32|readField(blockCountLowOffset), uint64(1024)<<readField(logBlockSizeOffset)
+	deviceSize, sizeErr := getDeviceSize(devicePath)
+	return uint64(deviceSize) > blockCount*blockSize, errors.Join(readErr, sizeErr, device.Close())
 }
 
 // runProgram ends the program if the driver dies, so that it cannot race with the driver's successor.

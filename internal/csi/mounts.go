@@ -13,8 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// stagedDeviceName is the file in the staging directory to which a raw block device is bound.
-const stagedDeviceName = "device"
+// getStagedPath returns the mount point in a staging directory. The driver owns it, because only
+// removing a mount point ends the copies of a mount in the private namespaces of containers.
+func getStagedPath(stagingDirectory string) string { return filepath.Join(stagingDirectory, "volume") }
 
 // volumeMount is a mounted file system, or a bind mount of a block device.
 type volumeMount struct {
@@ -58,29 +59,27 @@ func findMount(path string) (*volumeMount, error) {
 	return found, err
 }
 
-// findStagedMount is findMount for a staging directory, with either access type.
-func findStagedMount(stagingPath string) (*volumeMount, error) {
-	if found, err := findMount(stagingPath); found != nil || err != nil {
-		return found, err
-	}
-	return findMount(filepath.Join(stagingPath, stagedDeviceName))
-}
-
 func hasReadOnlyOption(options ...string) bool {
 	return slices.Contains(strings.Split(strings.Join(options, ","), ","), "ro")
 }
 
-// flushCache writes cached data to the device. Unmounting does so only for the last
-// reference, and a mount namespace of some container may hold another.
-func (m *volumeMount) flushCache() error {
-	file, err := os.Open(m.path)
+func (s *nodeService) bindMount(sourcePath, targetPath string, filesystem Filesystem, options ...string) error {
+	if err := createMountPoint(targetPath, filesystem); err != nil {
+		return err
+	}
+	return s.mounter.Mount(sourcePath, targetPath, "", append(options, "bind"))
+}
+
+// removeMount unmounts and removes path, if it exists.
+func (s *nodeService) removeMount(path string) error {
+	mounted, err := findMount(path)
+	if mounted != nil {
+		err = s.mounter.Unmount(mounted.path)
+	}
 	if err != nil {
 		return err
 	}
-	if m.filesystem == rawBlock {
-		return errors.Join(file.Sync(), file.Close())
-	}
-	return errors.Join(unix.Syncfs(int(file.Fd())), file.Close())
+	return ignoreNotExist(os.Remove(path))
 }
 
 // createMountPoint creates a directory, or an empty file for a raw block device.

@@ -79,8 +79,11 @@ func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeEx
 			mounted.devicePath, sizeBytes, request.CapacityRange)
 	}
 	if mounted.filesystem != rawBlock {
-		// volume_path may be a read-only mount.
-		err = mounted.filesystem.growToDevice(ctx, mounted.devicePath, cmp.Or(request.StagingTargetPath, mounted.path))
+		writablePath := mounted.path
+		if mounted.isReadOnly && request.StagingTargetPath != "" {
+			writablePath = getStagedPath(request.StagingTargetPath)
+		}
+		err = mounted.filesystem.growToDevice(ctx, mounted.devicePath, writablePath)
 	}
 	return &spec.NodeExpandVolumeResponse{CapacityBytes: sizeBytes}, err
 }
@@ -90,7 +93,10 @@ func requireMount(volumeID, volumePath string) (*volumeMount, error) {
 	if err := cmp.Or(requireField("volume_id", volumeID), requireField("volume_path", volumePath)); err != nil {
 		return nil, err
 	}
-	mounted, err := findStagedMount(volumePath)
+	mounted, err := findMount(volumePath)
+	if err == nil && mounted == nil {
+		mounted, err = findMount(getStagedPath(volumePath))
+	}
 	if err == nil && mounted == nil {
 		err = status.Errorf(codes.NotFound, "volume %q is not mounted at volume_path %s", volumeID, volumePath)
 	}

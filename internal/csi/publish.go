@@ -3,7 +3,6 @@ package csi
 import (
 	"cmp"
 	"context"
-	"os"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
@@ -24,7 +23,7 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *spec.NodeP
 		return nil, err
 	}
 	defer unlock()
-	staged, err := findStagedMount(request.StagingTargetPath)
+	staged, err := findMount(getStagedPath(request.StagingTargetPath))
 	if err != nil {
 		return nil, err
 	}
@@ -61,13 +60,6 @@ func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePubli
 	return s.bindMount(staged.path, request.TargetPath, staged.filesystem)
 }
 
-func (s *nodeService) bindMount(sourcePath, targetPath string, filesystem Filesystem, options ...string) error {
-	if err := createMountPoint(targetPath, filesystem); err != nil {
-		return err
-	}
-	return s.mounter.Mount(sourcePath, targetPath, "", append(options, "bind"))
-}
-
 func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *spec.NodeUnpublishVolumeRequest) (*spec.NodeUnpublishVolumeResponse, error) {
 	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireAbsolutePath("target_path", request.TargetPath)); err != nil {
 		return nil, err
@@ -77,12 +69,5 @@ func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *spec.NodeU
 		return nil, err
 	}
 	defer unlock()
-	published, err := findMount(request.TargetPath)
-	if published != nil {
-		err = s.mounter.Unmount(published.path)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return &spec.NodeUnpublishVolumeResponse{}, ignoreNotExist(os.Remove(request.TargetPath))
+	return &spec.NodeUnpublishVolumeResponse{}, s.removeMount(request.TargetPath)
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -38,7 +36,7 @@ func (s *nodeService) NodeStageVolume(ctx context.Context, request *spec.NodeSta
 		return &spec.NodeStageVolumeResponse{}, markUncertain(s.stageVolume(ctx, request, filesystem))
 	}
 	// A mount without an attachment is that of a fenced writer.
-	if err := s.unmountStaged(request.StagingTargetPath); err != nil {
+	if err := s.removeMount(getStagedPath(request.StagingTargetPath)); err != nil {
 		return nil, err
 	}
 	if err := s.stageVolume(ctx, request, filesystem); err != nil {
@@ -71,14 +69,15 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	if err != nil {
 		return fmt.Errorf("%w; node %s must run on this machine and share its /dev", err, s.Node)
 	}
-	staged, err := findStagedMount(request.StagingTargetPath)
+	stagedPath := getStagedPath(request.StagingTargetPath)
+	staged, err := findMount(stagedPath)
 	if err != nil {
 		return err
 	}
 	isReadOnly := hasReadOnlyOption(request.VolumeCapability.GetMount().GetMountFlags()...)
 	switch {
 	case staged == nil && filesystem == rawBlock:
-		err = s.bindMount(attachment.GetDevice(), filepath.Join(request.StagingTargetPath, stagedDeviceName), rawBlock)
+		err = s.bindMount(attachment.GetDevice(), stagedPath, rawBlock)
 	case staged == nil:
 		err = s.mountFilesystem(ctx, request, attachment, filesystem)
 	case staged.deviceNumber != deviceNumber || staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:
@@ -88,14 +87,18 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 		return err
 	}
 	// After a clone or a rollback the file system can be smaller than the volume.
-	return filesystem.growToDevice(ctx, attachment.GetDevice(), request.StagingTargetPath)
+	return filesystem.growToDevice(ctx, attachment.GetDevice(), stagedPath)
 }
 
 func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeStageVolumeRequest, attachment *varvev1.Attachment, filesystem Filesystem) error {
 	if err := s.formatIfUnused(ctx, request.VolumeId, attachment, filesystem); err != nil {
 		return err
 	}
-	err := s.mounter.MountSensitive(attachment.GetDevice(), request.StagingTargetPath, string(filesystem),
+	stagedPath := getStagedPath(request.StagingTargetPath)
+	if err := createMountPoint(stagedPath, filesystem); err != nil {
+		return err
+	}
+	err := s.mounter.MountSensitive(attachment.GetDevice(), stagedPath, string(filesystem),
 		slices.Clone(filesystemProfiles[filesystem].mountOptions), request.VolumeCapability.GetMount().GetMountFlags())
 	if err != nil {
 		return fmt.Errorf("cannot mount volume %q as %s, and a volume that has held data is never formatted; "+
@@ -129,25 +132,9 @@ func (s *nodeService) NodeUnstageVolume(ctx context.Context, request *spec.NodeU
 	return &spec.NodeUnstageVolumeResponse{}, s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath)
 }
 
-func (s *nodeService) unstageVolume(ctx context.Context, volumeID, stagingPath string) error {
-	if err := s.unmountStaged(stagingPath); err != nil {
+func (s *nodeService) unstageVolume(ctx context.Context, volumeID, stagingDirectory string) error {
+	if err := s.removeMount(getStagedPath(stagingDirectory)); err != nil {
 		return err
 	}
 	return s.detachVolume(ctx, volumeID)
-}
-
-func (s *nodeService) unmountStaged(stagingPath string) error {
-	staged, err := findStagedMount(stagingPath)
-	if err != nil {
-		return err
-	}
-	if staged != nil {
-		if err := staged.flushCache(); err != nil {
-			s.Logger.Warn("cannot flush before unmounting; the writer may be fenced", "path", staged.path, "error", err)
-		}
-		if err := s.mounter.Unmount(staged.path); err != nil {
-			return err
-		}
-	}
-	return ignoreNotExist(os.Remove(filepath.Join(stagingPath, stagedDeviceName)))
 }

@@ -2,36 +2,42 @@ package volume
 
 import (
 	"context"
+	"errors"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
 )
+
+var errRecordChanged = errors.New("volume record changed after its root was examined")
 
 // BeginFormat reports whether the holder of attachment may create a file system, because
 // the volume never held data, or only that of a format that did not reach FinishFormat.
 func (m *Manager) BeginFormat(ctx context.Context, name string, attachment id.Attachment) (isAllowed bool, err error) {
-	volume, err := m.getVolume(ctx, name)
-	if err != nil {
-		return false, err
+	for err = errRecordChanged; errors.Is(err, errRecordChanged); {
+		err = m.useIndex(ctx, name, func(state pinnedState, index *timeindex.Index) error {
+			isAllowed = state.volume.Formatting || !index.HasHeldData()
+			if err := checkAttachment(state.volume, attachment); err != nil || !isAllowed {
+				return err
+			}
+			_, err := m.config.Catalog.UpdateVolume(ctx, state.volume, func(current *catalog.Volume) error {
+				// A delayed duplicate of this call must not take effect after FinishFormat.
+				if current.Revision != state.volume.Revision {
+					return errRecordChanged
+				}
+				current.Formatting = true
+				return nil
+			})
+			return err
+		})
 	}
-	if err := checkAttachment(volume, attachment); err != nil || volume.Formatting {
-		return err == nil, err
-	}
-	if hasHeldData, err := m.HasHeldData(ctx, name); err != nil || hasHeldData {
-		return false, err
-	}
-	err = m.setFormatting(ctx, name, attachment, true)
-	return err == nil, err
+	return isAllowed && err == nil, err
 }
 
 // FinishFormat makes the content of a volume count as user data.
 func (m *Manager) FinishFormat(ctx context.Context, name string, attachment id.Attachment) error {
-	return m.setFormatting(ctx, name, attachment, false)
-}
-
-func (m *Manager) setFormatting(ctx context.Context, name string, attachment id.Attachment, isFormatting bool) error {
 	_, err := m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
-		volume.Formatting = isFormatting
+		volume.Formatting = false
 		return checkAttachment(*volume, attachment)
 	})
 	return err

@@ -55,6 +55,7 @@ type Config struct {
 // Guest is a running guest. It is killed when the test ends.
 type Guest struct {
 	statusPath string
+	cancel     context.CancelFunc
 	exited     chan struct{}
 	exitError  error
 }
@@ -77,10 +78,11 @@ func Start(t testing.TB, config Config) *Guest {
 		formatShare("shared", config.SharedDirectory, false),
 		config.QEMUArguments,
 	)
-	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+	ctx, cancel := context.WithCancel(t.Context())
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdout = cmp.Or(config.Console, t.Output())
 	command.Stderr, command.SysProcAttr = command.Stdout, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	g := &Guest{statusPath: filepath.Join(controlDirectory, "status"), exited: make(chan struct{})}
+	g := &Guest{statusPath: filepath.Join(controlDirectory, "status"), cancel: cancel, exited: make(chan struct{})}
 	go func() {
 		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
 		defer runtime.UnlockOSThread()
@@ -89,6 +91,12 @@ func Start(t testing.TB, config Config) *Guest {
 	}()
 	t.Cleanup(func() { <-g.exited })
 	return g
+}
+
+// CutPower kills the guest and waits until it has exited.
+func (g *Guest) CutPower() {
+	g.cancel()
+	<-g.exited
 }
 
 // Wait waits until the guest has powered off, and returns an error unless its script succeeded.

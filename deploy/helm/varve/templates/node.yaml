@@ -1,0 +1,76 @@
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {{- include "varve.metadata" (list . "node") | nindent 2 }}
+spec:
+  selector:
+    matchLabels: {{- include "varve.selectorLabels" (list . "node") | nindent 6 }}
+  minReadySeconds: {{ .Values.node.minReadySeconds }}
+  updateStrategy:
+    rollingUpdate: {maxUnavailable: 1}
+  template:
+    metadata:
+      labels: {{- include "varve.selectorLabels" (list . "node") | nindent 8 }}
+      annotations:
+        checksum/credential: {{ sha256sum .Values.credentials.node.content }}
+    spec:
+      {{- include "varve.podSettings" . | nindent 6 }}
+      priorityClassName: system-node-critical
+      automountServiceAccountToken: false
+      hostNetwork: true
+      initContainers:
+        - name: load-modules
+          image: {{ required "set images.varve to the image that you built from the Dockerfile" .Values.images.varve | quote }}
+          command: [sh, -c, "modprobe nbd || modprobe -a fuse loop || test -e /dev/fuse"]
+          securityContext: {privileged: true}
+          volumeMounts:
+            - {name: modules, mountPath: /lib/modules, readOnly: true}
+      containers:
+        - name: node
+          image: {{ quote .Values.images.varve }}
+          args:
+            - node
+            - run
+            - --join=/etc/varve/node.yaml
+            - --data-dir=/var/lib/varve
+            - --name=$(NODE_NAME)
+            - --advertise=[$(NODE_IP)]:{{ .Values.node.port }}
+            - --metrics-address=[$(NODE_IP)]:{{ .Values.node.metricsPort }}
+            - --log-level={{ .Values.logLevel }}
+            {{- if .Values.deviceHolder.enabled }}
+            - --device-holder=/run/varve-devices/holder.sock
+            {{- end }}
+            {{- range $index, $_ := .Values.node.extraDisks }}
+            - --extra-disk=/disks/{{ $index }}
+            {{- end }}
+            {{- range .Values.node.extraArguments }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+            - {name: NODE_IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+          ports:
+            - {name: varve, containerPort: {{ .Values.node.port }}}
+            - {name: metrics, containerPort: {{ .Values.node.metricsPort }}}
+          readinessProbe:
+            httpGet: {path: /readyz, port: metrics}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          securityContext: {privileged: true}
+          resources: {{ toJson .Values.node.resources }}
+          volumeMounts:
+            - {name: credential, mountPath: /etc/varve, readOnly: true}
+            - {name: data, mountPath: /var/lib/varve}
+            - {name: devices, mountPath: /dev}
+            - {name: device-state, mountPath: /run/varve-devices}
+            {{- range $index, $_ := .Values.node.extraDisks }}
+            - {name: disk-{{ $index }}, mountPath: /disks/{{ $index }}}
+            {{- end }}
+      volumes:
+        {{- include "varve.credentialVolume" (list . "node") | nindent 8 }}
+        - {name: data, hostPath: {path: {{ quote .Values.node.dataDirectory }}, type: DirectoryOrCreate}}
+        - {name: devices, hostPath: {path: /dev, type: Directory}}
+        - {name: device-state, hostPath: {path: /run/varve-devices, type: DirectoryOrCreate}}
+        - {name: modules, hostPath: {path: /lib/modules}}
+        {{- range $index, $path := .Values.node.extraDisks }}
+        - {name: disk-{{ $index }}, hostPath: {path: {{ quote $path }}, type: Directory}}
+        {{- end }}

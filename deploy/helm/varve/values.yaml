@@ -1,0 +1,68 @@
+images:
+  # Required: the image that you built from the Dockerfile.
+  varve: ""
+  provisioner: registry.k8s.io/sig-storage/csi-provisioner:v6.4.1
+  resizer: registry.k8s.io/sig-storage/csi-resizer:v2.3.1
+  snapshotter: registry.k8s.io/sig-storage/csi-snapshotter:v8.7.1
+  registrar: registry.k8s.io/sig-storage/csi-node-driver-registrar:v2.18.0
+imagePullSecrets: []
+
+# Required: for each credential, either the content of its file (--set-file) or the name of a Secret.
+credentials:
+  # The join.yaml of `varve cluster init`. The Secret's key is node.yaml.
+  node:
+    content: ""
+    existingSecret: ""
+  # The file of `varve credential issue --role csi`. The Secret's key is csi.yaml.
+  csi:
+    content: ""
+    existingSecret: ""
+
+logLevel: info
+
+# Every selected machine runs a Varve node and the driver's node service. Only those can mount volumes.
+nodeSelector:
+  kubernetes.io/os: linux
+tolerations: []
+kubeletDirectory: /var/lib/kubelet
+
+node:
+  port: 7400
+  metricsPort: 9740
+  # Directories on the machine.
+  dataDirectory: /var/lib/varve
+  extraDisks: []
+  # Further arguments of `varve node run`, such as --capacity=2Ti.
+  extraArguments: []
+  # How long a restarted node has to catch up before a rolling update continues.
+  minReadySeconds: 30
+  resources:
+    requests: {cpu: 250m, memory: 1Gi}
+
+# Keeps loop devices connected while a node restarts. Disable it only if every kernel has the nbd module.
+deviceHolder:
+  enabled: true
+
+driver:
+  takeoverDelay: 5s
+  restartTimeout: 5m
+  # These apply to each container of the driver, its sidecars and the device holder.
+  resources:
+    requests: {cpu: 10m, memory: 40Mi}
+
+controller:
+  replicas: 2
+  hostNetwork: false
+
+# The key is the name of the class.
+storageClasses:
+  varve:
+    fsType: ext4
+    retention: 7d
+    reclaimPolicy: Delete
+    isDefault: false
+    # Without discard, deleted files keep their blocks in the pool.
+    mountOptions: [discard]
+
+# Snapshots need the VolumeSnapshot CRDs and the snapshot controller. They are on if the CRDs are installed.
+snapshotClassName: varve
