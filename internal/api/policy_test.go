@@ -28,11 +28,13 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots "
+	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers "
 	csiMethods      = readOnlyMethods +
-		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot "
+		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot " +
+		"BeginFormat FinishFormat RestoreVolume "
 	operatorMethods = csiMethods +
-		"RestoreVolume UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations "
+		"UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations " +
+		"CheckPeer PrepareMove CommitMove AbortMove "
 )
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {

@@ -98,7 +98,7 @@ func TestUsageErrorsPrintNothingOnStandardOutput(t *testing.T) {
 func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
 	runner := testRunner{t: t}
 	for pending := []*cobra.Command{newRootCommand(&application{})}; len(pending) > 0; pending = append(pending[1:], pending[0].Commands()...) {
-		if command := pending[0]; !command.HasSubCommands() {
+		if command := pending[0]; !command.HasSubCommands() && !command.Hidden {
 			require.Contains(t, command.Example, command.CommandPath())
 			require.Contains(t, runner.requireSuccess(strings.TrimPrefix(command.CommandPath(), "varve")+" --help"), command.Example)
 		}

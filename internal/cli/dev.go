@@ -112,6 +112,9 @@ func (app *application) runDevUp(ctx context.Context, flags devFlags, options de
 	if err := environment.StartAll(startCtx, launcher); err != nil {
 		return err
 	}
+	if err := waitForFirstHealthCheck(startCtx, environment.GetConfigPath()); err != nil {
+		return err
+	}
 	if err := app.printDevStatus(environment); err != nil {
 		return err
 	}

@@ -145,6 +145,9 @@ func (c *Client) invokeOnce(ctx context.Context, method string, request, respons
 	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {
 		return cause
 	}
+	if status.Code(err) == codes.DeadlineExceeded && !selected.response.GetReady() {
+		return status.Errorf(codes.Unavailable, "node %s reached no catalog quorum (see `varve cluster status`)", selected.response.GetNode())
+	}
 	return err
 }
 

@@ -43,6 +43,9 @@ func ReadFile(path string, document any) error {
 	if err := yaml.Unmarshal(content, &header); err != nil {
 		return err
 	}
+	if header.FormatVersion == 0 {
+		return errors.New("format_version is missing")
+	}
 	if header.FormatVersion != FormatVersion {
 		return fmt.Errorf("format_version is %d, but this release reads only version %d", header.FormatVersion, FormatVersion)
 	}

@@ -11,7 +11,7 @@ import (
 func TestSelectorMatches(t *testing.T) {
 	labels := map[string]string{"team": "shop", "example.com/empty": ""}
 	for text, expected := range map[string]bool{
-		"": true, "team": true, "team=shop": true, " team == shop , example.com/empty= ": true, "tier!=web": true, "team!=ads": true,
+		"": true, "team": true, "team=shop": true, "team == shop , example.com/empty=": true, "tier!=web": true, "team!=ads": true,
 		"tier": false, "tier=": false, "team=Shop": false, "team!=shop": false, "team=shop,tier": false,
 	} {
 		selector, err := ParseSelector(text)

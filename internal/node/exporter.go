@@ -146,12 +146,6 @@ func (e *exporter) removeExport(attachment id.Attachment) {
 	removed.serving.Wait()
 }
 
-func (e *exporter) countExports() int {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return len(e.exports)
-}
-
 // Close ends all exports, suspends the devices and removes the directory. It is idempotent.
 func (e *exporter) Close() error {
 	e.devices.Close()

@@ -28,7 +28,7 @@ type report struct {
 	IsStarted                    bool
 	CapacityBytes, FileBytes     uint64
 	GarbageBytes, AvailableBytes uint64
-	ExportCount, ConnectionCount int
+	WriterCount, ConnectionCount int
 	CPUSeconds                   float64
 	ResidentBytes                int
 	CredentialSerial             string
@@ -57,7 +57,7 @@ func (p *process) buildReport() report {
 	identity := p.credential.Load().identity
 	result := report{
 		Version: version.Get(), IsStarted: p.isStarted.Load(),
-		ExportCount: p.exporter.countExports(), ConnectionCount: p.endpoint.CountConnections(),
+		WriterCount: p.volumes.CountWriters(), ConnectionCount: p.endpoint.CountConnections(),
 		CredentialSerial: identity.Serial, CredentialExpiry: clock.FromTime(identity.NotAfter),
 	}
 	if identity.ExpiresSoon(time.Now()) {

@@ -107,7 +107,7 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	status.Nodes = append(status.Nodes, &varvev1.NodeStatus{
 		Name: string(node.Name), State: state, Address: node.Address, Zone: node.Zone, Voter: node.Voter,
 		Version: report.Version, CapacityBytes: report.CapacityBytes, PhysicalBytes: report.FileBytes,
-		AttachedVolumeCount: uint64(report.ExportCount), ConnectionCount: uint64(report.ConnectionCount),
+		AttachedVolumeCount: uint64(report.WriterCount), ConnectionCount: uint64(report.ConnectionCount),
 		CpuSeconds: report.CPUSeconds, ResidentBytes: uint64(report.ResidentBytes),
 		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry),
 	})
@@ -117,7 +117,7 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 		// Membership has not noticed yet, so the health of the logs is out of date.
 		addFinding(&status.Problems, "node %s is %s", node.Name, state)
 	case state == stateDown:
-		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s`", node.Name, node.Name)
+		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s --destroyed` if its disk is gone", node.Name, node.Name)
 	}
 	for _, problem := range report.Problems {
 		addFinding(&status.Problems, "node %s: %s", node.Name, problem)
