@@ -13,12 +13,12 @@ import (
 func newDeviceCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "device", Short: "Keep or remove the block devices of a node on this machine"}
 	command.AddCommand(newDeviceHoldCommand(), newDeviceRemoveCommand(app), &cobra.Command{
-		Use:    "control",
+		Use:    "control REQUEST",
 		Short:  "Configure one block device for the parent node process",
 		Hidden: true,
-		Args:   cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return kernel.RunControl(command.InOrStdin(), app.stdout)
+		Args:   cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return kernel.RunControl(command.Context(), arguments[0], app.stdout)
 		},
 	})
 	return command

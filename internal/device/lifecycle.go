@@ -1,12 +1,9 @@
 package device
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
@@ -107,31 +104,11 @@ func (s *Set) removeDevice(e *entry) error {
 	if !e.hasDevice() {
 		return nil
 	}
-	device := e.device
 	e.stopSession()
-	s.connections.Remove(device.GetName())
-	if err := device.Remove(s.ctx); err != nil {
+	s.connections.Remove(e.device.GetName())
+	if err := e.device.Remove(s.ctx); err != nil {
 		return err
 	}
 	e.device = kernel.Device{}
-	if device.Driver == kernel.DriverNBD {
-		return nil
-	}
-	if err := device.DeleteLoopNode(); !errors.Is(err, syscall.EBUSY) {
-		return err
-	}
-	// The device is still open. If this process exits first, an unbound loop device remains.
-	go func() { _ = retry.UntilSuccess(s.ctx, device.DeleteLoopNode) }()
-	return nil
-}
-
-// startHolder starts a process that no signal to this one's process group or terminal reaches.
-func startHolder(socketPath string) error {
-	command := kernel.NewSelfCommand(context.Background(), "device", "hold", "--socket", socketPath, "--exit-when-empty")
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := command.Start(); err != nil {
-		return err
-	}
-	go func() { _ = command.Wait() }() // The holder.Store notices an exit through its socket.
 	return nil
 }

@@ -202,7 +202,9 @@ func (s *Set) getHolderConfig() holder.Config {
 	config := holder.Config{SocketPath: s.config.HolderSocket, Logger: s.config.Logger}
 	if config.SocketPath == "" {
 		config.SocketPath = filepath.Join(stateDirectory, s.ownerID+".sock")
-		config.StartHolder = func() error { return startHolder(config.SocketPath) }
+		config.StartHolder = func() error {
+			return kernel.StartDetached("device", "hold", "--socket", config.SocketPath, "--exit-when-empty")
+		}
 	}
 	return config
 }

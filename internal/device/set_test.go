@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 	case os.Args[2] == "hold":
 		err = holder.Run(context.Background(), os.Args[4], true)
 	default:
-		err = kernel.RunControl(os.Stdin, os.Stdout)
+		err = kernel.RunControl(context.Background(), os.Args[3], os.Stdout)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

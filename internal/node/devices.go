@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/device"
+	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/volume"
@@ -51,6 +52,9 @@ func getDeviceOwner(issuer string, name id.Node) string {
 }
 
 func (p *process) newDeviceSet(metrics *nbd.Metrics) *device.Set {
+	if err := kernel.DeclareIOFlusher(); err != nil {
+		p.logger.Debug("memory reclaim in this process may wait for its own block devices", "error", err)
+	}
 	return device.NewSet(device.Config{
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Logger: p.logger,

@@ -3,6 +3,8 @@ package devices
 import (
 	"cmp"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,7 +74,10 @@ func BenchmarkDevicePath(b *testing.B) {
 
 func runFio(b *testing.B, target []string, options string) {
 	common := strings.Fields("--name=job --size=512M --refill_buffers --randrepeat=0 --unified_rw_reporting=mixed --lat_percentiles=1 --output-format=json")
-	output := harness.RunProgram(b, "fio", slices.Concat(common, target, strings.Fields(options))...)
+	reportPath := filepath.Join(b.TempDir(), "report.json")
+	harness.RunProgram(b, "fio", slices.Concat(common, target, strings.Fields(options), []string{"--output", reportPath})...)
+	output, err := os.ReadFile(reportPath)
+	require.NoError(b, err)
 	var report struct {
 		Jobs []struct {
 			Mixed struct {
@@ -81,7 +86,7 @@ func runFio(b *testing.B, target []string, options string) {
 			}
 		}
 	}
-	require.NoError(b, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &report)) // The nbd engine prints a line first.
+	require.NoError(b, json.Unmarshal(output, &report))
 	result := report.Jobs[0].Mixed
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(result.IOPS, "requests/s")

@@ -65,6 +65,8 @@ func TestPostgresKeepsEveryCommitAfterLossOfTwoNodes(t *testing.T) {
 	cluster.KillNodes(t, "a-0", "a-1")
 
 	f := mountDevice(t, attachDevice(t, cluster, "data", "a-2", "--force"), "rw")
+	// The old server is still blocked in I/O. On another machine, its PID would not exist.
+	require.NoError(t, os.Remove(filepath.Join(f.directory, "data", "postmaster.pid")))
 	successor := newPostgres(t).startServer(f.directory)
 	// pgbench completes its log only when the old server's I/O has failed.
 	cluster.Run(t, "device", "remove", "--data-dir", cluster.GetNode(t, "a-0").DataDirectory)

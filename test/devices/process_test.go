@@ -2,9 +2,10 @@ package devices
 
 import (
 	"cmp"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -22,8 +23,9 @@ type process struct {
 
 // startProcess starts a command whose context ends with the test. A failed test logs its output.
 func startProcess(t testing.TB, command *exec.Cmd) process {
-	var output strings.Builder
-	command.Stdout, command.Stderr = &output, &output
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = cmp.Or(command.SysProcAttr, new(syscall.SysProcAttr))
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	p, started := process{command: command, exited: make(chan struct{})}, make(chan error)
@@ -34,11 +36,16 @@ func startProcess(t testing.TB, command *exec.Cmd) process {
 		started <- command.Start()
 		_ = command.Wait() // The tests end these programs with signals and faults.
 	}()
-	require.NoError(t, <-started)
+	require.NoError(t, cmp.Or(<-started, output.Close()))
 	t.Cleanup(func() {
-		if p.waitForExit(t); t.Failed() {
-			t.Logf("output of %s:\n%s", command, &output)
+		if !t.Failed() {
+			p.waitForExit(t)
+			return
 		}
+		// The process may be blocked on a device until the cluster is removed.
+		content, err := os.ReadFile(output.Name())
+		require.NoError(t, err)
+		t.Logf("output of %s:\n%s", command, content)
 	})
 	return p
 }

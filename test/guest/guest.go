@@ -69,7 +69,7 @@ func Start(t testing.TB, config Config) *Guest {
 		qemu, "-accel", "tcg", "-smp", strconv.Itoa(min(runtime.NumCPU(), 4)), "-m", strconv.Itoa(cmp.Or(config.MemoryMiB, 3072)),
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(image, "vmlinuz"), "-initrd", filepath.Join(image, "initramfs"),
-		"-append", "console=ttyS0 quiet panic=-1 no_timer_check",
+		"-append", "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1",
 	},
 		formatShare("usr", "/usr", true),
 		formatShare("alternatives", "/etc/alternatives", true),

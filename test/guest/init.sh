@@ -37,6 +37,8 @@ ln -s /proc/self/fd dev/fd
 cp /bin/busybox usr/bin/busybox
 hostname guest
 ip link set lo up
+# The kernel booted on one CPU, because parallel emulation can crash it while it patches its own code.
+for cpu in sys/devices/system/cpu/cpu*/online; do [ ! -e "$cpu" ] || echo 1 >"$cpu"; done
 
 export HOME=/root PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin
 exec /bin/busybox switch_root /guest /bin/sh -c \

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,6 +25,8 @@ const (
 	operationResize    operation = "resize"
 	operationFindUser  operation = "inspect"
 	operationRemove    operation = "remove"
+	// operationDeleteWhenClosed is for a removed loop device. The kernel does the same for an NBD device.
+	operationDeleteWhenClosed operation = "delete-when-closed"
 )
 
 // controlRequest is the input of the child process, which is always the same binary as its parent.
@@ -34,6 +35,11 @@ type controlRequest struct {
 	Operation operation
 	SizeBytes uint64
 	ReadOnly  bool
+}
+
+func (r controlRequest) formatArguments() []string {
+	encoded, _ := json.Marshal(r) // Strings, integers and booleans cannot fail.
+	return []string{"device", "control", string(encoded)}
 }
 
 // Create makes the device. source is a connected socket for DriverNBD, and for DriverLoop
@@ -64,14 +70,30 @@ func (d Device) FindUser(ctx context.Context) (string, error) {
 }
 
 // Remove disconnects the device, if it exists. Its name stays taken while it is open.
-// The FUSE connection of a loop device must have been closed, and DeleteLoopNode follows.
+// The FUSE connection of a loop device must have been closed.
 func (d Device) Remove(ctx context.Context) error {
-	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationRemove})
-	return err
+	if _, err := runChild(ctx, controlRequest{Device: d, Operation: operationRemove}); err != nil || d.Driver == DriverNBD {
+		return err
+	}
+	if err := d.deleteLoopNode(); !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	return StartDetached(controlRequest{Device: d, Operation: operationDeleteWhenClosed}.formatArguments()...)
 }
 
-// NewSelfCommand returns a command that runs the binary of this process, even after an upgrade replaced its file.
-func NewSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+// StartDetached starts the binary of this process in a new session, where it outlives this process.
+func StartDetached(arguments ...string) error {
+	command := newSelfCommand(context.Background(), arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	go func() { _ = command.Wait() }() // This only reaps the process.
+	return nil
+}
+
+// newSelfCommand returns a command that runs the binary of this process, even after an upgrade replaced its file.
+func newSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "/proc/self/exe", arguments...)
 	command.Args[0], command.Dir = os.Args[0], "/"
 	return command
@@ -79,13 +101,9 @@ func NewSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 
 // runChild does not wait for the child after ctx ends, because the child may wait for the next server.
 func runChild(ctx context.Context, request controlRequest, files ...*os.File) (string, error) {
-	input, err := json.Marshal(request)
-	if err != nil {
-		return "", err
-	}
 	var stdout, stderr strings.Builder
-	command := NewSelfCommand(ctx, "device", "control")
-	command.Stdin, command.Stdout, command.Stderr, command.ExtraFiles = bytes.NewReader(input), &stdout, &stderr, files
+	command := newSelfCommand(ctx, request.formatArguments()...)
+	command.Stdout, command.Stderr, command.ExtraFiles = &stdout, &stderr, files
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started, exited := make(chan error), make(chan error, 1)
 	go func() {
@@ -94,7 +112,8 @@ func runChild(ctx context.Context, request controlRequest, files ...*os.File) (s
 		started <- command.Start()
 		exited <- command.Wait()
 	}()
-	if err = <-started; err == nil {
+	err := <-started
+	if err == nil {
 		select {
 		case err = <-exited:
 		case <-ctx.Done():
@@ -110,14 +129,16 @@ func runChild(ctx context.Context, request controlRequest, files ...*os.File) (s
 	return "", fmt.Errorf("%s %s: %w", request.Operation, request.GetPath(), err)
 }
 
-// RunControl is the child process. The binary must call it for the arguments "device control".
-func RunControl(stdin io.Reader, stdout io.Writer) error {
+// RunControl is the child process. The binary must call it for the arguments "device control REQUEST".
+func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) error {
 	var request controlRequest
-	if err := json.NewDecoder(stdin).Decode(&request); err != nil {
+	if err := json.Unmarshal([]byte(encodedRequest), &request); err != nil {
 		return fmt.Errorf("decode the request: %w", err)
 	}
 	isMissing := request.Operation != operationCreate && !request.Exists()
 	switch {
+	case request.Operation == operationDeleteWhenClosed:
+		return request.deleteLoopNodeWhenClosed(ctx)
 	case isMissing && (request.Operation == operationRemove || request.Operation == operationFindUser):
 		return nil
 	case isMissing:

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,16 +9,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const loopControlPath = "/dev/loop-control"
 
-// DeleteLoopNode deletes the name of a removed loop device. It fails with EBUSY while the device is open.
-func (d Device) DeleteLoopNode() error {
+// deleteLoopNode deletes the name of a removed loop device. It fails with EBUSY while the device is open.
+func (d Device) deleteLoopNode() error {
 	if err := d.callLoopControl(unix.LOOP_CTL_REMOVE); !errors.Is(err, unix.ENODEV) {
 		return err
 	}
 	return nil
+}
+
+func (d Device) deleteLoopNodeWhenClosed(ctx context.Context) error {
+	return retry.UntilSuccess(ctx, func() error {
+		if label := d.readLabel(); label != "" && label != d.Label { // Another program has bound the device.
+			return nil
+		}
+		return d.deleteLoopNode()
+	})
 }
 
 func (d Device) callLoopControl(command uint) error {
