@@ -42,5 +42,7 @@ attached, took 10.4 s on six nodes, 4 s of it for the check pass.
 
 ## Limit
 
-Only attach, detach, restore and delete carry a precondition. If a node is paused in the middle of another change, such as a label, a hold,
-a snapshot deletion or a purge, it can apply that change on resuming, before it reads the cancellation from its socket.
+At first only attach, detach, restore and delete were protected. A node that was paused in the middle of a snapshot deletion or a purge
+could apply it on resuming, to a newer object of the same name. Preconditions for each of ten methods would have repeated the mechanism ten times,
+so the rejected request IDs came back in a cheaper form: only a *repeated* attempt writes a record, and every transaction of an earlier attempt
+compares it. Failovers of these rare commands are few enough that the records need no expiry.

@@ -27,7 +27,7 @@ var errorCodes = []struct {
 	{codes.NotFound, []error{volume.ErrNotFound, volume.ErrDeleted, catalog.ErrNotFound, registry.ErrUnknownMove}},
 	{codes.AlreadyExists, []error{volume.ErrExists, catalog.ErrExists}},
 	{codes.OutOfRange, []error{volume.ErrTimeOutOfRange}},
-	{codes.Aborted, []error{volume.ErrPreconditionFailed}},
+	{codes.Aborted, []error{volume.ErrPreconditionFailed, catalog.ErrSuperseded}},
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,

@@ -16,6 +16,9 @@ type methodRule struct {
 	isAudited bool
 	// worksWhileStarting admits requests before the node has reached the catalog.
 	worksWhileStarting bool
+	// ordersAttempts refuses a delayed attempt of a request that its client has repeated. It
+	// is for the methods that have no precondition and could undo a later change.
+	ordersAttempts bool
 }
 
 var (
@@ -45,19 +48,19 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_CloneVolume_FullMethodName:    {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_ResizeVolume_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_DeleteVolume_FullMethodName:   {roles: provisioners, isAudited: true},
-	varvev1.VolumeService_UpdateLabels_FullMethodName:   {roles: provisioners, isAudited: true},
+	varvev1.VolumeService_UpdateLabels_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_BeginFormat_FullMethodName:    {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_FinishFormat_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_RestoreVolume_FullMethodName:  {roles: provisioners, isAudited: true},
-	varvev1.VolumeService_UndeleteVolume_FullMethodName: {roles: operators, isAudited: true},
-	varvev1.VolumeService_SetRetention_FullMethodName:   {roles: operators, isAudited: true},
-	varvev1.VolumeService_SetHold_FullMethodName:        {roles: operators, isAudited: true},
-	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true},
-	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true},
+	varvev1.VolumeService_UndeleteVolume_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_SetRetention_FullMethodName:   {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_SetHold_FullMethodName:        {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.SnapshotService_ListSnapshots_FullMethodName:  {roles: observers},
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
-	varvev1.SnapshotService_DeleteSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
+	varvev1.SnapshotService_DeleteSnapshot_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
 
 	varvev1.MoveService_ListMoves_FullMethodName:   {roles: observers},
 	varvev1.MoveService_ListPeers_FullMethodName:   {roles: observers},
@@ -65,11 +68,11 @@ var policy = map[string]methodRule{
 	varvev1.MoveService_PrepareMove_FullMethodName: {roles: operators, isAudited: true},
 	varvev1.MoveService_CommitMove_FullMethodName:  {roles: operators, isAudited: true},
 	varvev1.MoveService_AbortMove_FullMethodName:   {roles: operators, isAudited: true},
-	varvev1.MoveService_SetPeer_FullMethodName:     {roles: administrators, isAudited: true},
-	varvev1.MoveService_RemovePeer_FullMethodName:  {roles: administrators, isAudited: true},
+	varvev1.MoveService_SetPeer_FullMethodName:     {roles: administrators, isAudited: true, ordersAttempts: true},
+	varvev1.MoveService_RemovePeer_FullMethodName:  {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
-	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true},
+	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.BlockService_GetBlock_FullMethodName: {roles: administrators, isAudited: true},
 

@@ -107,8 +107,11 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-	err = s.serveRequest(ctx, info.FullMethod, request, func() (err error) {
-		response, err = handler(ctx, request)
+	err = s.serveRequest(ctx, info.FullMethod, request, func() error {
+		attemptCtx, err := s.startAttempt(ctx, info.FullMethod)
+		if err == nil {
+			response, err = handler(attemptCtx, request)
+		}
 		return err
 	})
 	return response, err

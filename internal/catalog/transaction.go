@@ -35,6 +35,7 @@ type Transaction struct {
 // A commit whose reply was lost is recognized by the nonce in its values. If other
 // transactions have overwritten all of them, steps run again on the newer records.
 func (c *Catalog) Transact(ctx context.Context, steps ...Option) (id.Revision, error) {
+	steps = prependAttemptCheck(ctx, steps)
 	tx := &Transaction{ctx: ctx, catalog: c, known: map[string]Entry{}}
 	_, _ = rand.Read(tx.nonce[:]) // crypto/rand.Read never returns an error.
 	for {

@@ -3,12 +3,13 @@
 // Invariants:
 //   - A request goes only to a node that has recently answered a ping, and it
 //     moves to another node when that one stops answering.
-//   - A request that fences a writer carries a precondition, so a copy that a
-//     paused node executes later changes nothing.
+//   - A request that fences a writer carries a precondition, and every request its
+//     attempt number, so a copy that a paused node executes later undoes nothing.
 package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -103,8 +105,9 @@ func (c *Client) Close() error {
 // Invoke implements grpc.ClientConnInterface.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var lastFailure error
-	for {
-		err := c.invokeOnce(ctx, method, request, response, options)
+	for requestID, attempt := rand.Text(), 0; ; attempt++ {
+		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", requestID, attempt))
+		err := c.invokeOnce(attemptCtx, method, request, response, options)
 		switch status.Code(err) {
 		case codes.Unavailable:
 			lastFailure = err

@@ -1,0 +1,6 @@
+package varvev1
+
+// AttemptKey is the gRPC metadata key with which a client identifies the attempts of one
+// request. Its value is "ID/NUMBER": a random ID of 16 to 64 letters and digits that all
+// attempts share, and a decimal number that counts them from 0.
+const AttemptKey = "varve-attempt"
