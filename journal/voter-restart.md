@@ -43,3 +43,16 @@ SIGKILL of all voters to the next commit: mean 0.41 s and maximum 0.65 s over tw
 
 The price of the rule is availability: if two voters are down and a third restarts, the catalog waits until both
 have returned or are declared destroyed.
+
+## Review against Raft's rules
+
+By reading, not by a model.
+
+- **A forgotten term.** If the voter accepted entries in a later term, two of the other four have that term, so the old leader
+  cannot commit the barrier.
+- **Delayed replies** of the previous process cover only entries before the barrier, and the copy has those.
+- **Surveys are not atomic.** The starter with the least complete log has counted every more complete one, as running or as
+  ahead of it. So three members never run without the most complete log.
+- **Open: a reused term.** Two reverted disks can forget a term that committed nothing, and a cold start can use it again. That matters only
+  if the *newer* image of one of them returns in a second cold start, with more entries in that term than the group has written since.
+- **Open: availability.** If one of the three most complete voters cannot start etcd, a cold start waits until its disk is repaired or emptied.

@@ -54,6 +54,7 @@ func (s *Store) retireActiveFileLocked() {
 func (s *Store) runAllocator() {
 	lastLow := time.Now()
 	for {
+		s.restoreHistory()
 		var timeout <-chan time.Time
 		empty, spareCount := s.takeEmptyFile()
 		if spareCount <= maxIdleSpareFiles {
@@ -98,7 +99,7 @@ func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
 }
 
 func (s *Store) recycleFile(file *logFile) {
-	if file.size < MinFileSize { // The file was found truncated.
+	if file.isTruncated() {
 		s.deleteFile(file)
 		return
 	}

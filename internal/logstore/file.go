@@ -11,6 +11,8 @@ import (
 const (
 	fileSuffix      = ".log"
 	temporarySuffix = ".tmp"
+	// unreadableSuffix marks a file whose loss the boot history already reflects.
+	unreadableSuffix = ".unreadable"
 )
 
 // logFile is one pre-written file. It cycles through the states spare, active and retired.
@@ -28,6 +30,8 @@ type logFile struct {
 	liveBytes   int64
 	readerCount int
 }
+
+func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }
 
 // resetHeader durably gives the file a new salt, which invalidates all its entries.
 func (f *logFile) resetHeader() error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
@@ -36,20 +37,12 @@ func (h bootHistory) getIntegrity(memberBoot id.Boot) Integrity {
 // readHistory returns an empty history if the file is missing or corrupt.
 func (s *Store) readHistory() (bootHistory, error) {
 	path := s.config.FS.PathJoin(s.config.Directory, historyFileName)
-	file, err := s.config.FS.Open(path)
+	content, err := s.readHistoryContent(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	encoded, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
-		return nil, err
-	}
-	content, err := decodeEnvelope(historyMagic, encoded)
-	if errors.Is(err, ErrCorrupt) {
-		s.config.Logger.Error("log boot history is corrupt; earlier segments count as lost on this node", "file", path)
+	if errors.Is(err, ErrCorrupt) || isMediaError(err) {
+		s.config.Logger.Error("log boot history is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
 		return nil, nil
 	}
 	if err != nil {
@@ -60,6 +53,76 @@ func (s *Store) readHistory() (bootHistory, error) {
 		history = append(history, id.Boot(byteOrder.Uint64(content)))
 	}
 	return history, nil
+}
+
+func (s *Store) readHistoryContent(path string) ([]byte, error) {
+	file, err := s.config.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	return decodeEnvelope(historyMagic, encoded)
+}
+
+// recordBoot stores previous followed by this boot. On a full disk, it deletes files without entries to make room.
+func (s *Store) recordBoot(previous bootHistory) error {
+	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
+	// A corrupt file may have no entries, and the old history must not outlast that evidence.
+	if len(previous) == 0 {
+		if err := s.removeHistory(); err != nil {
+			return err
+		}
+	}
+	for {
+		err := s.writeHistory(s.history)
+		if !errors.Is(err, unix.ENOSPC) {
+			return err
+		}
+		empty, _ := s.takeEmptyFile()
+		if empty == nil {
+			return err
+		}
+		s.deleteFile(empty)
+	}
+}
+
+// eraseHistory makes the next start report a loss. The corrupt file may be recycled before that start.
+func (s *Store) eraseHistory() error {
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	s.isHistoryErased = true
+	return s.removeHistory()
+}
+
+// restoreHistory reverts eraseHistory once all damaged segments are dropped.
+func (s *Store) restoreHistory() {
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	if s.isHistoryErased && !s.hasDamagedSegment() {
+		s.isHistoryErased = s.writeHistory(s.history) != nil // The next call repeats a failed write.
+	}
+}
+
+func (s *Store) hasDamagedSegment() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, stored := range s.segments {
+		if stored.isDamaged {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) removeHistory() error {
+	fileSystem := s.config.FS
+	if err := fileSystem.Remove(fileSystem.PathJoin(s.config.Directory, historyFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return fileio.SyncDirectory(fileSystem, s.config.Directory)
 }
 
 func (s *Store) writeHistory(history bootHistory) error {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
@@ -26,6 +28,7 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	slices.Sort(names)
+	var unreadablePaths []string
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
 		if strings.HasSuffix(name, temporarySuffix) {
@@ -33,21 +36,40 @@ func (s *Store) loadDirectory() error {
 				return err
 			}
 		}
-		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+		digits, hasSuffix := strings.CutSuffix(strings.TrimSuffix(name, unreadableSuffix), fileSuffix)
 		number, err := strconv.ParseUint(digits, 10, 64)
 		if !hasSuffix || err != nil {
 			continue
 		}
 		s.lastFileNumber = max(s.lastFileNumber, number)
-		if err := s.loadFile(path); errors.Is(err, ErrCorrupt) {
+		switch err := s.loadFile(path); {
+		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
 			history = nil
-		} else if err != nil {
+		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
+			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
+		case isMediaError(err):
+			s.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node", "file", path, "error", err)
+			history, unreadablePaths = nil, append(unreadablePaths, path)
+		case err != nil:
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	s.history = slices.Concat(history, bootHistory{s.config.Boot})
-	return s.writeHistory(s.history)
+	if err := s.recordBoot(history); err != nil {
+		return err
+	}
+	for _, path := range unreadablePaths {
+		if err := fileSystem.Rename(path, path+unreadableSuffix); err != nil {
+			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
+		}
+	}
+	return nil
+}
+
+// isMediaError reports a failure of the device or of the file system's own checks. Other
+// errors, such as a missing permission, say nothing about the stored data.
+func isMediaError(err error) bool {
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
 func (s *Store) lockDirectory() (err error) {
@@ -69,35 +91,43 @@ func (s *Store) loadFile(path string) error {
 		return err
 	}
 	file := &logFile{path: path, handle: handle}
-	s.retiredFiles = append(s.retiredFiles, file)
-	info, err := handle.Stat()
+	content, err := file.readContent()
 	if err != nil {
-		return err
+		return errors.Join(err, handle.Close())
 	}
-	file.size = info.Size()
+	s.retiredFiles = append(s.retiredFiles, file)
 	s.fileBytes += file.size
-	// A killed process can leave unsynced entries, which a recovery would count as copies.
-	if err := handle.SyncData(); err != nil {
+	if file.salt, err = decodeFileHeader(content); err != nil {
 		return err
 	}
-
-	content := fileio.AllocateAligned(alignUp(int(file.size)))
-	count, err := handle.ReadAt(content, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	if file.salt, err = decodeFileHeader(content[:count]); err != nil {
-		return err
-	}
-	isCorrupt := scanEntries(content[:count], file.salt, func(offset int, stored entry) {
+	isCorrupt := scanEntries(content, file.salt, func(offset int, stored entry) {
 		if stored.batch.Count > 0 {
 			target := s.ensureSegmentLocked(stored.volume, stored.segment)
 			target.isUsed = true
 			s.insertLocationLocked(target, newLocation(stored.batch, file, offset))
 		}
 	})
-	if isCorrupt || file.size%MinFileSize != 0 {
+	if isCorrupt || file.isTruncated() {
 		return ErrCorrupt
 	}
 	return nil
+}
+
+// readContent sets f.size and returns the synced content of the file.
+func (f *logFile) readContent() ([]byte, error) {
+	info, err := f.handle.Stat()
+	if err != nil {
+		return nil, err
+	}
+	f.size = info.Size()
+	// A killed process can leave unsynced entries, which a recovery would count as copies.
+	if err := f.handle.SyncData(); err != nil {
+		return nil, err
+	}
+	content := fileio.AllocateAligned(alignUp(int(f.size)))
+	count, err := f.handle.ReadAt(content, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return content[:count], nil
 }

@@ -98,9 +98,7 @@ func (s *Store) discardCorruptEntry(source *segment, corrupt location) {
 		source.locations = slices.Delete(source.locations, index, index+1)
 	}
 	s.mutex.Unlock()
-	err := ErrCorrupt
-	// The file may be recycled before the next start could find the corruption again.
-	s.eraseHistory.Do(func() { err = errors.Join(err, s.writeHistory(nil)) })
+	err := errors.Join(ErrCorrupt, s.eraseHistory())
 	s.config.Logger.Error("discarded a log entry", "file", corrupt.file.path, "offset", corrupt.offset, "error", err)
 }
 

@@ -162,6 +162,9 @@ func (s *Store) DropSegment(info SegmentInfo) {
 	if target := s.segments[info.ID]; target != nil && (info.IsUsed || !target.isUsed) {
 		s.trimSegmentLocked(target, math.MaxUint64)
 		delete(s.segments, info.ID)
+		if target.isDamaged {
+			sendSignal(s.wakeAllocator)
+		}
 	}
 }
 

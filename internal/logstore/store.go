@@ -72,7 +72,9 @@ type Store struct {
 	wakeAllocator chan struct{}
 	wakeRelocator chan struct{}
 	history       bootHistory
-	eraseHistory  sync.Once
+	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
+	historyMutex    sync.Mutex
+	isHistoryErased bool
 	// lastFileNumber belongs to the allocator goroutine.
 	lastFileNumber uint64
 

@@ -97,6 +97,7 @@ func (s *server) serveDatabase(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	defer s.escalatePanic() // Snapshot commits the database.
 	snapshot := s.etcd.Backend().Snapshot()
 	defer func() { _ = snapshot.Close() }()
 	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -119,6 +120,23 @@ func convertPanic(err *error) {
 	if recovered := recover(); recovered != nil {
 		*err = fmt.Errorf("panic: %v", recovered)
 	}
+}
+
+// escalatePanic must be deferred by an HTTP handler that writes to disk. net/http would recover
+// the panic of a failed write, which leaves etcd's locks held: a leader would then keep
+// sending heartbeats and never apply another entry. See journal/storage-errors.md.
+func (s *server) escalatePanic() {
+	recovered := recover()
+	if recovered == nil {
+		return
+	}
+	select {
+	case <-s.etcd.StoppingNotify(): // A closed database panics too.
+	default:
+		message := fmt.Sprintf("catalog member failed: %v\n%s", recovered, debug.Stack())
+		go func() { panic(message) }()
+	}
+	panic(http.ErrAbortHandler)
 }
 
 // cancelAtLeaderChange makes clients retry at once. A proposal that was forwarded to a

@@ -1,0 +1,36 @@
+# I/O errors, corruption and accepted loss
+
+## A failed write of the catalog stops the node
+
+etcd reports a failed write by a panic on its own goroutines, with locks held. Stopping only the member would leak those goroutines and
+their files. So the process exits, which the cluster tolerates, and its service manager restarts it. The new process copies the leader's
+database, or serves its blocks without a member while that copy fails.
+
+One path did not exit. The handler that sends the database to a restarting voter commits it first, and `net/http` recovers panics. By
+etcd's source, the transaction lock then stays held, so the leader would send heartbeats and apply nothing. That panic now ends the process.
+
+## A log file does not
+
+An unreadable file counts as one loss and is renamed, not deleted: the error may be transient, and it may hold a last copy. Errors that
+say nothing about the data, such as `ENOMEM`, still stop the start. A full disk did so too, at the write of the boot history; the store
+now deletes a file without entries to make room.
+
+## Corruption counted for too long
+
+A corrupt entry cannot be attributed at a start, so it counts against all earlier segments. Recovery still uses that member's other
+records, and fails only at three such members, when the last acknowledged record can really be gone. But two faults outlived their
+repair, so that three of them, months apart, and one power loss gave an error with no record missing:
+
+- A flipped bit that a read found erased the boot history for the life of the process. It returns once the damaged segments are dropped.
+- A truncated file of more than 1 MiB was recycled at its wrong size, and counted as corrupt at every start. It is deleted.
+
+## Accepting a loss
+
+`volume salvage` keeps the longest prefix of whole requests that the remaining members have. A flag on `restore` was rejected, because
+the CSI role may restore and must not be able to discard writes.
+
+## Suspicions that were wrong
+
+- A lease from a replaced segment outliving a takeover: the writer ignores grants after the switch, and the wait starts after the seals.
+- A member that dropped an unused segment proving a false absence: it acknowledged nothing, and refuses appends from then on.
+- A failed commit looking like corruption: the file is retired, so the torn group is its last.
