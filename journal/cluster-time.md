@@ -15,3 +15,7 @@ is the interval's width, so the width must stay below one append (a round trip p
   rejected on arithmetic: if it was the median, its growing bound would add about 2 ms a minute to every write, exactly
   while machines are failing. The price is a step, no larger than the skew between the middle voters, when the set changes.
 - **An even count uses the lower median.** Spanning both middle clocks would make every write wait for their skew.
+- **A wrong minority could hold that median.** With two clocks an hour slow and one correct voter down, the lower median of four
+  was a slow clock. Among the clocks that could be the median of all voters, one within 1 s of the previous estimate now wins.
+  Below 1 s the choice stays independent of history, so nodes that hear the same voters agree. They can differ by the skew
+  for one round after a voter fails. Stamps still increase, so that moves the end of a restored prefix and leaves no gap.

@@ -2,6 +2,7 @@ package clocksync
 
 import (
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/clock"
 )
@@ -9,6 +10,9 @@ import (
 // maxDriftPerMillion is the assumed rate difference between two clocks. It is the
 // frequency tolerance of NTP, which also disciplines the monotonic clock.
 const maxDriftPerMillion = 15
+
+// maxAgreementSkew is the largest difference between two clocks that are both correct.
+const maxAgreementSkew = time.Second
 
 // estimate bounds a remote clock at one reading of the local monotonic clock.
 type estimate struct {
@@ -43,7 +47,10 @@ func (e estimate) refineWith(sample estimate) estimate {
 
 // computeMedian bounds the median clock, the lower one of an even count. A median
 // is monotonic in each input, so it lies between the medians of the bounds.
-func computeMedian(estimates []estimate, now clock.Monotonic) estimate {
+//
+// If some of voterCount voters have no estimate, a wrong minority can hold the median of the
+// others. A clock that agrees with expected then replaces it, if it could be the median of all.
+func computeMedian(estimates []estimate, voterCount int, expected clock.Timestamp, now clock.Monotonic) estimate {
 	var lowerBounds, upperBounds []clock.Timestamp
 	for _, voter := range estimates {
 		interval := voter.extrapolateTo(now)
@@ -51,6 +58,15 @@ func computeMedian(estimates []estimate, now clock.Monotonic) estimate {
 	}
 	slices.Sort(lowerBounds)
 	slices.Sort(upperBounds)
-	middle := (len(estimates) - 1) / 2
-	return estimate{interval: clock.Interval{Earliest: lowerBounds[middle], Latest: upperBounds[middle]}, measuredAt: now}
+	getInterval := func(rank int) clock.Interval {
+		return clock.Interval{Earliest: lowerBounds[rank], Latest: upperBounds[rank]}
+	}
+	middle, maxRank := (len(estimates)-1)/2, (voterCount-1)/2
+	minRank := maxRank - (voterCount - len(estimates))
+	for _, rank := range []int{middle, middle + 1, middle - 1} {
+		if minRank <= rank && rank <= maxRank && getInterval(rank).Midpoint().Sub(expected).Abs() <= maxAgreementSkew {
+			return estimate{interval: getInterval(rank), measuredAt: now}
+		}
+	}
+	return estimate{interval: getInterval(middle), measuredAt: now}
 }

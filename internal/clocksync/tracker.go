@@ -112,7 +112,7 @@ func (t *Tracker) runRound(ctx context.Context) {
 	probes.Wait()
 	t.voters = voters
 	if len(estimates) > len(names)/2 {
-		t.storeMedian(computeMedian(estimates, t.config.Local.ReadMonotonic()))
+		t.storeMedian(computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic()))
 	}
 }
 

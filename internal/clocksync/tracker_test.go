@@ -98,6 +98,20 @@ func TestBoundStaysNarrowWithTwoVotersDownAndOneWrong(t *testing.T) {
 	})
 }
 
+func TestMinorityOfSteppedClocksHasNoEffectWhileVotersAreDown(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.clocks["v0"].wallError.Store(int64(step))
+			f.clocks["v1"].wallError.Store(int64(step))
+			for _, name := range []id.Node{"v2", "v3"} {
+				f.network.Isolate(name)
+				f.requireTracking(t, 0, narrowBound)
+			}
+		})
+	}
+}
+
 func TestOffsetIsKeptWithoutMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
