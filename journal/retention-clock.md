@@ -27,6 +27,23 @@ Stamps must not decrease, so after the clocks are corrected they are in the futu
 | Wait only for the clock reading at issue | A restore to an instant in that range silently omits acknowledged writes. |
 | Record the range in the volume, then stop waiting (chosen) | One transaction, and those instants are refused. |
 
-Steps of up to 2 s are waited out. The range starts at the volume's first write or restore after the step, because a writer does not
-see the step before then. An instant between the forward step and that write selects the state from before the forward step: correct by
-cluster time, but not by a correct wall clock. A cluster-wide record of steps could refuse those instants too.
+Steps of up to 2 s are waited out.
+
+## Between a step and its correction
+
+The range above starts at the volume's first write after the correction. A restore to an earlier instant after the forward step silently
+omitted the writes with future stamps, and an idle or detached volume got no range at all.
+
+| Option | Fault |
+| --- | --- |
+| Cluster time ignores steps and slews | Right for a short error, but a legitimate correction of one hour takes 83 days at 500 ppm, and every restore by wall time is wrong meanwhile. Not built. |
+| Refuse a cluster-wide range up to the greatest possible stamp | A one-minute error of one year disables restores for a year, on new volumes too. |
+| Every node reports its own steps; one node moves the range into the affected volumes (chosen) | One transaction per volume after a step. |
+
+Reports are merged by union, so nodes need not agree on which step is which, and a node that follows late widens the range. A new process
+inherits the uncorrected steps, because a reboot is a common way to correct a clock. Steps pair only if their sizes are similar and they are
+close in time: otherwise two unrelated steps of 3 s would make a week of history unavailable. A refusal must not amount to a loss, so an
+administrator can lift it.
+
+Not detected: a slew, which moves the monotonic clock too; a step back during a longer outage of all nodes; and the start of an error
+that was present when the cluster was created. In those cases T means the cluster time of the moment.

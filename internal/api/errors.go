@@ -34,6 +34,7 @@ var errorCodes = []struct {
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable,
 		registry.ErrNotPaired, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},
+	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},

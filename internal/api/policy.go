@@ -57,6 +57,7 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_SetHold_FullMethodName:        {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
+	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true},
 
 	varvev1.SnapshotService_ListSnapshots_FullMethodName:  {roles: observers},
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName: {roles: provisioners, isAudited: true},

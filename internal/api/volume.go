@@ -104,6 +104,10 @@ func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeV
 	return &emptypb.Empty{}, s.Volumes.Purge(ctx, request.Name)
 }
 
+func (s *volumeService) SalvageVolume(ctx context.Context, request *varvev1.SalvageVolumeRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.Salvage(ctx, request.Name, request.AcceptInexactTimes))
+}
+
 func (s *volumeService) SetRetention(ctx context.Context, request *varvev1.SetRetentionRequest) (*varvev1.Volume, error) {
 	return formatVolumeResult(s.Volumes.SetRetention(ctx, request.Name, request.Retention.AsDuration(), isAdministrator(ctx)))
 }

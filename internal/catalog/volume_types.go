@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -41,7 +42,7 @@ type Volume struct {
 	PublishedSequence id.Sequence
 	// PublishedTime is the instant through which Root is complete. All later stamps are greater.
 	PublishedTime clock.Timestamp
-	// AmbiguousTimes are the disjoint ranges that cluster time passed twice, because it stepped back.
+	// AmbiguousTimes are the disjoint ranges whose state is unknown, because cluster time stepped or writes were lost.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore
@@ -49,6 +50,19 @@ type Volume struct {
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
 	Leaving id.Move `cbor:",omitempty"`
+}
+
+// AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired ranges.
+func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
+	v.AmbiguousTimes = slices.DeleteFunc(v.AmbiguousTimes, func(other clock.Interval) bool {
+		overlaps := other.Earliest <= added.Latest && added.Earliest <= other.Latest
+		if overlaps {
+			added = clock.Interval{Earliest: min(added.Earliest, other.Earliest), Latest: max(added.Latest, other.Latest)}
+		}
+		return overlaps || other.Latest < v.EarliestTime
+	})
+	v.AmbiguousTimes = append(v.AmbiguousTimes, added)
+	return added
 }
 
 // Attachment names the writer of a volume.

@@ -35,6 +35,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeDeleteCommand(app),
 		newVolumeUndeleteCommand(app),
 		newVolumePurgeCommand(app),
+		newVolumeSalvageCommand(app),
 		newVolumeLabelCommand(app),
 		newVolumeSetRetentionCommand(app),
 		newVolumeHoldCommand(app),
@@ -239,6 +240,25 @@ func newVolumePurgeCommand(app *application) *cobra.Command {
 			return err
 		}
 		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Purged volume %s.\n", request.Name) })
+	})
+	return command
+}
+
+func newVolumeSalvageCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "salvage NAME",
+		Short: "Accept the loss of a volume's newest writes (administrators only)",
+		Long: "Make a volume usable after three nodes have lost its log. The volume keeps its history up to the first\n" +
+			"lost write, and is left detached. Later writes are discarded permanently. A complete log is not changed.",
+		Example: "  varve volume salvage orders",
+		Args:    acceptNames(cobra.ExactArgs(1)),
+	}
+	request := &varvev1.SalvageVolumeRequest{}
+	command.Flags().BoolVar(&request.AcceptInexactTimes, "accept-inexact-times", false,
+		"allow the instants that are refused as ambiguous; each may select an earlier or a later state")
+	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
+		request.Name = arguments[0]
+		return cluster.SalvageVolume(ctx, request)
 	})
 	return command
 }

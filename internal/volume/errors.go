@@ -28,6 +28,7 @@ var (
 	ErrPoolFull           = transport.NewError(0x050c, "block pool is full")
 	ErrDeviceInUse        = transport.NewError(0x0520, "block device is in use")
 	ErrDeviceUnavailable  = transport.NewError(0x0521, "cannot provide a block device")
+	ErrDataLost           = writelog.ErrDataLost
 
 	errNoWriter = transport.NewError(0x0510, "node does not run the writer")
 )

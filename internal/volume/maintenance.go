@@ -3,6 +3,7 @@ package volume
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
 const (
@@ -39,7 +41,8 @@ type maintainer struct {
 	manager *Manager
 	tasks   sync.WaitGroup
 	// Recoveries have their own queue, so that they never wait behind a long merge.
-	recoveries, trims taskQueue
+	recoveries, trims    taskQueue
+	isRecordingAmbiguity atomic.Bool
 	// orphanedSince holds the time at which each pin was first seen without its owner.
 	orphanedSince map[id.Pin]time.Time
 }
@@ -66,7 +69,6 @@ func (t *maintainer) run(ctx context.Context) error {
 		changed := config.Members.Changed()
 		members := config.Members.GetSnapshot()
 		interval := config.MaintenanceInterval
-		t.manager.retention.ObserveTime()
 		if members.SelectOwner(coordinatorKey) == config.Self {
 			volumeCount, err := t.scanVolumes(ctx, members)
 			t.manager.logFailure(ctx, err, "cannot scan volumes")
@@ -90,6 +92,12 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		return 0, err
 	}
 	volumes, err := t.manager.config.Catalog.ListVolumes(ctx)
+	if err == nil && state.Pending != (retention.Ambiguity{}) && t.isRecordingAmbiguity.CompareAndSwap(false, true) {
+		t.tasks.Go(func() {
+			defer t.isRecordingAmbiguity.Store(false)
+			t.manager.logFailure(ctx, t.manager.recordAmbiguity(ctx, state.Pending, volumes), "cannot record a step of cluster time")
+		})
+	}
 	for _, volume := range volumes {
 		horizon := state.GetHorizon(volume.Retention)
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)

@@ -41,6 +41,8 @@ import (
 
 const (
 	defaultMaintenanceInterval = 5 * time.Second
+	// clockSampleInterval is shorter than a round of clock synchronization, so every step is seen.
+	clockSampleInterval = time.Second
 	// maxTailCount bounds the log tails of other writers that a node holds in memory.
 	maxTailCount = 8
 	// commandConcurrency is the number of volumes that one command works on at once.
@@ -141,6 +143,9 @@ func (m *Manager) Run(ctx context.Context) error {
 	})
 	group.Go(func() error { return m.saveHeatPeriodically(groupContext) })
 	group.Go(func() error { return m.watchViews(groupContext) })
+	group.Go(func() error {
+		return m.retention.Run(groupContext, min(clockSampleInterval, m.config.MaintenanceInterval))
+	})
 	group.Go(func() error { return newMaintainer(m).run(groupContext) })
 	m.startTask(m.pruneDevices)
 	m.startTask(func() { m.destage.Run(m.ctx) })

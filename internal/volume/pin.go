@@ -68,11 +68,17 @@ func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant cl
 			return pinnedState{}, err
 		}
 	}
-	pin, volume, err := m.config.Catalog.PinVolume(ctx, pin)
+	// An ambiguity moves from this state to the volume record, so the state is read first.
+	clockState, err := m.retention.ReadState(ctx)
+	if err != nil {
+		return pinnedState{}, err
+	}
+	pin, volume, err = m.config.Catalog.PinVolume(ctx, pin)
 	if err != nil {
 		return pinnedState{}, err
 	}
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
+	volume.AmbiguousTimes = append(clockState.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
 	return state, checkInstant(volume, instant, now)
 }
 
@@ -92,7 +98,9 @@ func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
 	}
 	for _, ambiguous := range volume.AmbiguousTimes {
 		if ambiguous.Earliest <= instant && instant <= ambiguous.Latest {
-			return newError(fmt.Sprintf("ambiguous, because cluster time stepped back from %s to %s", ambiguous.Latest, ambiguous.Earliest))
+			return fmt.Errorf("%w: the instants of volume %q from %s to %s are ambiguous, because cluster time stepped or log records were lost; "+
+				"choose another time or a snapshot, or run `varve volume salvage %[2]s --accept-inexact-times`",
+				ErrTimeOutOfRange, volume.Name, ambiguous.Earliest, ambiguous.Latest)
 		}
 	}
 	return nil

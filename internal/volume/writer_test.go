@@ -237,6 +237,7 @@ func TestWritesContinueAfterClusterTimeStepsBack(t *testing.T) {
 	target.writeData(0, generateBlock(1))
 	beforeStep := f.readInstant()
 	f.Clock.Advance(time.Minute)
+	f.sampleClocks()
 	f.Clock.StepWall(30 * time.Minute)
 	target.writeData(0, generateBlock(2))
 	f.Clock.StepWall(-30 * time.Minute)

@@ -30,10 +30,15 @@ const (
 // ErrDataLost if three members have lost their storage. While too few members
 // answer, it waits; ListWaits names them.
 func (c *Client) Recover(ctx context.Context, volume catalog.Volume) (catalog.Volume, error) {
+	return c.recoverLog(ctx, volume, nil)
+}
+
+// recoverLog tolerates lost records if recordLoss is not nil.
+func (c *Client) recoverLog(ctx context.Context, volume catalog.Volume, recordLoss func(*catalog.Volume)) (catalog.Volume, error) {
 	wait := c.waits.addWait(volume)
 	defer c.waits.removeWait(wait)
 	err := retry.UntilSuccess(ctx, func() error {
-		recovered, attemptErr := c.recoverRevision(ctx, volume, wait)
+		recovered, attemptErr := c.recoverRevision(ctx, volume, wait, recordLoss)
 		if attemptErr == nil {
 			volume = recovered
 			return nil
@@ -60,10 +65,10 @@ func (c *Client) Recover(ctx context.Context, volume catalog.Volume) (catalog.Vo
 
 // recoverRevision succeeds only if the record still has volume.Revision. After any other
 // change, the writer may have added a segment or members may have freed records.
-func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wait *Wait) (catalog.Volume, error) {
+func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wait *Wait, recordLoss func(*catalog.Volume)) (catalog.Volume, error) {
 	var segments []*sealedSegment
 	for _, segment := range listOpenSegments(volume) {
-		segments = append(segments, &sealedSegment{segment, make(map[id.Node]logstore.SealState)})
+		segments = append(segments, &sealedSegment{Segment: segment, replies: make(map[id.Node]logstore.SealState), acceptsLoss: recordLoss != nil})
 	}
 	if len(segments) == 0 {
 		return volume, nil
@@ -88,6 +93,9 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 			*findOpenSegment(latest, segment.ID) = segment.Segment
 		}
 		DropPublishedSegments(latest)
+		if recordLoss != nil {
+			recordLoss(latest)
+		}
 		return nil
 	})
 	if err == nil {

@@ -15,6 +15,8 @@ import (
 type sealedSegment struct {
 	catalog.Segment
 	replies map[id.Node]logstore.SealState
+	// acceptsLoss allows an end before acknowledged records that no remaining member has.
+	acceptsLoss bool
 }
 
 // listAwaitedMembers returns the members that have not replied, or none if the
@@ -36,7 +38,7 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 	if completeCount > len(s.Members)-quorumSize {
 		return nil, nil
 	}
-	if len(lost) >= quorumSize {
+	if len(lost) >= quorumSize && !s.acceptsLoss {
 		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage", ErrDataLost, lost, s.ID)
 	}
 	return awaited, nil
@@ -101,7 +103,7 @@ func assignRanges(segments []*sealedSegment, published id.Sequence) error {
 	start := max(published+1, segments[0].First)
 	end := findPrefixEnd(segments, start)
 	for _, segment := range segments {
-		if acknowledged := segment.getAcknowledged(); acknowledged >= end {
+		if acknowledged := segment.getAcknowledged(); acknowledged >= end && !segment.acceptsLoss {
 			return fmt.Errorf("%w: acknowledged through %d, found through %d", ErrDataLost, acknowledged, end-1)
 		}
 	}

@@ -14,7 +14,7 @@ func TestAssignRangesAcrossTwoOpenSegments(t *testing.T) {
 	type bounds [2]id.Sequence
 	newSegment := func(held bounds) *sealedSegment {
 		runs := []logstore.Run{{First: held[0], End: held[1], RequestEnd: held[1]}}
-		return &sealedSegment{catalog.Segment{First: 1}, map[id.Node]logstore.SealState{"node": {Runs: runs}}}
+		return &sealedSegment{Segment: catalog.Segment{First: 1}, replies: map[id.Node]logstore.SealState{"node": {Runs: runs}}}
 	}
 	cases := map[string]struct {
 		published      id.Sequence

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/writelog"
@@ -153,6 +154,13 @@ func TestThreeLostDisksAreAnError(t *testing.T) {
 					err = client.ReadRecords(f.ctx, volume, 1, func(writelog.Record) error { return nil })
 				}
 				require.ErrorIs(t, err, writelog.ErrDataLost)
+
+				volume, err = client.Salvage(f.ctx, f.raiseEpoch(), func(volume *catalog.Volume) { volume.Hold = true })
+				require.NoError(t, err)
+				require.True(t, volume.Hold, "recordLoss edits the record")
+				require.Empty(t, volume.Segments)
+				f.openWriter("node1").writeEach("b")
+				require.Equal(t, []string{"b"}, f.takeOver("node3"))
 			})
 		})
 	}

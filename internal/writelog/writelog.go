@@ -24,6 +24,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 const (
@@ -49,7 +50,7 @@ var (
 	// ErrPublished reports that requested records were published, and freed, after the given catalog record.
 	ErrPublished = errors.New("log records are already published")
 	// ErrDataLost reports that all copies of an acknowledged record may be lost.
-	ErrDataLost = errors.New("log records are lost")
+	ErrDataLost = transport.NewError(0x0111, "log records are lost (`varve volume salvage` accepts the loss)")
 )
 
 // Record is one log record. A request is one or more records, all but the last Continued.

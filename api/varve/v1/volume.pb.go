@@ -1353,6 +1353,59 @@ func (x *PurgeVolumeRequest) GetName() string {
 	return ""
 }
 
+type SalvageVolumeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Allows the instants that are refused because writes were lost or cluster time stepped.
+	AcceptInexactTimes bool `protobuf:"varint,2,opt,name=accept_inexact_times,json=acceptInexactTimes,proto3" json:"accept_inexact_times,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SalvageVolumeRequest) Reset() {
+	*x = SalvageVolumeRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SalvageVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SalvageVolumeRequest) ProtoMessage() {}
+
+func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SalvageVolumeRequest.ProtoReflect.Descriptor instead.
+func (*SalvageVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SalvageVolumeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SalvageVolumeRequest) GetAcceptInexactTimes() bool {
+	if x != nil {
+		return x.AcceptInexactTimes
+	}
+	return false
+}
+
 type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1363,7 +1416,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1428,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1441,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1416,7 +1469,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1481,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1494,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1468,7 +1521,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1533,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1546,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetClusterHoldRequest) GetRelease() bool {
@@ -1514,7 +1567,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1579,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1592,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1574,7 +1627,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1639,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1652,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1635,7 +1688,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1700,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1713,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1692,7 +1745,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1757,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1770,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -1761,7 +1814,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1826,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1839,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -1840,7 +1893,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1905,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1918,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -1921,7 +1974,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +1986,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +1999,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -1983,7 +2036,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2048,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2061,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2050,7 +2103,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2115,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2128,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2102,7 +2155,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2167,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2180,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2262,7 +2315,10 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x15UndeleteVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"(\n" +
 	"\x12PurgeVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"b\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\\\n" +
+	"\x14SalvageVolumeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
+	"\x14accept_inexact_times\x18\x02 \x01(\bR\x12acceptInexactTimes\"b\n" +
 	"\x13SetRetentionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\">\n" +
@@ -2321,8 +2377,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xd3\n" +
-	"\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\x96\v\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -2336,7 +2391,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\fResizeVolume\x12\x1d.varve.v1.ResizeVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fDeleteVolume\x12\x1d.varve.v1.DeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
 	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
-	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
+	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
+	"\rSalvageVolume\x12\x1e.varve.v1.SalvageVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x125\n" +
 	"\aSetHold\x12\x18.varve.v1.SetHoldRequest\x1a\x10.varve.v1.Volume\x12I\n" +
 	"\x0eSetClusterHold\x12\x1f.varve.v1.SetClusterHoldRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
@@ -2359,7 +2415,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2380,68 +2436,69 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*DeleteVolumeRequest)(nil),   // 16: varve.v1.DeleteVolumeRequest
 	(*UndeleteVolumeRequest)(nil), // 17: varve.v1.UndeleteVolumeRequest
 	(*PurgeVolumeRequest)(nil),    // 18: varve.v1.PurgeVolumeRequest
-	(*SetRetentionRequest)(nil),   // 19: varve.v1.SetRetentionRequest
-	(*SetHoldRequest)(nil),        // 20: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 21: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 22: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 23: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 24: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 25: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 26: varve.v1.History
-	(*HistoryBucket)(nil),         // 27: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 28: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 29: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 30: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 31: varve.v1.ByteRange
-	nil,                           // 32: varve.v1.Volume.LabelsEntry
-	nil,                           // 33: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 34: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 35: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 36: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 38: google.protobuf.Empty
+	(*SalvageVolumeRequest)(nil),  // 19: varve.v1.SalvageVolumeRequest
+	(*SetRetentionRequest)(nil),   // 20: varve.v1.SetRetentionRequest
+	(*SetHoldRequest)(nil),        // 21: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 22: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 23: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 24: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 25: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 26: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 27: varve.v1.History
+	(*HistoryBucket)(nil),         // 28: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 29: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 30: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 31: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 32: varve.v1.ByteRange
+	nil,                           // 33: varve.v1.Volume.LabelsEntry
+	nil,                           // 34: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 35: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 36: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 39: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	36, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	32, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	37, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	37, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	37, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	37, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	36, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	33, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	37, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	33, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	38, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	38, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	38, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	38, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	37, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	34, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	36, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	37, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	37, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	38, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	2,  // 13: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	36, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	37, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
 	1,  // 15: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
 	2,  // 16: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	37, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	37, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	38, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	38, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
 	1,  // 19: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	34, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	36, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	35, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	37, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
 	2,  // 22: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	36, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	35, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	37, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	36, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
 	1,  // 25: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	37, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	37, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	37, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	36, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	37, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	37, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	36, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
-	27, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	28, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	37, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	37, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	38, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	38, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	38, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	37, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	38, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	38, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	37, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
+	28, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	29, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	38, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	38, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
 	1,  // 37: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
 	1,  // 38: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	31, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	32, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
 	3,  // 40: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
 	4,  // 41: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
 	5,  // 42: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
@@ -2455,35 +2512,37 @@ var file_varve_v1_volume_proto_depIdxs = []int32{
 	16, // 50: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
 	17, // 51: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
 	18, // 52: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	19, // 53: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	20, // 54: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	21, // 55: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	22, // 56: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	23, // 57: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	25, // 58: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	29, // 59: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 60: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 61: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 62: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 63: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 64: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 65: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	38, // 66: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	13, // 67: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 68: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 69: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 70: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 71: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	38, // 72: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
-	0,  // 73: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 74: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	38, // 75: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 76: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	24, // 77: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	26, // 78: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	30, // 79: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	60, // [60:80] is the sub-list for method output_type
-	40, // [40:60] is the sub-list for method input_type
+	19, // 53: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	20, // 54: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	21, // 55: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	22, // 56: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	23, // 57: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	24, // 58: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	26, // 59: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	30, // 60: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 61: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 62: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 63: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 64: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 65: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 66: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	39, // 67: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	13, // 68: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 69: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 70: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 71: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 72: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	39, // 73: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
+	0,  // 74: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 75: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 76: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	39, // 77: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 78: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	25, // 79: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	27, // 80: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	31, // 81: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	61, // [61:82] is the sub-list for method output_type
+	40, // [40:61] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -2499,14 +2558,14 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[30].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

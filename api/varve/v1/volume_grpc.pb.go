@@ -33,6 +33,7 @@ const (
 	VolumeService_DeleteVolume_FullMethodName   = "/varve.v1.VolumeService/DeleteVolume"
 	VolumeService_UndeleteVolume_FullMethodName = "/varve.v1.VolumeService/UndeleteVolume"
 	VolumeService_PurgeVolume_FullMethodName    = "/varve.v1.VolumeService/PurgeVolume"
+	VolumeService_SalvageVolume_FullMethodName  = "/varve.v1.VolumeService/SalvageVolume"
 	VolumeService_SetRetention_FullMethodName   = "/varve.v1.VolumeService/SetRetention"
 	VolumeService_SetHold_FullMethodName        = "/varve.v1.VolumeService/SetHold"
 	VolumeService_SetClusterHold_FullMethodName = "/varve.v1.VolumeService/SetClusterHold"
@@ -71,6 +72,9 @@ type VolumeServiceClient interface {
 	UndeleteVolume(ctx context.Context, in *UndeleteVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
 	PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// SalvageVolume accepts the loss of log records, and leaves the volume detached at the
+	// last write before the first lost one. It fences nothing if the log is complete.
+	SalvageVolume(ctx context.Context, in *SalvageVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
@@ -224,6 +228,16 @@ func (c *volumeServiceClient) PurgeVolume(ctx context.Context, in *PurgeVolumeRe
 	return out, nil
 }
 
+func (c *volumeServiceClient) SalvageVolume(ctx context.Context, in *SalvageVolumeRequest, opts ...grpc.CallOption) (*Volume, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Volume)
+	err := c.cc.Invoke(ctx, VolumeService_SalvageVolume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeServiceClient) SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*Volume, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
@@ -323,6 +337,9 @@ type VolumeServiceServer interface {
 	UndeleteVolume(context.Context, *UndeleteVolumeRequest) (*Volume, error)
 	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
 	PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error)
+	// SalvageVolume accepts the loss of log records, and leaves the volume detached at the
+	// last write before the first lost one. It fences nothing if the log is complete.
+	SalvageVolume(context.Context, *SalvageVolumeRequest) (*Volume, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(context.Context, *SetRetentionRequest) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
@@ -384,6 +401,9 @@ func (UnimplementedVolumeServiceServer) UndeleteVolume(context.Context, *Undelet
 }
 func (UnimplementedVolumeServiceServer) PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PurgeVolume not implemented")
+}
+func (UnimplementedVolumeServiceServer) SalvageVolume(context.Context, *SalvageVolumeRequest) (*Volume, error) {
+	return nil, status.Error(codes.Unimplemented, "method SalvageVolume not implemented")
 }
 func (UnimplementedVolumeServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
@@ -661,6 +681,24 @@ func _VolumeService_PurgeVolume_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VolumeService_SalvageVolume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SalvageVolumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).SalvageVolume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_SalvageVolume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).SalvageVolume(ctx, req.(*SalvageVolumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _VolumeService_SetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetRetentionRequest)
 	if err := dec(in); err != nil {
@@ -845,6 +883,10 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PurgeVolume",
 			Handler:    _VolumeService_PurgeVolume_Handler,
+		},
+		{
+			MethodName: "SalvageVolume",
+			Handler:    _VolumeService_SalvageVolume_Handler,
 		},
 		{
 			MethodName: "SetRetention",

@@ -21,30 +21,30 @@ func readExactInterval(local clock.Local) clock.Interval {
 
 // Manual is a clock.Local and clock.Cluster that moves only on request.
 type Manual struct {
-	monotonic, wall atomic.Int64
+	// The wall clock is monotonic plus wallOffset, so Advance moves both atomically.
+	monotonic, wallOffset atomic.Int64
 }
 
 // NewManual returns a clock whose wall time is start.
 func NewManual(start clock.Timestamp) *Manual {
 	manual := &Manual{}
-	manual.wall.Store(int64(start))
+	manual.wallOffset.Store(int64(start))
 	return manual
 }
 
 // Advance moves both the monotonic and the wall clock forward.
-func (m *Manual) Advance(duration time.Duration) {
-	m.monotonic.Add(int64(duration))
-	m.StepWall(duration)
-}
+func (m *Manual) Advance(duration time.Duration) { m.monotonic.Add(int64(duration)) }
 
 // StepWall moves the wall clock alone, in either direction.
-func (m *Manual) StepWall(step time.Duration) { m.wall.Add(int64(step)) }
+func (m *Manual) StepWall(step time.Duration) { m.wallOffset.Add(int64(step)) }
 
 // ReadMonotonic implements clock.Local.
 func (m *Manual) ReadMonotonic() clock.Monotonic { return clock.Monotonic(m.monotonic.Load()) }
 
 // ReadWall implements clock.Local.
-func (m *Manual) ReadWall() clock.Timestamp { return clock.Timestamp(m.wall.Load()) }
+func (m *Manual) ReadWall() clock.Timestamp {
+	return clock.Timestamp(m.monotonic.Load() + m.wallOffset.Load())
+}
 
 // ReadInterval implements clock.Cluster.
 func (m *Manual) ReadInterval() clock.Interval { return readExactInterval(m) }

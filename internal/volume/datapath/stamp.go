@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -72,15 +71,7 @@ func MarkAmbiguousTimes(volume *catalog.Volume, now clock.Interval, stamp clock.
 	}
 	// The earlier start tolerates a widening of the error bound.
 	marked = clock.Interval{Earliest: now.Earliest.Add(-ambiguousMargin), Latest: stamp.Add(ambiguousMargin)}
-	volume.AmbiguousTimes = slices.DeleteFunc(volume.AmbiguousTimes, func(other clock.Interval) bool {
-		overlaps := other.Earliest <= marked.Latest && marked.Earliest <= other.Latest
-		if overlaps {
-			marked = clock.Interval{Earliest: min(marked.Earliest, other.Earliest), Latest: max(marked.Latest, other.Latest)}
-		}
-		return overlaps || other.Latest < volume.EarliestTime
-	})
-	volume.AmbiguousTimes = append(volume.AmbiguousTimes, marked)
-	return marked, true
+	return volume.AddAmbiguousTimes(marked), true
 }
 
 // runCommitWaiter acknowledges the requests that became durable before their stamp had passed.

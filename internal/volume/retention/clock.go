@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
@@ -16,7 +17,11 @@ const (
 	driftDivisor = 2000
 	// maxLead is how far cluster time may run ahead beyond drift before that counts as a step.
 	maxLead = 250 * time.Millisecond
+	// maxSampleDuration rejects a sample during which the process was paused.
+	maxSampleDuration = 50 * time.Millisecond
 )
+
+var errUnchanged = errors.New("retention state is unchanged")
 
 // Clock compares cluster time with one node's monotonic clock. It is safe for concurrent use.
 type Clock struct {
@@ -33,26 +38,133 @@ type Clock struct {
 	continuousSince clock.Timestamp
 	// beforeStep is the confirmed range that the last forward step ended.
 	beforeStep clock.Interval
+
+	firstTime clock.Timestamp
+	// steps are uncorrected. Until hasInherited, they are all the steps that this process has seen.
+	steps        []Step
+	hasInherited bool
+	// unsaved is an ambiguity that the catalog may lack. saveNeeded holds one pending signal of it.
+	unsaved    Ambiguity
+	saveNeeded chan struct{}
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
 func NewClock(c *catalog.Catalog, cluster clock.Cluster, local clock.Local) *Clock {
-	return &Clock{states: catalog.NewCollection[State](c, "retention"), cluster: cluster, local: local}
+	return &Clock{states: catalog.NewCollection[State](c, "retention"), cluster: cluster, local: local, saveNeeded: make(chan struct{}, 1)}
 }
 
-// ObserveTime samples both clocks. Every node calls it periodically, so that it can confirm
-// the time since the last SaveState when the node that made that call has failed.
-func (c *Clock) ObserveTime() { c.advanceState(&State{}) }
+// Run samples both clocks once per interval, and stores the ambiguities that it finds, until
+// ctx ends. Every node runs it, because each follows a step at its own time, and because any
+// may have to confirm the time since the last SaveState.
+func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	sampler.Go(func() {
+		for retry.Sleep(ctx, interval) == nil {
+			c.mutex.Lock()
+			c.observeTime()
+			c.mutex.Unlock()
+		}
+	})
+	for retry.UntilSuccess(ctx, func() error { return c.savePending(ctx) }) == nil {
+		select {
+		case <-c.saveNeeded:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return context.Cause(ctx)
+}
 
-// advanceState samples both clocks, and accounts in state for the time up to the present.
-func (c *Clock) advanceState(state *State) {
+func (c *Clock) savePending(ctx context.Context) error {
+	var pending Ambiguity
+	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.observeTime()
+		c.inheritSteps(*state)
+		if pending = state.Pending.mergeWith(c.unsaved); pending == state.Pending {
+			return errUnchanged
+		}
+		state.Pending = pending
+		return nil
+	})
+	if err != nil && !errors.Is(err, errUnchanged) {
+		return err
+	}
+	c.noteSaved(pending)
+	return nil
+}
+
+func (c *Clock) noteSaved(pending Ambiguity) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now, monotonic := c.cluster.ReadInterval(), c.local.ReadMonotonic()
+	if pending.mergeWith(c.unsaved) == pending {
+		c.unsaved = Ambiguity{}
+	}
+}
+
+// ClearPending removes the pending ambiguity if it still equals recorded, which all volume records must have.
+func (c *Clock) ClearPending(ctx context.Context, recorded Ambiguity) error {
+	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
+		if state.Pending == recorded {
+			state.Pending = Ambiguity{}
+		}
+		return nil
+	})
+	return err
+}
+
+// addStep requires c.mutex.
+func (c *Clock) addStep(step Step) {
+	if !c.hasInherited {
+		c.steps = append(c.steps[max(0, len(c.steps)-maxStepCount+1):], step)
+		return
+	}
+	var ambiguity Ambiguity
+	c.steps, ambiguity = applyStep(c.steps, step)
+	c.unsaved = c.unsaved.mergeWith(ambiguity)
+	select {
+	case c.saveNeeded <- struct{}{}:
+	default:
+	}
+}
+
+// inheritSteps adopts, once, the steps that preceded this process. It requires c.mutex.
+func (c *Clock) inheritSteps(stored State) {
+	if c.hasInherited {
+		return
+	}
+	observed := c.steps
+	c.steps, c.hasInherited = stored.Steps, true
+	size := min(c.firstTime, c.lastTime).Sub(stored.ConfirmedTime)
+	if stored.ConfirmedTime != 0 && (size > minOutageSize || stored.ConfirmedTime.Sub(c.lastTime) > minStepSize) {
+		c.addStep(Step{Before: stored.ConfirmedTime, After: c.lastTime, Size: size, MayBeOutage: true})
+	}
+	for _, step := range observed {
+		c.addStep(step)
+	}
+}
+
+func (c *Clock) sampleClocks() (clock.Interval, clock.Monotonic) {
+	for {
+		start, now, end := c.local.ReadMonotonic(), c.cluster.ReadInterval(), c.local.ReadMonotonic()
+		if end.Sub(start) <= maxSampleDuration {
+			return now, end
+		}
+	}
+}
+
+// observeTime samples both clocks, and returns the end of the confirmed time. It requires c.mutex.
+func (c *Clock) observeTime() clock.Timestamp {
+	now, monotonic := c.sampleClocks()
 	if c.lastTime == 0 {
-		c.continuousSince, c.lastTime, c.lastMonotonic = now.Earliest, now.Midpoint(), monotonic
+		c.continuousSince, c.firstTime, c.lastTime, c.lastMonotonic = now.Earliest, now.Midpoint(), now.Midpoint(), monotonic
 	}
 	elapsed := monotonic.Sub(c.lastMonotonic)
+	if size := now.Midpoint().Sub(c.lastTime) - elapsed; size.Abs() > minStepSize+elapsed/driftDivisor {
+		c.addStep(Step{Before: c.lastTime, After: now.Midpoint(), Size: size})
+	}
 	c.lead = max(c.lead+now.Midpoint().Sub(c.lastTime)-elapsed-elapsed/driftDivisor, 0)
 	c.lastTime, c.lastMonotonic = now.Midpoint(), monotonic
 	if c.lead > maxLead {
@@ -64,6 +176,16 @@ func (c *Clock) advanceState(state *State) {
 	if end < c.continuousSince {
 		c.continuousSince, c.beforeStep = end, clock.Interval{}
 	}
+	return end
+}
+
+// advanceState samples both clocks, and accounts in state for the time up to the present.
+func (c *Clock) advanceState(state *State) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	end := c.observeTime()
+	c.inheritSteps(*state)
+	state.Steps, state.Pending = c.steps, state.Pending.mergeWith(c.unsaved)
 	if c.beforeStep.Latest > max(state.ConfirmedTime, c.beforeStep.Earliest) {
 		state.confirmRange(c.beforeStep.Earliest, c.beforeStep.Latest)
 	}
@@ -86,6 +208,9 @@ func (c *Clock) SaveState(ctx context.Context) (State, error) {
 		c.advanceState(state)
 		return nil
 	})
+	if err == nil {
+		c.noteSaved(record.Value.Pending)
+	}
 	return record.Value, err
 }
 

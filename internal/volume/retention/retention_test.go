@@ -78,7 +78,7 @@ func TestManySmallStepsAreDetected(t *testing.T) {
 func TestHoldStopsExpiry(t *testing.T) {
 	manual, store := clocktest.NewManual(startTime), catalogtest.New(t)
 	retention, refusal := NewClock(store, manual, manual), errors.New("held")
-	retention.ObserveTime()
+	retention.observeTime()
 	manual.Advance(2 * time.Hour)
 	for _, hold := range []bool{true, false} {
 		require.NoError(t, retention.SetHold(t.Context(), hold))

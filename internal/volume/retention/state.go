@@ -1,4 +1,5 @@
-// Package retention decides which history has expired.
+// Package retention decides which history has expired, and which instants a step of
+// cluster time has made ambiguous.
 //
 // Cluster time follows the voters' wall clocks, which can all be wrong at once. So only
 // the ranges of cluster time that some node has seen pass on its monotonic clock count
@@ -31,6 +32,10 @@ type State struct {
 	ConfirmedTime clock.Timestamp
 	// Gaps are disjoint, in ascending order, and not after ConfirmedTime.
 	Gaps []Gap
+	// Steps are the steps that no opposite step has corrected, oldest first. A new process inherits them.
+	Steps []Step `cbor:",omitempty"`
+	// Pending applies to every volume until the volume records have it. It is zero if there is none.
+	Pending Ambiguity
 }
 
 // GetHorizon returns the instant before which history has expired, or 0 if none has.

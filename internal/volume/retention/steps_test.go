@@ -1,0 +1,55 @@
+package retention
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/clock/clocktest"
+)
+
+func TestAmbiguityStartsAtTheCorrectedStep(t *testing.T) {
+	const period = 2 * time.Hour // Precedes each step.
+	for name, test := range map[string]struct {
+		steps []time.Duration
+		// expectedStart is relative to startTime, and zero for no ambiguity.
+		expectedStart time.Duration
+	}{
+		"forward only":        {[]time.Duration{time.Hour}, 0},
+		"below the threshold": {[]time.Duration{time.Second, -time.Second}, 0},
+		"backward only":       {[]time.Duration{-time.Hour}, period - time.Hour},
+		"forward and back":    {[]time.Duration{time.Hour, -time.Hour}, period},
+		"back and forward":    {[]time.Duration{-time.Hour, time.Hour}, period - time.Hour},
+		"three steps forward": {[]time.Duration{time.Hour, time.Hour, time.Hour, -3 * time.Hour}, period},
+		"two corrections":     {[]time.Duration{time.Hour, -50 * time.Minute, -10 * time.Minute}, period},
+		"unrelated sizes":     {[]time.Duration{time.Hour, -time.Minute}, 2*period + 59*time.Minute},
+	} {
+		for suffix, restarts := range map[string]bool{"one process": false, "restarts": true} {
+			t.Run(name+"/"+suffix, func(t *testing.T) {
+				manual, store := clocktest.NewManual(startTime), catalogtest.New(t)
+				retention := NewClock(store, manual, manual)
+				savePending := func() Ambiguity {
+					state, err := retention.SaveState(t.Context())
+					require.NoError(t, err)
+					return state.Pending
+				}
+				for _, step := range test.steps {
+					require.NoError(t, retention.ClearPending(t.Context(), savePending()))
+					manual.Advance(period)
+					require.Zero(t, savePending())
+					if manual.StepWall(step); restarts {
+						retention = NewClock(store, manual, manual)
+					}
+				}
+				if pending := savePending(); test.expectedStart == 0 {
+					require.Zero(t, pending)
+				} else {
+					require.Equal(t, startTime.Add(test.expectedStart), pending.Start)
+					require.Equal(t, manual.ReadWall()+ambiguityResolution, pending.End)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/timeindex"
+)
+
+// Salvage accepts the loss of log records, and leaves the volume detached at the last
+// write before the first lost one. It changes nothing if the log is complete.
+//
+// The instants at which lost writes may have existed are refused afterwards. With
+// acceptInexactTimes, those and all other ambiguous instants select writes by their stamps.
+func (m *Manager) Salvage(ctx context.Context, name string, acceptInexactTimes bool) (info Info, err error) {
+	defer translateError(&err)
+	volume, err := m.getVolume(ctx, name)
+	if err != nil {
+		return Info{}, err
+	}
+	if err = m.flushVolume(ctx, flushRequest{Volume: volume.ID}); errors.Is(err, ErrDataLost) {
+		err = m.salvageLog(ctx, volume)
+	}
+	if err != nil {
+		return Info{}, err
+	}
+	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+		if acceptInexactTimes {
+			volume.AmbiguousTimes = nil
+		}
+		return nil
+	})
+}
+
+func (m *Manager) salvageLog(ctx context.Context, volume catalog.Volume) error {
+	taken, err := m.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
+		volume.Attachment = nil
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	taken.volume, err = m.config.Log.Salvage(ctx, taken.volume, func(volume *catalog.Volume) {
+		now := m.config.Clock.ReadInterval().Latest
+		volume.AddAmbiguousTimes(clock.Interval{Earliest: min(volume.PublishedTime+1, now), Latest: now})
+	})
+	if err == nil {
+		_, err = m.completeFence(ctx, taken, m.newEvents(timeindex.EventDetach, "salvaged after a loss of log records"))
+	}
+	return err
+}
