@@ -14,27 +14,29 @@ const (
 	// minMappedBytes is the size from which a directory is outside the Go heap,
 	// where the collector's headroom would double its cost.
 	minMappedBytes = 64 << 10
-	// searchRadius is the distance in pages from the interpolated position that findPage tries first.
+	// searchRadius is the distance in pages from the estimate that findPage tries first.
 	searchRadius = 2
 )
 
 // pageDirectory is the part of a segment that stays in memory: the filter of
 // each page, then the fence of each page, which is the prefix of its last hash.
 type pageDirectory struct {
-	data      []byte
-	pageCount int
+	data           []byte
+	pageCount      int
+	pagesPerPrefix float64
 }
 
-func allocateDirectory(pageCount int) (pageDirectory, error) {
+func allocateDirectory(pageCount int, bounds Range) (pageDirectory, error) {
+	pagesPerPrefix := float64(pageCount) / (float64(bounds.Last-bounds.First) + 1)
 	size := pageCount * directoryBytesPerPage
 	if size < minMappedBytes {
-		return pageDirectory{make([]byte, size), pageCount}, nil
+		return pageDirectory{make([]byte, size), pageCount, pagesPerPrefix}, nil
 	}
 	data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
 	if err != nil {
 		return pageDirectory{}, fmt.Errorf("allocate a page directory of %d bytes: %w", size, err)
 	}
-	return pageDirectory{data, pageCount}, nil
+	return pageDirectory{data, pageCount, pagesPerPrefix}, nil
 }
 
 func (d *pageDirectory) freeMemory() {
@@ -52,15 +54,15 @@ func (d *pageDirectory) getFence(pageIndex int) uint64 {
 	return binary.LittleEndian.Uint64(d.data[d.pageCount*filterSize+pageIndex*fenceSize:])
 }
 
-// findPage returns the first page whose fence is at least prefix, which must be
-// within bounds, the range of the segment. On uniform keys, two interpolation
-// steps find it in about two cache lines. Other keys need a binary search.
-func (d *pageDirectory) findPage(prefix uint64, bounds Range) int {
+// interpolatePage estimates the page of the prefix at prefixDistance from the start of page boundary.
+func (d *pageDirectory) interpolatePage(boundary int, prefixDistance float64) int {
+	return max(0, min(int(float64(boundary)+prefixDistance*d.pagesPerPrefix), d.pageCount-1))
+}
+
+// findPage returns the first page whose fence is at least prefix, which must be within
+// the segment's bounds. If that is not near estimate, it needs a binary search.
+func (d *pageDirectory) findPage(prefix uint64, estimate int) int {
 	lastPage := d.pageCount - 1
-	pagesPerPrefix := float64(d.pageCount) / (float64(bounds.Last-bounds.First) + 1)
-	estimate := min(int(float64(prefix-bounds.First)*pagesPerPrefix), lastPage)
-	estimate = int(float64(estimate+1) + float64(int64(prefix-d.getFence(estimate)))*pagesPerPrefix)
-	estimate = max(0, min(estimate, lastPage))
 	low, high := max(estimate-searchRadius, 0), min(estimate+searchRadius, lastPage)
 	if d.getFence(low) >= prefix {
 		low, high = 0, low

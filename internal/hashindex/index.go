@@ -149,8 +149,9 @@ func (x *Index) findEntries(hashes []block.Hash, entries []Entry, pending []int)
 	for _, m := range v.memtables {
 		pending = m.findEntries(hashes, entries, pending)
 	}
+	probes := make([]probe, 0, len(pending))
 	for i := 0; i < len(v.runs) && len(pending) > 0; i++ {
-		if pending, err = v.runs[i].findEntries(hashes, entries, pending); err != nil {
+		if pending, err = v.runs[i].findEntries(hashes, entries, pending, probes); err != nil {
 			return err
 		}
 	}

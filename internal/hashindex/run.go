@@ -1,10 +1,8 @@
 package hashindex
 
 import (
-	"slices"
 	"sort"
 
-	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
@@ -32,42 +30,6 @@ func (r *run) skipSegments(prefix uint64) []*segment {
 	return r.segments[sort.Search(len(r.segments), func(i int) bool { return r.segments[i].Bounds.Last >= prefix }):]
 }
 
-// candidate is the first page of a run whose filter accepts a hash.
-type candidate struct {
-	// position is that of the hash's index in pending.
-	position, pageIndex int
-	segment             *segment
-}
-
-// findEntries sets entries[i] for each i of pending whose hash it has, and returns
-// the other indexes. It starts all page reads before it waits for the first.
-func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int) ([]int, error) {
-	const resolved = -1
-	candidates := make([]candidate, 0, 8)
-	for position, i := range pending {
-		prefix := getPrefix(&hashes[i])
-		segments := r.skipSegments(prefix)
-		if len(segments) == 0 || prefix < max(r.firstPrefix, segments[0].Bounds.First) {
-			continue
-		}
-		s := segments[0]
-		if pageIndex, found := s.findAcceptingPage(&hashes[i], s.directory.findPage(prefix, s.Bounds)); found {
-			if candidates = append(candidates, candidate{position, pageIndex, s}); len(candidates) > 1 {
-				_ = s.file.Prefetch(int64(pageIndex)*pageSize, pageSize) // The read that follows reports a failure.
-			}
-		}
-	}
-	for _, c := range candidates {
-		i := pending[c.position]
-		if found, err := c.segment.findEntry(&hashes[i], c.pageIndex, &entries[i]); err != nil {
-			return nil, err
-		} else if found {
-			pending[c.position] = resolved
-		}
-	}
-	return slices.DeleteFunc(pending, func(i int) bool { return i == resolved }), nil
-}
-
 type runIterator struct {
 	bounds Range
 	// The next read starts at page nextPage of segments[0].
@@ -84,7 +46,7 @@ func (r *run) newIterator(bounds Range) *runIterator {
 	bounds.First = max(bounds.First, r.firstPrefix)
 	it := &runIterator{bounds: bounds, segments: r.skipSegments(bounds.First), readPageCount: 1}
 	if len(it.segments) > 0 && it.segments[0].Bounds.contains(bounds.First) {
-		it.nextPage = it.segments[0].directory.findPage(bounds.First, it.segments[0].Bounds)
+		it.nextPage = it.segments[0].directory.findPage(bounds.First, 0)
 	}
 	return it
 }

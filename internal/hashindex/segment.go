@@ -65,7 +65,7 @@ func (s *segment) open(config Config) error {
 	} else if information.Size() != s.getFileBytes() {
 		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrCorrupt, s.getName(), information.Size(), s.getFileBytes())
 	}
-	if s.directory, err = allocateDirectory(s.getPageCount()); err != nil {
+	if s.directory, err = allocateDirectory(s.getPageCount(), s.Bounds); err != nil {
 		return err
 	}
 	offset := int64(s.getPageCount()) * pageSize
