@@ -27,6 +27,7 @@ type Server struct {
 
 	// Only the goroutine of Serve sets these fields.
 	backend       nbd.Backend
+	reads         chan fuse.ReadIn
 	needsDispatch bool
 }
 
@@ -50,7 +51,8 @@ func NewServer(connection int, logger *slog.Logger) (*Server, error) {
 
 // Serve answers requests until Close, or until the file system ends.
 func (s *Server) Serve(backend nbd.Backend) {
-	s.backend = backend
+	s.backend, s.reads = backend, make(chan fuse.ReadIn)
+	defer close(s.reads)
 	for {
 		request, err := s.receiveRequest()
 		if err != nil {
@@ -107,7 +109,7 @@ func (s *Server) startRequest(data []byte) {
 	case opcodeRead:
 		request, _ := decodeMessage[fuse.ReadIn](data)
 		if s.acceptRange(header, request.Offset, uint64(request.Size)) {
-			go s.serveRead(header.Unique, block.Offset(request.Offset), int(request.Size))
+			s.startRead(request)
 		}
 	case opcodeWrite:
 		s.startWrite(decodeMessage[fuse.WriteIn](data))
@@ -154,11 +156,27 @@ func (s *Server) acceptRange(header fuse.InHeader, offset, length uint64) bool {
 	return false
 }
 
-func (s *Server) serveRead(requestID uint64, offset block.Offset, length int) {
-	buffer := bufferpool.Get(length)
+// startRead prefers an idle worker, because a new goroutine must first grow its stack.
+func (s *Server) startRead(request fuse.ReadIn) {
+	select {
+	case s.reads <- request:
+	default:
+		go s.runReadWorker(request)
+	}
+}
+
+func (s *Server) runReadWorker(first fuse.ReadIn) {
+	s.serveRead(first)
+	for request := range s.reads {
+		s.serveRead(request)
+	}
+}
+
+func (s *Server) serveRead(request fuse.ReadIn) {
+	buffer := bufferpool.Get(int(request.Size))
 	defer buffer.Release()
-	err := s.backend.Read(s.ctx, offset, buffer.Bytes)
-	s.sendReply(requestID, buffer.Bytes, convertError(err))
+	err := s.backend.Read(s.ctx, block.Offset(request.Offset), buffer.Bytes)
+	s.sendReply(request.Unique, buffer.Bytes, convertError(err))
 }
 
 func (s *Server) startWrite(request fuse.WriteIn, data []byte) {

@@ -20,6 +20,7 @@ modprobe -a nbd ext4 xfs
 dmesg --console-off
 cp /shared/* /tmp
 /tmp/device.test -test.v -test.timeout 5m
+export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
 VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 20m -test.parallel 1 \
   -test.run 'FileSystem|MountSurvivesRestarts|FencedDevice|LostDevice'
 `
