@@ -69,7 +69,8 @@ func Start(t testing.TB, config Config) *Guest {
 		qemu, "-accel", "tcg", "-smp", strconv.Itoa(min(runtime.NumCPU(), 4)), "-m", strconv.Itoa(cmp.Or(config.MemoryMiB, 3072)),
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(image, "vmlinuz"), "-initrd", filepath.Join(image, "initramfs"),
-		"-append", "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1",
+		// Under load the watchdog would replace the TSC with a clock that needs emulated I/O for each reading.
+		"-append", "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 tsc=reliable",
 	},
 		formatShare("usr", "/usr", true),
 		formatShare("alternatives", "/etc/alternatives", true),
