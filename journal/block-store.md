@@ -1,5 +1,7 @@
 # Block store: packs as the log of the index
 
+[hash-index.md](hash-index.md) later replaced Pebble, and [pack-io.md](pack-io.md) the single active pack.
+
 ## Problem
 
 A node must take 30,000 puts a second, each durable, while the write log syncs on the same disk. A put that
