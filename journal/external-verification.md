@@ -41,3 +41,12 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | A restore that the client repeated after a lost reply reported an undo time that led to the restored state. | Writing the checker's rule for undo | The volume record keeps its last restore, and a repetition without writes in between reports the first undo time. |
 | Corrupt blocks appeared only in the log, without the name of their disk. | The corrupt-disk scenario | A count per disk, and a warning in the status. |
 | A scrub did not notice a failed disk without packs, and each restart put the next pack on the first disk. | The failed-disk scenario | The scrub probes every disk, and recovery restores the rotation. |
+| After the loss of a log, the status said only that the writer had yet to publish. | The two-copies defect, when the nodes noticed the loss themselves | A problem in the status that names the volume and the next step. |
+
+No campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
+milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.
+
+## Mistakes in the fixture
+
+- `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
+- A scrub after every five faults makes one long run quadratic, because the history grows: under load a scrub of 340,000 blocks took minutes. Many clusters of 25 faults each are faster.

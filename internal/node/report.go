@@ -67,6 +67,9 @@ func (p *process) buildReport() report {
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
 	}
+	for _, loss := range p.volumes.ListLostLogs() {
+		result.Problems = append(result.Problems, loss.Error())
+	}
 	p.reportBlockStore(&result)
 	if err := reportResourceUsage(&result); err != nil {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)

@@ -39,6 +39,12 @@ func (a *localAttachment) getWriter() *datapath.Writer {
 	return a.writer
 }
 
+func (a *localAttachment) getOpenError() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.openError
+}
+
 // setWriter records the outcome of an attempt to open the writer.
 func (a *localAttachment) setWriter(writer *datapath.Writer, err error) {
 	a.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -49,6 +50,34 @@ func TestUndoTimeOfARepeatedRestoreUndoesIt(t *testing.T) {
 	f.attachVolume("data", 0).writeData(0, generateBlock(2))
 	f.restoreVolume("data", volume.Instant{Time: f.restoreVolume("data", instant).UndoTime})
 	f.attachVolume("data", 0).requireData(0, generateBlock(2))
+}
+
+func TestLostLogIsReportedAndEarlierInstantsRemain(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	target := f.createDisk("data")
+	target.writeData(0, generateBlock(1))
+	instant := f.readInstant()
+	target.writeData(0, generateBlock(3))
+	f.publishVolume("data")
+	for _, node := range f.Nodes {
+		node.CatalogStore.SetUnavailable(true)
+	}
+	target.writeData(0, generateBlock(2))
+	for index := range f.Nodes {
+		f.CrashNode(index)
+	}
+	for index, node := range f.Nodes {
+		node.Disk = vfs.NewCrashableMem()
+		f.StartNode(index)
+	}
+	f.manager = f.Nodes[4].Manager
+
+	_, err := f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[1].Name, Force: true})
+	require.ErrorIs(t, err, volume.ErrDataLost)
+	require.Len(t, f.Nodes[1].Manager.ListLostLogs(), 1)
+	_, err = f.manager.Clone(f.ctx, volume.CloneRequest{Source: "data", Name: "clone", At: instant})
+	require.NoError(t, err)
+	f.attachVolume("clone", 0).requireData(0, generateBlock(1))
 }
 
 func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {

@@ -180,6 +180,18 @@ func (m *Manager) CountWriters() int {
 	return len(m.attachments)
 }
 
+// ListLostLogs returns an ErrDataLost for each writer of this node that cannot start because its log is lost.
+func (m *Manager) ListLostLogs() (losses []error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, attachment := range m.attachments {
+		if err := attachment.getOpenError(); errors.Is(err, ErrDataLost) {
+			losses = append(losses, err)
+		}
+	}
+	return losses
+}
+
 // startTask runs task in the background, unless the manager is closing.
 func (m *Manager) startTask(task func()) {
 	m.mutex.Lock()

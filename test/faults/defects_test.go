@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
@@ -66,7 +67,8 @@ var defectCases = []defectCase{
 	},
 }
 
-// startCase returns the workload, and a function that injects the fault once and waits for the recovery.
+// startCase returns the workload, and a function that injects the fault once and waits for the
+// recovery or a violation. A cluster that notices its own data loss does not recover.
 func (c defectCase) startCase(t *testing.T, binary string, enabledDefect defect.Name) (*testbed.Workload, func()) {
 	c.options.Binary, c.options.Environment = binary, []string{"VARVE_DEFECT=" + string(enabledDefect)}
 	cluster := testbed.StartCluster(t, c.options)
@@ -76,8 +78,11 @@ func (c defectCase) startCase(t *testing.T, binary string, enabledDefect defect.
 	return workload, func() {
 		workload.WaitForWrites(200)
 		c.injectFault(cluster)
-		cluster.WaitUntilHealthy()
-		workload.WaitForWrites(200)
+		writeCount := workload.CheckRecord().Requests[verify.KindWrite].SuccessCount
+		cluster.WaitForStatus("the cluster recovers or violates the promise", func(status *varvev1.ClusterStatus) bool {
+			report := workload.CheckRecord()
+			return report.Promises[c.promise].ViolationCount > 0 || status.Healthy && report.Requests[verify.KindWrite].SuccessCount >= writeCount+200
+		})
 	}
 }
 

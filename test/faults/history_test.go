@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/block"
@@ -24,12 +26,18 @@ func TestVolumeWorksAfterManySnapshotsAndRestores(t *testing.T) {
 	// Snapshot i has the blocks up to i from updated, and the others from original.
 	original, updated := volume.content, harness.GenerateBytes(len(volume.content))
 	connection := cluster.CLI.AttachVolume(t, volume.name).Dial(t)
+	var snapshots errgroup.Group
+	snapshots.SetLimit(16)
 	for index := range snapshotCount {
 		ctx := harness.NewContext(t)
 		require.NoError(t, connection.Write(ctx, block.Offset(index*block.Size), updated[index*block.Size:][:block.Size]))
-		_, err := cluster.Client.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.name, Name: fmt.Sprintf("s%d", index)})
-		require.NoError(t, err)
+		at := &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: timestamppb.Now()}}
+		snapshots.Go(func() error {
+			_, err := cluster.Client.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.name, Name: fmt.Sprintf("s%d", index), At: at})
+			return err
+		})
 	}
+	require.NoError(t, snapshots.Wait())
 	// Each restore keeps one write on top of the previous restore, and discards another.
 	volume.content = slices.Clone(updated)
 	for index := range restoreCount {
