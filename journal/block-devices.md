@@ -1,0 +1,60 @@
+# Block devices that outlive the node process
+
+## Problem
+
+A mounted file system must survive a crash or upgrade of the node. A FUSE connection ends with its last descriptor, and
+a request that a dead server has read is never answered. Kernel NBD fails requests when its socket closes.
+
+## Who serves FUSE
+
+| Option | Cost |
+| --- | --- |
+| A helper process serves FUSE and is an NBD client of the node | Each request also pays for the socket. The helper has real logic, so it needs upgrades, and surviving those needs a holder and a resend anyway. Not built. |
+| **The node serves FUSE, and a holder keeps a copy of the descriptor** | Needs `FUSE_NOTIFY_RESEND` (Linux 6.9). |
+| The same, with requests read into shared memory instead of resent | Works on older kernels, but is a second recovery protocol, for old kernels without the nbd module only. Not built. |
+
+With the second option the device costs 40 to 105 µs more than the socket at depth 1, and is at most 10% slower at depth.
+go-fuse's server could not be used, because it must receive `FUSE_INIT` itself, and it takes a goroutine per write where
+the volume wants writes started in a batch and then dispatched.
+
+## Decisions that followed
+
+- **Control calls run in a child.** `LOOP_CONFIGURE`, a queue freeze and the last close of a device all wait for I/O.
+  A node killed inside one would wait for its own reply for good, holding its port and directory lock. This came from
+  reasoning about the kernel, and was not provoked.
+- **The kernel is the only record.** The label in sysfs names node, volume and attachment. There is no state file
+  to disagree with the kernel after a reboot or an emptied data directory.
+- **Only the catalog ends a device.** A writer also stops when its attachment continues in a new epoch, so "fenced"
+  and "closed" suspend the device. It is removed once the catalog no longer has the attachment.
+- **Names are counted, not taken from the lowest free index.** Otherwise a script that remembers `/dev/nbd0` of a
+  fenced volume would format the next one.
+- **No mount point.** `fsmount` without `move_mount` leaves nothing to unmount or to leak into other namespaces.
+- **The FUSE file has a constant size of 2^62,** and the loop device a size limit. The kernel discards a `GETATTR` reply
+  that races with a write, so growth under load could have left the file short.
+- **NBD: driver timeout 0, block-layer timer 2 s.** The driver resends the requests of a replaced socket only when their
+  timer expires, by default after 30 s. Its own timeout attribute would shorten that too, but would also close a healthy
+  socket under any slow request. The price is a kernel log line per waiting request every 2 s.
+
+## Tuning
+
+Alternating runs on tmpfs, on a shared machine.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Idle read workers instead of a goroutine per read (load average 140) | Depth 32: 16,700–17,800 to 25,600–31,600 reads/s, node CPU 93–96 to 71–77 µs per read. Depth 1: within noise. The device had been 27% behind the socket and is now level. | Yes |
+| `read_ahead_kb` 128 to 512, 1,024 or 4,096 | Buffered scans: no consistent gain. Random `mmap` faults: 1,150/s down to 510, 350 and 270. | No |
+| `wbt_lat_usec` 2,000 to 0 | Buffered random writes: 8,300–8,900 to 11,300–13,500/s. Reads beside them: 540–590 down to 350–470/s. | No: it trades reads for writeback. |
+
+Buffered scans looked like the worst gap, and the guess was too little readahead. It was wrong: at any setting they ran at
+either about 300 or over 1,000 MiB/s. In a slow run fio spent 97% of its time in the kernel, against 17% in the next one,
+while the node's CPU time was about equal. The first touch of the virtual machine's memory is the suspect, unconfirmed.
+
+## What failed
+
+- Deleting the node of a still-open loop device from a goroutine leaked it after `dev down`. The PostgreSQL failover test
+  found that. A detached process now waits for the last close.
+- The QEMU guest crashed twice with `Oops: int3` while its kernel patched code on several emulated CPUs. Booting on one
+  CPU was not enough, because under load the clock source watchdog patched it again. `tsc=reliable` removes that cause.
+
+500 attach cycles across two nodes ended with fewer descriptors (186 of 198) and goroutines (546 of 593) than they began
+with, the same processes and mounts, and no device or FUSE connection.
