@@ -44,20 +44,34 @@ func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePubli
 		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount of another device or read-only mode", request.TargetPath)
 	case published != nil:
 		return nil
-	case mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && staged.hasOtherMounts:
-		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
 	}
-	volume, err := s.getVolume(ctx, request.VolumeId)
+	staged, err := s.restageIfFenced(ctx, request, staged)
 	if err != nil {
 		return err
 	}
-	if volume.AttachedNode != string(s.Node) {
-		return status.Errorf(codes.FailedPrecondition, "the writer of volume %q on node %s was fenced; delete the pods that use it there", volume.Name, s.Node)
+	if mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && staged.hasOtherMounts {
+		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
 	}
 	if isReadOnly {
 		return s.bindMount(staged.path, request.TargetPath, staged.filesystem, "ro")
 	}
 	return s.bindMount(staged.path, request.TargetPath, staged.filesystem)
+}
+
+// restageIfFenced returns a staged mount that works. After a forced restore or a takeover, the
+// kubelet may start a new pod without staging again, because it considers the volume staged.
+func (s *nodeService) restageIfFenced(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount) (*volumeMount, error) {
+	volume, err := s.getVolume(ctx, request.VolumeId)
+	if err != nil || volume.AttachedNode == string(s.Node) {
+		return staged, err
+	}
+	err = s.stageOrDetach(ctx, &spec.NodeStageVolumeRequest{
+		VolumeId: request.VolumeId, StagingTargetPath: request.StagingTargetPath, VolumeCapability: request.VolumeCapability,
+	}, staged.filesystem)
+	if err != nil {
+		return nil, err
+	}
+	return requireMount(request.VolumeId, staged.path)
 }
 
 func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *spec.NodeUnpublishVolumeRequest) (*spec.NodeUnpublishVolumeResponse, error) {

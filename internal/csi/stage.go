@@ -31,23 +31,29 @@ func (s *nodeService) NodeStageVolume(ctx context.Context, request *spec.NodeSta
 	if err != nil {
 		return nil, err
 	}
-	if volume.AttachedNode == string(s.Node) {
-		// The attachment may be in use, so a failure leaves it alone.
-		return &spec.NodeStageVolumeResponse{}, markUncertain(s.stageVolume(ctx, request, filesystem))
+	if volume.AttachedNode != string(s.Node) {
+		return &spec.NodeStageVolumeResponse{}, s.stageOrDetach(ctx, request, filesystem)
 	}
-	// A mount without an attachment is that of a fenced writer.
-	if err := s.removeMount(getStagedPath(request.StagingTargetPath)); err != nil {
-		return nil, err
+	// The attachment may be in use, so a failure leaves it alone.
+	return &spec.NodeStageVolumeResponse{}, markUncertain(s.stageVolume(ctx, request, filesystem))
+}
+
+// stageOrDetach stages a volume that this node has not attached. A failure leaves it to other nodes.
+func (s *nodeService) stageOrDetach(ctx context.Context, request *spec.NodeStageVolumeRequest, filesystem Filesystem) error {
+	stageErr := s.stageVolume(ctx, request, filesystem)
+	if stageErr == nil {
+		return nil
 	}
-	if err := s.stageVolume(ctx, request, filesystem); err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		if cleanupErr := s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath); cleanupErr != nil {
-			return nil, markUncertain(fmt.Errorf("%w; cleanup: %w", err, cleanupErr))
-		}
-		return nil, err
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	volume, err := s.getVolume(ctx, request.VolumeId)
+	if volume.GetAttachedNode() == string(s.Node) {
+		err = s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath)
 	}
-	return &spec.NodeStageVolumeResponse{}, nil
+	if ignoreNotFound(err) != nil {
+		return markUncertain(fmt.Errorf("%w; cleanup: %w", stageErr, err))
+	}
+	return stageErr
 }
 
 // markUncertain reports a failure that leaves the volume attached. After ABORTED the
@@ -71,6 +77,9 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	}
 	stagedPath := getStagedPath(request.StagingTargetPath)
 	staged, err := findMount(stagedPath)
+	if err == nil && staged != nil && staged.deviceNumber != deviceNumber {
+		staged, err = nil, s.removeMount(stagedPath) // It belongs to a fenced attachment.
+	}
 	if err != nil {
 		return err
 	}
@@ -80,8 +89,8 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 		err = s.bindMount(attachment.GetDevice(), stagedPath, rawBlock)
 	case staged == nil:
 		err = s.mountFilesystem(ctx, request, attachment, filesystem)
-	case staged.deviceNumber != deviceNumber || staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:
-		err = status.Errorf(codes.AlreadyExists, "%s is a mount of another device, file system type or read-only mode", staged.path)
+	case staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:
+		err = status.Errorf(codes.AlreadyExists, "%s is a mount with another file system type or read-only mode", staged.path)
 	}
 	if err != nil || filesystem == rawBlock || isReadOnly {
 		return err

@@ -32,12 +32,13 @@ func BenchmarkCalls(b *testing.B) {
 	for _, filesystem := range []string{"ext4", "xfs", rawBlock} {
 		b.Run(filesystem, func(b *testing.B) {
 			timer := callTimer{b: b, durations: map[string][]time.Duration{}}
+			grownSize := benchmarkVolumeSize * (selectGrownSize(b, filesystem) / volumeSize)
 			for b.Loop() {
 				request := newCreateRequest(fmt.Sprint(time.Now().UnixNano()), filesystem)
 				request.CapacityRange.RequiredBytes = benchmarkVolumeSize
 				timer.measureCall("CreateVolume", func() error { return getError(driver.CreateVolume(b.Context(), request)) })
 				mount := driver.newMount(b, driver.provisionVolume(b, request))
-				timer.measureNodeCalls(mount, benchmarkVolumeSize*(selectGrownSize(b, filesystem)/volumeSize))
+				timer.measureNodeCalls(mount, grownSize)
 				timer.measureControllerCalls(driver, mount.id)
 			}
 			for name, durations := range timer.durations {

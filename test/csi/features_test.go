@@ -1,10 +1,12 @@
 package csi
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/stretchr/testify/require"
@@ -19,6 +21,8 @@ func TestFeatures(t *testing.T) {
 	for _, filesystem := range []string{"ext4", "xfs", rawBlock} {
 		t.Run(filesystem+"/RescheduleAndExpansion", func(t *testing.T) { checkRescheduleAndExpansion(t, first, second, filesystem) })
 		t.Run(filesystem+"/SnapshotAndClone", func(t *testing.T) { checkSnapshotAndClone(t, first, filesystem) })
+		t.Run(filesystem+"/NewPodAfterForcedRestore", func(t *testing.T) { checkNewPodAfterForcedRestore(t, cluster, first, filesystem) })
+		t.Run(filesystem+"/UnevenSizes", func(t *testing.T) { checkUnevenSizes(t, first, filesystem) })
 	}
 	t.Run("ReadOnly", func(t *testing.T) { checkReadOnly(t, first) })
 	t.Run("MountCopiedToOtherNamespace", func(t *testing.T) { checkMountCopiedToOtherNamespace(t, first, second) })
@@ -71,6 +75,32 @@ func checkSnapshotAndClone(t *testing.T, driver *driverProcess, filesystem strin
 	driver.requireVolumeData(t, driver.provisionVolume(t, request), snapshotData)
 }
 
+func checkNewPodAfterForcedRestore(t *testing.T, cluster *harness.Cluster, driver *driverProcess, filesystem string) {
+	oldPod := driver.mountVolume(t, driver.provisionVolume(t, newCreateRequest(t.Name(), filesystem)))
+	earlierData, earlierTime := oldPod.writeRandomData(), harness.FormatTime(time.Now())
+	laterData := oldPod.writeRandomData()
+	cluster.Run(t, "volume", "restore", oldPod.id, "--to", earlierTime, "--force")
+
+	newPod := *oldPod
+	newPod.targetPath += " 2"
+	require.NoError(t, newPod.publishVolume(false))
+	require.Error(t, oldPod.writeAndSync(laterData, 0))
+	require.NoError(t, oldPod.unpublishVolume())
+	newPod.requireData(earlierData)
+	newPod.unmountVolume()
+}
+
+// mkfs leaves the end of a device unused if that is too short for a block group.
+func checkUnevenSizes(t *testing.T, driver *driverProcess, filesystem string) {
+	for _, sizeBytes := range []int64{1, 1e9, 1<<30 + 40_000} {
+		request := newCreateRequest(fmt.Sprint(t.Name(), sizeBytes), filesystem)
+		request.CapacityRange.RequiredBytes = sizeBytes
+		mount := driver.mountVolume(t, driver.provisionVolume(t, request))
+		require.Greater(t, mount.getByteUsage().Total, sizeBytes*3/4)
+		mount.unmountVolume()
+	}
+}
+
 func checkReadOnly(t *testing.T, driver *driverProcess) {
 	mount := driver.mountVolume(t, driver.provisionVolume(t, newCreateRequest("read-only", "ext4")))
 	data := mount.writeRandomData()
@@ -103,7 +133,6 @@ func checkMountCopiedToOtherNamespace(t *testing.T, first, second *driverProcess
 
 func checkParameters(t *testing.T, cluster *harness.Cluster, driver *driverProcess) {
 	request := newCreateRequest("parameters", "XFS")
-	request.CapacityRange.RequiredBytes = 1
 	request.Parameters = map[string]string{"retention": "30d", "csi.storage.k8s.io/pvc/namespace": "shop", "csi.storage.k8s.io/pvc/name": "orders"}
 	volume := driver.provisionVolume(t, request)
 	driver.mountVolume(t, volume).unmountVolume()
