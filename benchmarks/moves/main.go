@@ -22,7 +22,7 @@ import (
 type options struct {
 	name                        string
 	sizeBytes, hotBytes         uint64
-	volumeCount                 int
+	volumeCount, readerCount    int
 	workload                    string
 	isSynthetic                 bool
 	warmTime, observeTime       time.Duration
@@ -52,6 +52,7 @@ func main() {
 	addQuantityFlag(&o.bitsPerSecond, units.ParseRate, "wan-rate", "`rate` and budget of the link (default 500Mbit)")
 	flag.DurationVar(&o.roundTrip, "wan-rtt", 30*time.Millisecond, "round trip of the link")
 	flag.IntVar(&o.volumeCount, "volumes", 1, "volumes that move together; the first has the workload")
+	flag.IntVar(&o.readerCount, "readers", 8, "clients of the database workload")
 	flag.StringVar(&o.workload, "workload", "database", "database, or scan: eight readers of one cold range")
 	flag.BoolVar(&o.isSynthetic, "synthetic", false, "build a full map of repeating blocks directly, instead of writing the volume")
 	flag.DurationVar(&o.warmTime, "warm", 20*time.Second, "longest warm-up")

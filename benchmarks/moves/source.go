@@ -20,6 +20,7 @@ import (
 
 const (
 	fillRequestSize = 1 << 20
+	queueDepth      = 16
 	// settleTime lets the destage of the fill end before anything is measured.
 	settleTime   = 3 * time.Second
 	baselineTime = 3 * time.Second
@@ -52,7 +53,7 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 	}
 	var load errgroup.Group
 	if o.workload == "database" {
-		if err := runConcurrently(o.hotBytes/pageBytes, readerCount, func(rank uint64) error { return w.readHotPage(ctx, rank) }); err != nil {
+		if err := runConcurrently(o.hotBytes/pageBytes, queueDepth, func(rank uint64) error { return w.readHotPage(ctx, rank) }); err != nil {
 			return result, err
 		}
 		load.Go(func() error { return ignoreFence(w.runReaders(ctx)) })
@@ -108,7 +109,7 @@ func createFilledVolume(ctx context.Context, o options, cluster *client.Client, 
 	if err != nil || o.isSynthetic {
 		return w, err
 	}
-	return w, runConcurrently((o.sizeBytes-1)/fillRequestSize+1, 16, func(index uint64) error {
+	return w, runConcurrently((o.sizeBytes-1)/fillRequestSize+1, queueDepth, func(index uint64) error {
 		offset := index * fillRequestSize
 		return w.export.Write(ctx, block.Offset(offset), w.generateContent(block.Offset(offset), int(min(fillRequestSize, o.sizeBytes-offset))))
 	})

@@ -23,9 +23,8 @@ import (
 
 // The first MiB of a volume is a circular log, the rest of its first half holds the working set, and the second half is cold.
 const (
-	logBytes    = 1 << 20
-	pageBytes   = 16 << 10
-	readerCount = 16
+	logBytes  = 1 << 20
+	pageBytes = 16 << 10
 	// thinkTime separates the requests of one client, so that 0.7% of misses over 30 ms cost 10% of the throughput.
 	thinkTime       = 2 * time.Millisecond
 	scannerCount    = 8
@@ -102,7 +101,7 @@ func (w *workload) readHotPage(ctx context.Context, rank uint64) error {
 
 // runReaders sends half of the reads to an eighth of the working set, until ctx ends.
 func (w *workload) runReaders(ctx context.Context) error {
-	return runConcurrently(readerCount, readerCount, func(uint64) error {
+	return runConcurrently(uint64(w.readerCount), w.readerCount, func(uint64) error {
 		for retry.Sleep(ctx, thinkTime) == nil {
 			draw := rand.Float64()
 			if err := w.readHotPage(ctx, uint64(draw*draw*draw*float64(w.hotBytes/pageBytes))); err != nil {

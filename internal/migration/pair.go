@@ -14,8 +14,9 @@ import (
 const (
 	// DefaultBitsPerSecond is the budget of a link that was paired without one.
 	DefaultBitsPerSecond = 10_000_000_000
-	// MinBitsPerSecond and MaxBitsPerSecond bound the budget of a link.
+	// MinBitsPerSecond is the lowest budget of a link.
 	MinBitsPerSecond = 1_000_000
+	// MaxBitsPerSecond is the highest.
 	MaxBitsPerSecond = 10_000_000_000_000
 	maxAddressCount  = 64
 )

@@ -54,6 +54,7 @@ func TestIndexMatchesModel(t *testing.T) {
 			"collect":        m.checkWalk,
 			"diff":           m.checkDiff,
 			"history":        m.checkHistory,
+			"remote lookup":  m.checkRemoteLookup,
 			"":               m.checkViews,
 		})
 	})

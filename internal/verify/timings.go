@@ -53,7 +53,7 @@ func measureTimings(volumes map[string]*volumeHistory) (t Timings) {
 			t.addSession(session)
 		}
 	}
-	for _, distribution := range []*Distribution{&t.ReadStall, &t.WriteStall, &t.ForcedAttachToFirstWrite, &t.DetachPlusAttach} {
+	for _, distribution := range []*Distribution{&t.ReadStall, &t.WriteStall, &t.ForcedAttachToFirstWrite, &t.DetachPlusAttach, &t.MoveToFirstWrite} {
 		distribution.computeQuantiles()
 	}
 	return t

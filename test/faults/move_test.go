@@ -13,7 +13,7 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-// TestMovesUnderFaults has a slow link, so that most volumes move again before they are hydrated.
+// TestMovesUnderFaults has a slow link, so that volumes are restored, cloned and moved again before they are hydrated.
 func TestMovesUnderFaults(t *testing.T) {
 	t.Parallel()
 	var clusters []*testbed.Cluster
@@ -22,7 +22,7 @@ func TestMovesUnderFaults(t *testing.T) {
 	for index, name := range selectSize([]string{"a", "b"}, []string{"a", "b", "c"}) {
 		cluster := testbed.StartCluster(t, testbed.Options{Name: name})
 		for _, earlier := range clusters {
-			earlier.CLI.Run(t, "cluster", "pair", "--peer-config", cluster.CLI.ConfigPath, "--wan-rate", "100Mbit")
+			earlier.CLI.Run(t, "cluster", "pair", "--peer-config", cluster.CLI.ConfigPath, "--wan-rate", "10Mbit")
 		}
 		clusters, injectors = append(clusters, cluster), append(injectors, cluster.NewInjector(*firstSeed+uint64(index)))
 		targets = append(targets, cluster.NewWorkloadConfig(cluster.Nodes...).Clusters...)

@@ -21,8 +21,8 @@ const (
 	// pageSizeEstimate is the nominal size of a pull with PriorityIndex.
 	pageSizeEstimate = 16 << 10
 
-	// batchDuration is the share of time that one background request takes.
-	batchDuration = 2 * time.Millisecond
+	// batchDuration is the budget of one background request. Its reply delays a demand read by at most half of it.
+	batchDuration = 6 * time.Millisecond
 	minBatchCount = 4
 	// burstDuration is how much unused budget is kept, and how far demand reads may run ahead of it.
 	burstDuration = 5 * time.Millisecond
@@ -72,11 +72,12 @@ func (b *budget) getBatchLimit(priority Priority) int {
 
 // getDelay returns how long a request must wait. It is not positive if the request may be sent.
 func (b *budget) getDelay(priority Priority, now time.Time) time.Duration {
+	debt := max(b.paidUntil.Sub(now), 0)
 	if priority == PriorityDemand {
 		// A demand read does not wait out the background batch before it.
-		return b.paidUntil.Sub(now) - burstDuration - b.getDuration(minBatchCount*pageSizeEstimate)
+		return debt - burstDuration - max(batchDuration, b.getDuration(minBatchCount*pageSizeEstimate))
 	}
-	return b.paidUntil.Sub(now)
+	return debt
 }
 
 // isWindowFull keeps background requests from queuing at a slow source, where a demand read could not overtake them.

@@ -57,6 +57,8 @@ type pullRequest struct {
 	// The remaining fields are for the shard, and do not cross the link.
 	Shard       int  `cbor:",omitempty"`
 	IsForwarded bool `cbor:",omitempty"`
+	// IsLocalMiss means that the requester has just searched the pool.
+	IsLocalMiss bool `cbor:",omitempty"`
 	// Generation is the least GC stamp that a store leaves on the blocks.
 	Generation id.Generation `cbor:",omitempty"`
 }

@@ -114,7 +114,7 @@ func (r Reader) pullRemaining(ctx context.Context, call *readCall) error {
 // pullBlocks delivers the blocks that the source of moveID has.
 func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.Hash, deliver func(int, []byte)) error {
 	g, isBackground := r.gateway, pool.IsBackground(ctx)
-	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded}
+	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded, IsLocalMiss: true}
 	if isBackground && r.priority == PriorityDemand {
 		request.Priority = PriorityIndex
 	}

@@ -35,7 +35,13 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 	if err != nil {
 		return nil, err
 	}
-	s.readLocallyOrEnqueue(request.Priority, created)
+	unchecked := created
+	if request.IsLocalMiss {
+		unchecked = s.enqueueMisses(created)
+	}
+	if len(unchecked) > 0 {
+		s.readLocallyOrEnqueue(request.Priority, unchecked)
+	}
 	for index, awaited := range fetches {
 		if err := waitForClose(ctx, awaited.received); err != nil {
 			return nil, err
@@ -43,6 +49,7 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 		switch {
 		case awaited.encoded != nil:
 		case !slices.Contains(created, awaited): // The joined fetch had another move, or needed no content.
+			request.IsLocalMiss = false
 			repeated, err := s.receiveBlocks(ctx, request, hashes[index:index+1])
 			if err != nil {
 				return nil, err
@@ -53,6 +60,22 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 		}
 	}
 	return fetches, nil
+}
+
+// enqueueMisses spares a second search of the pool. It returns the fetches whose blocks may have been put since the first.
+func (s *shard) enqueueMisses(fetches []*fetch) (recent []*fetch) {
+	var absent []*fetch
+	s.mutex.Lock()
+	for _, missed := range fetches {
+		if s.recentlyPut.hasHash(missed.hash) {
+			recent = append(recent, missed)
+		} else {
+			absent = append(absent, missed)
+		}
+	}
+	s.mutex.Unlock()
+	s.enqueueFetches(absent)
+	return recent
 }
 
 func (s *shard) readLocallyOrEnqueue(priority Priority, fetches []*fetch) {

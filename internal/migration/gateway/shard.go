@@ -49,6 +49,8 @@ type shard struct {
 	// queues may hold stale references to fetches that have moved to a higher priority.
 	queues        [priorityCount][]*fetch
 	budget        budget
+	nextPut       *pendingPut
+	recentlyPut   recentSet
 	unstoredBytes int
 	isDispatching bool
 }

@@ -49,34 +49,7 @@ func (s *shard) transferBatch(batch []*fetch, paid charge) {
 		}
 		close(pending.received)
 	}
-	generation, err := s.storeReply(paid, blocks)
-	for _, pending := range batch {
-		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
-	}
-	s.finishFetches(batch)
-}
-
-// storeReply settles a request and puts its verified blocks.
-func (s *shard) storeReply(paid charge, blocks []block.Block) (id.Generation, error) {
-	byteCount := 0
-	for _, received := range blocks {
-		byteCount += len(received.Encoded)
-	}
-	s.pulledBlocks.WithLabelValues(paid.priority.String()).Add(float64(len(blocks)))
-	s.pulledBytes.WithLabelValues(paid.priority.String()).Add(float64(byteCount))
-	s.mutex.Lock()
-	s.budget.settleRequest(paid, byteCount, time.Now())
-	s.unstoredBytes += byteCount
-	s.wakeDispatcher()
-	s.mutex.Unlock()
-
-	generation, err := s.config.Pool.Put(s.lifetime, blocks)
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.unstoredBytes -= byteCount
-	s.wakeDispatcher()
-	return generation, err
+	s.acceptReply(paid, blocks, batch)
 }
 
 // handleLookup forwards a plan to the source as a demand read, and stores the reply in the background.
@@ -99,7 +72,7 @@ func (g *Gateway) handleLookup(ctx context.Context, _ id.Node, request lookupReq
 	if err != nil {
 		blocks = nil
 	}
-	go func() { _, _ = s.storeReply(paid, blocks) }() // Hydration stores what this put does not.
+	s.acceptReply(paid, blocks, nil)
 	return blocks, err
 }
 

@@ -50,7 +50,10 @@ func New(peers *registry.Registry, logger *slog.Logger) *Link {
 func (l *Link) Serve(ctx context.Context, listener net.Listener) error {
 	defer l.endpoint.Close()
 	defer context.AfterFunc(ctx, l.endpoint.Close)()
-	return l.endpoint.Serve(listener)
+	if err := l.endpoint.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 func identifyPeer(conn net.Conn) id.Node {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
@@ -47,7 +48,7 @@ func TestHistorySurvivesDestroyedSource(t *testing.T) {
 }
 
 func TestOperationsBeforeHydration(t *testing.T) {
-	const size = 16 * mebibyte
+	const size = 8 * mebibyte
 	f := startFixture(t, "--clusters", "a,b,c")
 	all := []*harness.Cluster{f.a, f.b, f.c}
 	collectEverywhere := func() {
@@ -70,6 +71,12 @@ func TestOperationsBeforeHydration(t *testing.T) {
 	// Each check reads only a part, so that the rest has to come from hydration.
 	releaseHydration := f.holdPoint(t, defect.PointMoveHydrating)
 	f.a.Run(t, "volume", "move", "orders", "--to", "b", "--warm", "0s")
+	var scrub struct {
+		RemoteBlockCount int `json:"remote_block_count"`
+	}
+	f.b.RunJSON(t, &scrub, "cluster", "scrub")
+	require.GreaterOrEqual(t, scrub.RemoteBlockCount, 3*size/block.Size)
+	require.Equal(t, string(contents[1][size-block.Size:]), f.b.Run(t, "block", "get", block.ComputeHash(contents[1][size-block.Size:]).String()))
 	collectEverywhere()
 	attachClone(t, f.b, "orders", "kept", "first").RequireContent(t, 0, snapshotted[:mebibyte])
 	f.b.Run(t, "snapshot", "delete", "orders", "first")
