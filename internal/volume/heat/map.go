@@ -162,7 +162,7 @@ func (t *table) addEntry(added entry) bool {
 		t.entryCount.Add(1)
 	} else if aged := &ways[rand.IntN(wayCount)]; added.getHeat() > bulkWeight {
 		// Pressure from regular requests ages a set, so that a former working set leaves eventually.
-		if value := aged.Load(); entry(value).getHeat() > regularWeight {
+		if value := aged.Load(); entry(value).getHeat() > bulkWeight {
 			aged.CompareAndSwap(value, value-1)
 		}
 	}
