@@ -57,4 +57,6 @@ while the node's CPU time was about equal. The first touch of the virtual machin
   CPU was not enough, because under load the clock source watchdog patched it again. `tsc=reliable` removes that cause.
 
 500 attach cycles across two nodes ended with fewer descriptors (186 of 198) and goroutines (546 of 593) than they began
-with, the same processes and mounts, and no device or FUSE connection.
+with, the same processes and mounts, and no FUSE connection. Each device was seen to disappear. Two unbound loop nodes
+that had never served I/O did appear on the shared machine during that run. The likely cause, unconfirmed, is another
+program that opened a node during its removal, which makes the kernel create it again.
