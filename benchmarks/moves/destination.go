@@ -39,6 +39,7 @@ type sample struct {
 type destinationResult struct {
 	FirstWriteAt, HydratedAt, ScannedAt time.Time
 	Reads, LinkBytes                    []sample
+	SlowHotReadCount                    uint64
 	Misses                              bench.Percentiles
 }
 
@@ -111,6 +112,7 @@ func (r *destinationResult) observeHydration(ctx context.Context, w *workload, c
 			r.HydratedAt = r.Reads[len(r.Reads)-1].Time
 		}
 	}
+	r.SlowHotReadCount = w.slowHotReadCount.Load()
 	return nil
 }
 

@@ -26,11 +26,13 @@ type report struct {
 	SourceReadsPerSecond float64 `json:"source_reads_per_s"`
 	// ThroughputShares has the destination's read rate in each second, as a share of the source's.
 	ThroughputShares []float64         `json:"throughput_shares,omitempty"`
+	SlowHotReadCount uint64            `json:"slow_hot_reads"`
 	Misses           bench.Percentiles `json:"cold_miss"`
 
-	LinkBytes     float64 `json:"link_bytes"`
-	MeanLinkShare float64 `json:"link_mean_share"`
-	PeakLinkShare float64 `json:"link_peak_share"`
+	LinkBytes     float64   `json:"link_bytes"`
+	LinkShares    []float64 `json:"link_shares,omitempty"`
+	MeanLinkShare float64   `json:"link_mean_share"`
+	PeakLinkShare float64   `json:"link_peak_share"`
 
 	NeighborsBefore *neighborLatency `json:"neighbors_before,omitempty"`
 	NeighborsDuring *neighborLatency `json:"neighbors_during,omitempty"`
@@ -43,7 +45,7 @@ func buildReport(o options, source sourceResult, destination destinationResult) 
 		HydratedSeconds:      roundValue(max(destination.HydratedAt.Sub(source.CommandAt), 0).Seconds()),
 		ScanSeconds:          roundValue(max(destination.ScannedAt.Sub(destination.FirstWriteAt), 0).Seconds()),
 		SourceReadsPerSecond: math.Round(source.ReadsPerSecond), ThroughputShares: computeShares(destination.Reads, source.ReadsPerSecond),
-		Misses: destination.Misses, NeighborsBefore: source.NeighborsBefore, NeighborsDuring: source.NeighborsDuring,
+		SlowHotReadCount: destination.SlowHotReadCount, Misses: destination.Misses, NeighborsBefore: source.NeighborsBefore, NeighborsDuring: source.NeighborsDuring,
 	}
 	for index := len(r.ThroughputShares) - recoveredSampleCount; index >= 0; index-- {
 		if slices.Min(r.ThroughputShares[index:][:recoveredSampleCount]) >= recoveredShare {
@@ -59,7 +61,7 @@ func buildReport(o options, source sourceResult, destination destinationResult) 
 		shares = shares[:len(shares)-1]
 	}
 	if len(shares) > 2 {
-		r.PeakLinkShare = slices.Max(shares)
+		r.LinkShares, r.PeakLinkShare = shares, slices.Max(shares)
 		for _, share := range shares[1 : len(shares)-1] { // The transfer covers only a part of the first and the last interval.
 			r.MeanLinkShare += share / float64(len(shares)-2)
 		}

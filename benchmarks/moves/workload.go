@@ -39,6 +39,8 @@ type workload struct {
 	volumeName string
 	export     *nbd.Client
 	readCount  atomic.Uint64
+	// slowHotReadCount counts the reads of the working set that took a round trip or more.
+	slowHotReadCount atomic.Uint64
 }
 
 func connectToCluster(o options, name string) (*client.Client, error) {
@@ -95,7 +97,10 @@ func (w *workload) readRange(ctx context.Context, offset block.Offset, length in
 
 func (w *workload) readHotPage(ctx context.Context, rank uint64) error {
 	page := rank * scatterPrime % ((w.sizeBytes/2 - logBytes) / pageBytes)
-	_, err := w.readRange(ctx, block.Offset(logBytes+page*pageBytes), pageBytes)
+	latency, err := w.readRange(ctx, block.Offset(logBytes+page*pageBytes), pageBytes)
+	if latency >= w.roundTrip {
+		w.slowHotReadCount.Add(1)
+	}
 	return err
 }
 

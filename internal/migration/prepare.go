@@ -190,10 +190,7 @@ func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin
 }
 
 func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
-	return s.Index.Open(ctx, struct {
-		gateway.Reader
-		pool.Writer
-	}{s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool}, root)
+	return s.Index.Open(ctx, timeindex.CombineBlocks(s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool), root)
 }
 
 // requireState returns registry.ErrUnchanged unless move has one of the expected states.

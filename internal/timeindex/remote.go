@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // maxPlanBlockCount bounds the range of a LookupPlan. It exceeds the longest read.
@@ -15,6 +16,21 @@ type RemoteReader interface {
 	// PrefetchLookup tries to obtain in one round trip all that plan needs, before Lookup reads it page by page.
 	// It returns false if it does not use plans.
 	PrefetchLookup(ctx context.Context, plan LookupPlan) bool
+}
+
+// CombineBlocks returns Blocks that are a RemoteReader if reader is one.
+func CombineBlocks(reader Reader, writer pool.Writer) Blocks {
+	if remote, isRemote := reader.(RemoteReader); isRemote {
+		return struct {
+			Reader
+			RemoteReader
+			pool.Writer
+		}{reader, remote, writer}
+	}
+	return struct {
+		Reader
+		pool.Writer
+	}{reader, writer}
 }
 
 // Range is the blocks from First up to, but not including, End.

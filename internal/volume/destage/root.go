@@ -8,17 +8,12 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 // OpenIndex opens the time index at root. The caller must close it.
 func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
-	blocks := struct {
-		pool.Reader
-		pool.Writer
-	}{s.OpenReader(imports), s.config.Pool}
-	return s.config.Index.Open(ctx, blocks, root)
+	return s.config.Index.Open(ctx, timeindex.CombineBlocks(s.OpenReader(imports), s.config.Pool), root)
 }
 
 // CreateRoot applies change to an empty index. commit must store the root in a
