@@ -40,7 +40,7 @@ attached, took 10.4 s on six nodes, 4 s of it for the check pass.
   first whether it was a member.
 - Without a quorum, the timeout error first said only that the request had not finished. It now names the missing quorum.
 
-## Limit
+## Delayed duplicates of other requests
 
 At first only attach, detach, restore and delete were protected. A node that was paused in the middle of a snapshot deletion or a purge
 could apply it on resuming, to a newer object of the same name. Preconditions for each of ten methods would have repeated the mechanism ten times,

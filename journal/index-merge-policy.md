@@ -56,3 +56,6 @@ retains 37 bytes per write in this benchmark, whose fill trims the timeline at o
   Adoption is now the last edit and reads no merge output.
 - Tuning with the real code scaled down 256 times gave 10.6 extents per write for every capacity. With 4 extents in a leaf,
   many leaves are untouched by a merge and stay shared, which does not happen with 256. Those figures were discarded.
+
+The run to one billion uniform entries later averaged 551 bytes per write over its last 900 million, and 224 for database traffic.
+The figure of about 600 was a peak while the first merges into the base ran.
