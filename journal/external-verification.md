@@ -42,7 +42,7 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | Corrupt blocks appeared only in the log, without the name of their disk. | The corrupt-disk scenario | A count per disk, and a warning in the status. |
 | A scrub did not notice a failed disk without packs, and each restart put the next pack on the first disk. | The failed-disk scenario | The scrub probes every disk, and recovery restores the rotation. |
 | After the loss of a log, the status said only that the writer had yet to publish. | The two-copies defect, when the nodes noticed the loss themselves | A problem in the status that names the volume and the next step. |
-| A move stayed in its hand-over for 3 minutes. The destination's import waited for index pages from its gateway, and no node logged a cause. It began just after three destination nodes had restarted. | `TestMovesUnderFaults` | Open; the cause is not known. |
+| A move stayed in its hand-over for 3 minutes. The destination's import waited for index pages from its gateway, and no node logged a cause. It began just after three destination nodes had restarted. | `TestMovesUnderFaults` | The first demand read of an unused shard computed its delay from the zero time, which overflowed. `TestUnusedBudgetDelaysNothing` covers it. |
 
 No campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
 milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.

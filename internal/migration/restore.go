@@ -94,9 +94,13 @@ func (s *Service) adoptImport(ctx context.Context, peer string, imported registr
 		}
 	}
 	if _, err := s.Registry.UpdateMove(ctx, imported.ID, func(move *registry.Move) error {
-		err := requireState(move, "", registry.Warming, registry.Leaving, registry.Aborting)
+		restored := *move
+		if restored.State == rebuilt.State {
+			return registry.ErrUnchanged
+		}
 		*move = rebuilt
-		return err
+		move.Pins, move.Imports = slices.Concat(restored.Pins, rebuilt.Pins), restored.Imports
+		return requireState(&restored, "", registry.Warming, registry.Leaving, registry.Aborting, registry.Hydrating)
 	}, steps...); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,6 +17,8 @@ import (
 	"net"
 	"strings"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
@@ -34,14 +37,16 @@ type Route struct {
 
 // Link is one node's side of the links to all peers.
 type Link struct {
-	registry *registry.Registry
-	endpoint *transport.Endpoint
-	failover Failover[string]
+	registry   *registry.Registry
+	endpoint   *transport.Endpoint
+	failover   Failover[string]
+	logger     *slog.Logger
+	failureLog rate.Sometimes
 }
 
 // New returns a Link that connects on first use.
 func New(peers *registry.Registry, logger *slog.Logger) *Link {
-	l := &Link{registry: peers}
+	l := &Link{registry: peers, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
 	l.endpoint = transport.NewEndpoint(transport.Config{Dial: l.dialPeer, Identify: identifyPeer, Logger: logger})
 	return l
 }
@@ -91,6 +96,7 @@ func Call[Response, Request any](ctx context.Context, l *Link, route Route, meth
 	response, err = transport.CallMonitored[Response](ctx, l.endpoint, target, peerTimeout, method, request)
 	if errors.Is(err, transport.ErrUnreachable) {
 		l.failover.RecordFailure(address)
+		l.failureLog.Do(func() { l.logger.Warn("a node of a peer cluster does not answer", "peer", peer.Name, "error", err) })
 	}
 	return response, err
 }

@@ -20,11 +20,16 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		f.a.Run(t, "volume", "detach", "kept")
 		createFilledVolume(t, f.a, "hydrated", mebibyte)
 		attachment, _ := createFilledVolume(t, f.a, "hydrating", mebibyte)
+		createFilledVolume(t, f.a, "released", mebibyte)
+		releaseHydration := f.holdPoint(t, defect.PointMoveHydrating)
+		f.a.Run(t, "volume", "move", "released", "--to", "b")
 		f.a.Run(t, "cluster", "backup", "--out", backupPath)
+		releaseHydration()
+		waitUntilNoMoveIsOpen(t, f.b)
 		content := harness.GenerateBytes(mebibyte)
 		attachment.WriteBytes(t, 0, content)
 		f.a.Run(t, "volume", "move", "hydrated", "--to", "b", "--wait")
-		releaseHydration := f.holdPoint(t, defect.PointMoveHydrating)
+		releaseHydration = f.holdPoint(t, defect.PointMoveHydrating)
 		f.a.Run(t, "volume", "move", "hydrating", "--to", "b")
 
 		var sourceNodes []string
