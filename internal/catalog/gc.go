@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -79,7 +80,7 @@ func RequireFloorAtMost(generation id.Generation) Option {
 			return err
 		}
 		c.cachedGCState.Store(&record)
-		if record.Value.Floor > generation {
+		if record.Value.Floor > generation && !defect.IsEnabled(defect.SkipFloorCheck) {
 			return fmt.Errorf("%w: generation %d, floor %d", ErrBelowFloor, generation, record.Value.Floor)
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -128,7 +129,7 @@ func AddPin(pin Pin) Option {
 func RequirePin(pinID id.Pin) Option {
 	return func(tx *Transaction) error {
 		entry, err := tx.readEntry(tx.catalog.pins.prefix + pinID.String())
-		if err == nil && entry.Revision == 0 {
+		if err == nil && entry.Revision == 0 && !defect.IsEnabled(defect.SkipPinCheck) {
 			return fmt.Errorf("%w: %s", ErrPinMissing, pinID)
 		}
 		return err

@@ -14,6 +14,8 @@ const (
 // Defects of the garbage collector.
 const (
 	SkipFloorRaise           Name = "skip-floor-raise"
+	SkipFloorCheck           Name = "skip-floor-check"
+	SkipPinCheck             Name = "skip-pin-check"
 	ReadRootsBeforeFloor     Name = "read-roots-before-floor"
 	IgnorePins               Name = "ignore-pins"
 	IgnoreUnreadablePage     Name = "ignore-unreadable-page"

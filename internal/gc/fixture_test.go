@@ -37,10 +37,18 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, configure ...func(*Config)) *fixture {
+	return newFixtureWithOptions(t, pooltest.ClusterOptions{}, configure...)
+}
+
+func newFixtureWithOptions(t *testing.T, options pooltest.ClusterOptions, configure ...func(*Config)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx}
-	f.Cluster = pooltest.NewCluster(t, pooltest.ClusterOptions{OnStart: func(node *pooltest.Node) {
+	startOthers := options.OnStart
+	options.OnStart = func(node *pooltest.Node) {
+		if startOthers != nil {
+			startOthers(node)
+		}
 		config := Config{
 			Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Index: timeindex.NewStore(timeindex.Config{}), Pool: node.Client,
@@ -53,7 +61,8 @@ func newFixture(t *testing.T, configure ...func(*Config)) *fixture {
 		require.NoError(t, err)
 		f.collectors.Store(node.Name, collector)
 		node.RunComponent(collector.Run)
-	}})
+	}
+	f.Cluster = pooltest.NewCluster(t, options)
 	return f
 }
 

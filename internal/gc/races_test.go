@@ -36,8 +36,7 @@ func listSchedules(stepCount, lastPosition int) [][]int {
 }
 
 // interleaveWithCycles runs a new party in every interleaving with two whole cycles, and returns the first violation.
-func interleaveWithCycles(t *testing.T, newParty func(*fixture) party) error {
-	f := newFixture(t)
+func interleaveWithCycles(f *fixture, newParty func(*fixture) party) error {
 	listCycleSteps := func() []step {
 		// Beginning the sessions and compacting change nothing that a party can observe.
 		steps := f.newCycle().listSteps()
@@ -62,7 +61,7 @@ func interleaveWithCycles(t *testing.T, newParty func(*fixture) party) error {
 // raceDeduplicatingPublish publishes blocks that already exist as garbage.
 func raceDeduplicatingPublish(t *testing.T) error {
 	outcomes := map[bool]int{}
-	err := interleaveWithCycles(t, func(f *fixture) party {
+	err := interleaveWithCycles(newFixture(t), func(f *fixture) party {
 		blocks, volume := f.generateBlocks(2), f.createVolume()
 		f.putBlocks(blocks)
 		var generation id.Generation
@@ -106,7 +105,7 @@ func raceClone(t *testing.T) error { return raceAtRetentionEdge(t, true) }
 
 // raceAtRetentionEdge revives an instant that retention trims right after it was pinned.
 func raceAtRetentionEdge(t *testing.T, isClone bool) error {
-	return interleaveWithCycles(t, func(f *fixture) party {
+	return interleaveWithCycles(newFixture(t), func(f *fixture) party {
 		expiring := f.generateBlocks(1)
 		source := f.createVolume(expiring, f.generateBlocks(1))
 		target := source
@@ -147,7 +146,7 @@ func raceAtRetentionEdge(t *testing.T, isClone bool) error {
 // raceHandoff moves an old garbage copy from a spare to an owner. In the meantime a
 // writer deduplicates onto the spare's copy, which is then one of its three.
 func raceHandoff(t *testing.T) error {
-	return interleaveWithCycles(t, func(f *fixture) party {
+	return interleaveWithCycles(newFixture(t), func(f *fixture) party {
 		blocks, volume := f.generateBlocks(1), f.createVolume()
 		var stores []*blockstore.Store
 		for _, holder := range f.GetNode("n0").ListHolders(blocks[0].Hash)[:4] {

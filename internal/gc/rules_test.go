@@ -25,6 +25,7 @@ var ruleScenarios = []struct {
 	{"restore", raceRestore, []defect.Name{defect.IgnorePins, defect.SkipFloorRaise}},
 	{"clone", raceClone, []defect.Name{defect.IgnorePins}},
 	{"handoff", raceHandoff, []defect.Name{defect.SkipStampRecheck}},
+	{"handoff by repair", raceRepairService, []defect.Name{defect.SkipStampRecheck, defect.DropDespiteNewerStamp}},
 	{"restart", restartBeforeEachStep, []defect.Name{defect.SweepAfterRestart}},
 	{"new holder", becomeHolderInMidCycle, []defect.Name{defect.SweepNewPartitions}},
 	{"lost marks", loseMarksToOneHolder, []defect.Name{defect.SweepWithIncompleteMarks}},

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
@@ -23,4 +24,15 @@ func TestSeededDefectsRestoreOffByOne(t *testing.T) {
 	_, err := bounds.checkPrefix(content)
 	require.Error(t, err)
 	prefixBounds{acknowledged: bounds.acknowledged - 1, issued: bounds.acknowledged - 1}.requirePrefix(t, content)
+}
+
+func TestSeededDefectsLoseBlocksOfPausedCommands(t *testing.T) {
+	for _, race := range collectionRaces {
+		for _, name := range race.defects {
+			t.Run(race.name+"/"+string(name), func(t *testing.T) {
+				defect.Enable(t, name)
+				require.ErrorIs(t, race.pauseAtEachStep(t), pool.ErrNotFound)
+			})
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -19,6 +20,7 @@ type Store struct {
 	*database
 	isUnavailable  bool
 	lostReplyCount int
+	beforeCommit   atomic.Pointer[func(context.Context, []catalog.Write)]
 }
 
 // database keeps every version of every key.
@@ -66,6 +68,11 @@ func (s *Store) LoseReplies(count int) {
 	s.lostReplyCount = count
 }
 
+// SetBeforeCommit sets a function that runs before each commit of this client. It may block.
+func (s *Store) SetBeforeCommit(hook func(context.Context, []catalog.Write)) {
+	s.beforeCommit.Store(&hook)
+}
+
 // runLocked runs operation under the database's mutex, if the client is available.
 func (s *Store) runLocked(ctx context.Context, operation func() error) error {
 	s.mutex.Lock()
@@ -108,6 +115,9 @@ func (s *Store) List(ctx context.Context, request catalog.ListRequest) (page cat
 
 // Commit implements catalog.Store.
 func (s *Store) Commit(ctx context.Context, conditions []catalog.Condition, writes []catalog.Write) (outcome catalog.Outcome, err error) {
+	if hook := s.beforeCommit.Load(); hook != nil {
+		(*hook)(ctx, writes)
+	}
 	err = s.runLocked(ctx, func() error {
 		if slices.ContainsFunc(conditions, s.isViolated) {
 			outcome = catalog.Outcome{Revision: s.revision, Current: s.getCurrentEntries(conditions, writes)}

@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -186,7 +187,7 @@ func (c *Cluster) CollectGarbage(ctx context.Context) error {
 		markData(hash)
 		return true
 	}
-	for _, root := range listRootHashes(roots) {
+	for _, root := range ListRootHashes(roots) {
 		if err := store.Walk(ctx, c.Pool, root, markPage, markData); err != nil {
 			return err
 		}
@@ -195,13 +196,16 @@ func (c *Cluster) CollectGarbage(ctx context.Context) error {
 	return nil
 }
 
-func listRootHashes(roots catalog.Roots) []block.Hash {
+// ListRootHashes returns the roots of the volumes, pins and snapshots.
+func ListRootHashes(roots catalog.Roots) []block.Hash {
 	var hashes []block.Hash
 	for _, record := range roots.Volumes {
 		hashes = append(hashes, record.Root)
 	}
 	for _, pin := range roots.Pins {
-		hashes = append(hashes, pin.Root)
+		if !defect.IsEnabled(defect.IgnorePins) {
+			hashes = append(hashes, pin.Root)
+		}
 	}
 	for _, snapshot := range roots.Snapshots {
 		hashes = append(hashes, snapshot.Root)
