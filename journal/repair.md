@@ -36,7 +36,7 @@ I found these by reasoning before the first test run, not through failures.
 - A spare with the third copy dies or finds it corrupt, and the owner that lacks the block has seen no event of its own. So any
   holder's failure makes all owners compare, and a spare reports its losses.
 - A node acknowledges a put, loses its disk and finishes its repair before the other two copies arrive. So the client repeats a
-  put if it learns that one of its holders restarted meanwhile. If it learns that too late, the periodic comparison restores the copy.
+  put if it learns that one of its holders restarted meanwhile. It can learn that too late; see `pool-review.md`.
 - Delisting three down holders would turn unknown into absent. They stay listed.
 - Storing the installed table on the node would fail with an old disk. A node reads it from the catalog before it accepts a put.
 

@@ -51,6 +51,8 @@ type Store struct {
 	mutex   sync.RWMutex
 	engine  *engine // nil while failure is set
 	failure error
+	// engineChanged is closed and replaced by setEngine.
+	engineChanged chan struct{}
 }
 
 // Open opens or creates a store. It succeeds if at least one disk is usable.
@@ -71,7 +73,7 @@ func Open(config Config) (*Store, error) {
 	if config.OnLoss == nil {
 		config.OnLoss = func(Loss) {}
 	}
-	s := &Store{config: config, stopped: make(chan struct{}), failure: ErrUnavailable}
+	s := &Store{config: config, stopped: make(chan struct{}), engineChanged: make(chan struct{}), failure: ErrUnavailable}
 	for _, directory := range config.Directories {
 		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory})
 	}
@@ -130,6 +132,15 @@ func (s *Store) setEngine(e *engine, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.engine, s.failure = e, failure
+	close(s.engineChanged)
+	s.engineChanged = make(chan struct{})
+}
+
+// GetAvailability reports whether the store accepts calls. changed is closed when that may have changed.
+func (s *Store) GetAvailability() (isAvailable bool, changed <-chan struct{}) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.engine != nil, s.engineChanged
 }
 
 func (s *Store) startEngine(discardIndex bool) (*engine, error) {

@@ -150,6 +150,10 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 				node.DownSince = old.DownSince
 			}
 		}
+		if value.StoreFailed {
+			old, _ := previous.GetNode(node.Name)
+			node.StoreFailedSince = cmp.Or(old.StoreFailedSince, time.Now())
+		}
 		nodes = append(nodes, node)
 	}
 	return NewSnapshot(nodes)

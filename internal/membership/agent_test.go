@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -168,4 +169,31 @@ func TestSelectOwnerIsBalancedAndMovesOnlyKeysOfDownNode(t *testing.T) {
 	for _, node := range before.ListNodes() {
 		require.InDelta(t, 1000, keyCounts[node.Name], 150)
 	}
+}
+
+func TestStoreFailureIsVisibleUntilRecoveryOrRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observer, subject := startPair(t)
+		var isFailed atomic.Bool
+		changed, result := make(chan struct{}), make(chan error, 1)
+		go func() {
+			result <- subject.ReportStoreAvailability(t.Context(), func() (bool, <-chan struct{}) { return !isFailed.Load(), changed })
+		}()
+		t.Cleanup(func() { require.NoError(t, <-result) })
+		for _, expected := range []bool{false, true, false} {
+			isFailed.Store(!expected)
+			changed <- struct{}{}
+			require.Equal(t, expected, observer.getSubject().IsStoreUp())
+		}
+		failed := observer.getSubject()
+		require.True(t, failed.Up)
+		time.Sleep(time.Minute)
+		require.NoError(t, observer.SetVoter(t.Context(), "observer", true))
+		require.Equal(t, failed, observer.getSubject())
+
+		subject.stop()
+		synctest.Wait()
+		startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
+		require.True(t, observer.getSubject().IsStoreUp())
+	})
 }

@@ -74,10 +74,35 @@ func (a *Agent) claimName(tx *catalog.Transaction) error {
 		return a.newNameInUseError(record.Address)
 	}
 	record.Boot, record.Address, record.Zone, record.CapacityBytes = self.Boot, self.Address, self.Zone, self.CapacityBytes
+	record.StoreFailed = false
 	if record.State == Destroyed {
 		record.State = Active
 	}
 	return a.records.Write(tx, nodeKeyPrefix+string(self.Name), record)
+}
+
+// ReportStoreAvailability keeps the state of this node's block store in its record. It
+// must start after Registered, and returns nil when ctx ends.
+func (a *Agent) ReportStoreAvailability(ctx context.Context, getAvailability func() (isAvailable bool, changed <-chan struct{})) error {
+	for wasAvailable := true; ctx.Err() == nil; {
+		isAvailable, changed := getAvailability()
+		if isAvailable != wasAvailable {
+			err := a.updateNode(ctx, a.config.Self.Name, func(record *nodeRecord) {
+				if record.Boot == a.config.Self.Boot {
+					record.StoreFailed = !isAvailable
+				}
+			})
+			if err != nil && ctx.Err() == nil && !errors.Is(err, catalog.ErrNotFound) { // Run reports a removal.
+				return fmt.Errorf("record the availability of the block store: %w", err)
+			}
+			wasAvailable = isAvailable
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
 }
 
 func (a *Agent) requireOwnRecord(tx *catalog.Transaction) error {

@@ -27,6 +27,7 @@ type nodeRecord struct {
 	Voter         bool   `cbor:",omitempty"`
 	State         State  `cbor:",omitempty"`
 	CapacityBytes uint64 `cbor:",omitempty"`
+	StoreFailed   bool   `cbor:",omitempty"`
 }
 
 // Registry changes the catalog records of nodes.

@@ -58,7 +58,13 @@ type Node struct {
 	DownSince     time.Time
 	State         State
 	CapacityBytes uint64
+	// StoreFailedSince is the local time at which this process first saw the node's block
+	// store as unavailable. It is zero while the store is available.
+	StoreFailedSince time.Time
 }
+
+// IsStoreUp reports whether the node is up and its block store is available.
+func (n Node) IsStoreUp() bool { return n.Up && n.StoreFailedSince.IsZero() }
 
 // View provides the newest known membership.
 type View interface {

@@ -59,6 +59,9 @@ func (p *process) openPool() error {
 
 // startPool returns once the node has a placement table.
 func (p *process) startPool(ctx context.Context) error {
+	p.startTask("block store availability", func(ctx context.Context) error {
+		return p.members.ReportStoreAvailability(ctx, p.blocks.GetAvailability)
+	})
 	p.startTask("placement cache", p.tables.Run)
 	p.startTask("placement controller", placement.NewController(placement.ControllerConfig{
 		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,

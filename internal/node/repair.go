@@ -14,11 +14,17 @@ func (p *process) openRepair() error {
 		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, OpenReader: p.openImportReader, IsSweeping: p.collector.IsSweeping,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
+	if loss := p.earlyLoss.Load(); loss != nil {
+		p.reportLoss(*loss)
+	}
 	return nil
 }
 
-// reportLoss may ignore a loss before openRepair, because repair starts by comparing every partition.
+// reportLoss keeps only the loss of a disk until openRepair, because repair starts by comparing every partition.
 func (p *process) reportLoss(loss blockstore.Loss) {
+	if loss.Range == blockstore.AllHashes {
+		p.earlyLoss.Store(&loss)
+	}
 	if service := p.repair.Load(); service != nil {
 		service.ReportLoss(loss)
 	}

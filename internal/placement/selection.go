@@ -31,11 +31,12 @@ type nodeSelection struct {
 
 // selectNodes selects the active nodes that are up, and those of current that have
 // been down for less than downTimeout. If these are too few to hold three copies,
-// it adds draining nodes and other nodes of current.
+// it adds draining nodes and other nodes of current. A node whose block store has failed counts as down.
 func selectNodes(current []Node, members *membership.Snapshot, downTimeout time.Duration, now time.Time) nodeSelection {
 	var selection nodeSelection
 	var excluded []membership.Node
 	for _, member := range members.ListNodes() {
+		member.Up, member.DownSince = member.IsStoreUp(), getEarliest(member.DownSince, member.StoreFailedSince)
 		node := convertMember(member)
 		index, isCurrent := findNode(current, member.Name)
 		if isCurrent && isSimilarCapacity(current[index].CapacityBytes, node.CapacityBytes) {

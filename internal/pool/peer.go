@@ -140,7 +140,7 @@ func (r *router) buildRouting(previous *routing) *routing {
 		member, _ := next.members.GetNode(node.Name)
 		added := route{
 			peer: previous.getOrCreatePeer(node.Name), distance: distanceOtherZone,
-			boot: member.Boot, isUp: member.Up, isDestroyed: member.State == membership.Destroyed,
+			boot: member.Boot, isUp: member.IsStoreUp(), isDestroyed: member.State == membership.Destroyed,
 		}
 		if node.Name == r.self {
 			added.distance = distanceLocal

@@ -36,8 +36,13 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, 
 		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
 	}
 	defer c.putBytes.Release(size)
-	for {
-		generation, err := c.attemptPut(ctx, blocks)
+	for isRepeated := false; ; {
+		generation, overlapsRepair, err := c.attemptPut(ctx, blocks)
+		if err == nil && overlapsRepair && !isRepeated {
+			// Once is enough: the repair of a later loss finds the copies of this attempt.
+			isRepeated = true
+			continue
+		}
 		if err == nil {
 			c.metrics.putBlocks.Add(float64(len(blocks)))
 			c.metrics.putSeconds.Observe(time.Since(start).Seconds())
@@ -49,14 +54,13 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, 
 	}
 }
 
-func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
-	generation, err := c.getGeneration(ctx)
-	if err != nil {
-		return 0, err
+	if generation, err = c.getGeneration(ctx); err != nil {
+		return 0, false, err
 	}
 	attempt := &putAttempt{
 		client: c, routing: routing, blocks: blocks,
@@ -67,7 +71,9 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (id.Gener
 		hasAnswers:      make(chan struct{}, 1),
 	}
 	defer attempt.releaseBlocks()
-	return generation, attempt.run(ctx)
+	start := readMonotonic()
+	err = attempt.run(ctx)
+	return generation, attempt.lastRepairStart >= start, err
 }
 
 // slotMask is a set of positions in a partition's targets.
@@ -97,6 +103,7 @@ type putAttempt struct {
 	copies          []copyState // By index into blocks.
 	incompleteCount int
 	failures        map[placement.NodeIndex]targetFailure
+	lastRepairStart time.Duration // The maximum of putBatch.lastRepairStart.
 
 	blocksMutex sync.RWMutex
 	blocks      []block.Block // The caller's; nil once the attempt has ended.
@@ -161,6 +168,7 @@ func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err err
 	a.answers = nil
 	a.answersMutex.Unlock()
 	for _, batch := range answers {
+		a.lastRepairStart = max(a.lastRepairStart, batch.lastRepairStart)
 		switch {
 		case errors.Is(batch.err, ErrInvalidBlock):
 			// The invalid block may belong to another put in the same message.

@@ -26,6 +26,8 @@ type putBatch struct {
 	indexes []int
 	size    int
 	err     error // The target's answer.
+	// lastRepairStart is the result of decodeRepairStart for that answer.
+	lastRepairStart time.Duration
 }
 
 // putQueue holds the batches for one peer. Batches that wait for a free sender
@@ -90,19 +92,19 @@ func (c *Client) sendBatches(target *peer, batches []*putBatch) {
 	if len(message.Bytes) == putHeaderSize {
 		return
 	}
-	err := c.sendPutMessage(target, message.Bytes)
+	reply, err := c.sendPutMessage(target, message.Bytes)
 	for _, batch := range batches {
-		batch.err = err
+		batch.err, batch.lastRepairStart = err, decodeRepairStart(reply)
 		batch.attempt.addAnswer(batch)
 	}
 }
 
 // sendPutMessage waits until the peer answers or the transport gives up on it.
-func (c *Client) sendPutMessage(target *peer, message []byte) error {
+func (c *Client) sendPutMessage(target *peer, message []byte) ([]byte, error) {
 	c.metrics.putMessages.Inc()
 	start := time.Now()
 	overdueTimer := time.AfterFunc(c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })
-	_, err := c.config.Endpoint.Call(context.Background(), target.name, putMethod, message)
+	reply, err := c.config.Endpoint.Call(context.Background(), target.name, putMethod, message)
 	latency := time.Since(start)
 	if err == nil {
 		c.putHedging.recordLatency(latency)
@@ -112,7 +114,7 @@ func (c *Client) sendPutMessage(target *peer, message []byte) error {
 	if !overdueTimer.Stop() {
 		target.puts.finishOverdue(slowPutPenaltyFactor * latency)
 	}
-	return err
+	return reply, err
 }
 
 func (b *putBatch) isObsolete() bool {

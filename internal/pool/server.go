@@ -39,6 +39,7 @@ type Server struct {
 	foregroundReaders, backgroundReaders *readerPool
 	onSparePut                           atomic.Pointer[func([]id.Partition)]
 	foregroundRequestCount               atomic.Uint64
+	lastRepairStart                      atomic.Int64 // A value of readMonotonic, or zero.
 
 	// tableMutex is held for reading during RunUnderTable. All calls under
 	// versions below installedVersion have ended.
@@ -133,7 +134,7 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]by
 	if errors.Is(err, blockstore.ErrFull) {
 		return nil, errNodeFull
 	}
-	return nil, err
+	return s.encodeRepairAge(), err
 }
 
 // verifyBlocks keeps wrong content from taking a hash, onto which correct puts

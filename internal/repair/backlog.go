@@ -3,8 +3,10 @@ package repair
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/blockstore"
@@ -24,6 +26,8 @@ type backlog struct {
 	members membership.View
 	// hasWork and hasProgress wake the scheduler and the publisher of releases.
 	hasWork, hasProgress chan struct{}
+	// lossToken is the next compareRequest.LossToken.
+	lossToken atomic.Uint64
 
 	mutex        sync.Mutex
 	view         *view // Nil before the first table.
@@ -112,6 +116,9 @@ func (b *backlog) requestWork(partition id.Partition, isDegraded bool, delay tim
 		item = &workItem{notBefore: time.Now().Add(delay)}
 		b.items[partition] = item
 		sendSignal(b.hasWork)
+	}
+	if isDegraded {
+		b.lossToken.Store(rand.Uint64())
 	}
 	if isDegraded && !item.isDegraded {
 		item.isDegraded, b.queue = true, nil

@@ -48,7 +48,7 @@ func (s *Service) pullRange(ctx context.Context, partition id.Partition, source 
 	if err != nil {
 		return err
 	}
-	request := compareRequest{Version: version, Range: hashes, Summaries: summaries}
+	request := compareRequest{Version: version, Range: hashes, Summaries: summaries, LossToken: s.backlog.lossToken.Load()}
 	response, err := callPeer[compareResponse](ctx, s, source, compareMethod, request)
 	if err != nil {
 		return err
@@ -117,12 +117,20 @@ func (s *Service) requireTable(ctx context.Context, requester id.Node, version i
 	return s.config.Server.RunUnderTable(ctx, requester, version, func(*placement.Table) error { return nil })
 }
 
+func (s *Service) observeLossToken(requester id.Node, token uint64) {
+	if previous, _ := s.lossTokens.Load(requester); previous != token {
+		s.config.Server.RecordRepairStart()
+		s.lossTokens.Store(requester, token)
+	}
+}
+
 // handleCompare checks the table before and after it reads the store, instead of
 // delaying the next table for the duration of a scan.
 func (s *Service) handleCompare(ctx context.Context, from id.Node, request compareRequest) (response compareResponse, err error) {
 	if err := s.requireTable(ctx, from, request.Version); err != nil {
 		return response, err
 	}
+	s.observeLossToken(from, request.LossToken)
 	summaries, err := s.summarizeParts(request.Range, len(request.Summaries))
 	if err != nil {
 		return response, err

@@ -42,6 +42,8 @@ type compareRequest struct {
 	Version   id.TableVersion
 	Range     blockstore.HashRange
 	Summaries []blockstore.Summary
+	// LossToken changes with each event that may have cost one of the requester's partitions a copy.
+	LossToken uint64
 }
 
 // compareResponse describes the non-empty parts whose summary differs, by their

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -162,6 +163,10 @@ func (s *Service) publishReleases(ctx context.Context) error {
 		}
 		release := s.backlog.computeRelease()
 		if len(release.Partitions) > 0 && !reflect.DeepEqual(release, published) {
+			unreachable := slices.DeleteFunc(slices.Collect(maps.Keys(release.Partitions)), func(name id.Node) bool { return name == s.self })
+			if err := s.diskLosses.recordUnreachableNodes(ctx, unreachable); err != nil {
+				return err
+			}
 			if err := placement.PublishRelease(ctx, s.config.Catalog, s.self, release); err != nil {
 				return fmt.Errorf("publish release of former holders: %w", err)
 			}

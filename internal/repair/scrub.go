@@ -57,6 +57,10 @@ type clusterScrub struct {
 	lost   map[block.Hash]bool
 }
 
+func (s *Service) newClusterScrub() *clusterScrub {
+	return &clusterScrub{Service: s, lost: map[block.Hash]bool{}}
+}
+
 // ScrubCluster verifies that every retained block has three intact copies, and
 // repairs those that have fewer. First each node verifies its packs and compares
 // its partitions; then the nodes share the walk of all roots.
@@ -65,13 +69,18 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 	if err != nil {
 		return ScrubReport{}, err
 	}
-	scrub := &clusterScrub{Service: s, lost: map[block.Hash]bool{}}
+	scrub := s.newClusterScrub()
 	var nodeScrubs sync.WaitGroup
 	for _, node := range table.GetNodes() {
 		nodeScrubs.Go(func() { scrub.scrubNode(ctx, node.Name) })
 	}
 	nodeScrubs.Wait()
-	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
+	return s.finishScrub(ctx, scrub)
+}
+
+// finishScrub walks all roots and records the result in the catalog.
+func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubReport, error) {
+	if err := scrub.scrubRoots(ctx, rootsPerNode*len(s.config.Tables.GetTable().GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
 	record := damageRecord{LostBlockCount: len(scrub.lost)}

@@ -16,12 +16,15 @@
 //     holders are unreachable or all unreachable ones are destroyed.
 //   - A partition is degraded from any event that may have cost a copy until
 //     a comparison that started after that event has completed.
+//   - After three nodes have lost disks before a repair was complete, the pool is
+//     unhealthy until a walk of all roots has found every retained block.
 package repair
 
 import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,8 +84,11 @@ type Service struct {
 	backlog  *backlog
 	throttle *throttle
 	// copyLocks keep a comparison and an offer from copying the same block twice.
-	copyLocks [copyLockCount]*semaphore.Weighted
-	damage    atomic.Pointer[damageRecord]
+	copyLocks  [copyLockCount]*semaphore.Weighted
+	damage     atomic.Pointer[damageRecord]
+	diskLosses *diskLosses
+	// lossTokens maps each id.Node to its last compareRequest.LossToken.
+	lossTokens sync.Map
 
 	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
 }
@@ -97,6 +103,7 @@ func NewService(config Config) *Service {
 		backlog:  newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
 		throttle: newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.Server.CountForegroundRequests),
 	}
+	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	for index := range s.copyLocks {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
@@ -118,6 +125,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
+		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses,
 	} {
 		group.Go(func() error { return run(groupContext) })
 	}
@@ -128,4 +136,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // ReportLoss schedules the repair of copies that the store has discarded. It does not block.
-func (s *Service) ReportLoss(loss blockstore.Loss) { s.backlog.addLoss(loss.Range) }
+func (s *Service) ReportLoss(loss blockstore.Loss) {
+	if loss.Range == blockstore.AllHashes {
+		s.diskLosses.addLocalLoss()
+	}
+	s.backlog.addLoss(loss.Range)
+}

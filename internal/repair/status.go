@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -33,6 +35,11 @@ type ClusterStatus struct {
 	// PendingPartitionCount counts the partitions with repair, handoff or rebalancing
 	// left, and DegradedPartitionCount those of them that may lack a copy.
 	PendingPartitionCount, DegradedPartitionCount int
+
+	// isRepaired means that each block that still has a copy has three.
+	isRepaired bool
+	// diskLosses is the union of nodeReport.DiskLosses.
+	diskLosses []id.Node
 }
 
 type nodeReport struct {
@@ -41,6 +48,10 @@ type nodeReport struct {
 	IsStoreAvailable bool
 	// ContentBytes has the non-empty partitions that the node is a holder of.
 	ContentBytes map[id.Partition]uint64
+	// DiskLosses has the nodes whose lost disks this node knows to be unresolved.
+	DiskLosses []id.Node
+	// Damage is read after DiskLosses, so the node that resolves a loss reports one of them.
+	Damage damageRecord
 }
 
 // GetClusterStatus asks every node of the table. It does not need the catalog, and
@@ -48,7 +59,7 @@ type nodeReport struct {
 func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 	for attempt := 1; ; attempt++ {
 		current := s.backlog.getView()
-		if current == nil || s.damage.Load() == nil {
+		if current == nil || s.damage.Load() == nil || !s.diskLosses.isLoaded.Load() {
 			return ClusterStatus{Problems: []string{"the block pool has no placement table yet: it needs the catalog and three nodes"}}
 		}
 		reports := s.collectReports(ctx, current)
@@ -83,7 +94,7 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: s.config.Store.GetUsage().Failure == "",
-		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{},
+		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
 	}
 	current := s.backlog.getView()
 	if current == nil || !report.IsStoreAvailable {
@@ -104,7 +115,7 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 func combineReports(current *view, reports []*nodeReport, damage damageRecord) ClusterStatus {
 	status := ClusterStatus{TableVersion: current.table.Version}
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
-	outdatedCount := 0
+	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
 	for index, report := range reports {
 		node := current.nodes[index]
 		status.addNodeFindings(node, report)
@@ -113,6 +124,10 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		}
 		if report.Boot != node.boot || report.Progress.ViewDigest != current.digest {
 			outdatedCount++
+		}
+		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
+		for _, name := range report.DiskLosses {
+			hasLostDisk[name] = true
 		}
 		for _, partition := range report.Progress.Pending {
 			pending[partition] = true
@@ -138,6 +153,10 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	}
 	if len(degraded) > 0 {
 		status.addProblem("%d of %d partitions may have fewer than three copies", len(degraded), current.table.GetPartitionCount())
+	}
+	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
+	if len(hasLostDisk) >= placement.OwnerCount {
+		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasLostDisk))
 	}
 	if damage.LostBlockCount > 0 {
 		status.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)

@@ -46,7 +46,7 @@ func newView(table *placement.Table, members *membership.Snapshot) *view {
 	for _, node := range table.GetNodes() {
 		member, _ := members.GetNode(node.Name)
 		isDestroyed := member.State == membership.Destroyed
-		state := holder{name: node.Name, boot: member.Boot, isUp: member.Up && !isDestroyed, isDestroyed: isDestroyed}
+		state := holder{name: node.Name, boot: member.Boot, isUp: member.IsStoreUp() && !isDestroyed, isDestroyed: isDestroyed}
 		v.nodes = append(v.nodes, state)
 		fmt.Fprintln(digest, state.name, state.boot, state.isUp)
 	}
