@@ -60,11 +60,14 @@ func startDriver(t testing.TB, cluster *harness.Cluster, node string, flags ...s
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		d.stopProcess(syscall.SIGKILL)
-		if log, _ := os.ReadFile(d.logFile.Name()); t.Failed() {
+		log, err := os.ReadFile(d.logFile.Name())
+		require.NoError(t, err)
+		if t.Failed() {
 			t.Logf("end of the log of the driver on %s:\n%s", node, log[max(len(log)-4000, 0):])
 		}
 		require.NoError(t, d.logFile.Close())
 		require.NoError(t, os.RemoveAll(directory))
+		require.NotContains(t, string(log), "DATA RACE")
 	})
 	d.startProcess(t)
 	return d
