@@ -11,17 +11,17 @@
  * Not modeled: index trees, several shards, the catalog's replication.
  */
 
-#define NODE_COUNT 2
+#define STORE_COUNT 2
 #define NO_SESSION 0
 
 /* The catalog. Each atomic access is one transaction. */
 byte generation, floor;
 bool root_names_block, pin_names_block;
-bool is_holder[NODE_COUNT];
+bool is_holder[STORE_COUNT];
 
 /* Durable state of the nodes. */
-bool is_stored[NODE_COUNT];
-byte stamp[NODE_COUNT];
+bool is_stored[STORE_COUNT];
+byte stamp[STORE_COUNT];
 
 /* Volatile state of the nodes. */
 typedef Session {
@@ -29,7 +29,7 @@ typedef Session {
 	bool covers_block;	/* The node is a holder in the cycle's table. */
 	bool is_marked
 }
-Session session[NODE_COUNT];
+Session session[STORE_COUNT];
 
 inline put_block(node, put_stamp) {
 	if
@@ -169,7 +169,7 @@ proctype Coordinator() {
 
 	/* Begin. A session replaces that of any other cycle. */
 	atomic {
-		for (node : 0 .. NODE_COUNT - 1) {
+		for (node : 0 .. STORE_COUNT - 1) {
 			session[node].id = cycle;
 			session[node].covers_block = is_holder[node];
 			session[node].is_marked = false
