@@ -32,6 +32,7 @@ func (s *volumeService) GetHistory(ctx context.Context, request *varvev1.GetHist
 		response.Buckets = append(response.Buckets, &varvev1.HistoryBucket{
 			StartTime: FormatTimestamp(bucket.Start), WriteCount: bucket.WriteCount, WrittenBytes: bucket.WrittenBytes,
 			StoredBytes: bucket.StoredBytes, ZeroedBytes: bucket.ZeroedBytes, OverwrittenShare: bucket.OverwrittenShare,
+			IncompressibleBytes: bucket.IncompressibleBytes,
 		})
 	}
 	for _, event := range history.Events {

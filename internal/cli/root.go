@@ -82,6 +82,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newDevCommand(app),
 		newBenchCommand(app),
 		newVerifyCommand(app),
+		newUICommand(app),
 		newDemoCommand(app),
 		newVersionCommand(app),
 	)

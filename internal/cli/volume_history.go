@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/anomaly"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/units"
 )
@@ -22,8 +23,9 @@ func newVolumeHistoryCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show write activity and events over time",
-		Long: `Show write activity and events over time, for choosing a restore point. STORED is the
-size of the written data after compression; for encrypted data it is 100%.
+		Long: `Show write activity and events over time, for choosing a restore point. Findings mark where
+writes turn incompressible or jump in volume, each with the command that restores the
+instant before. STORED is the size of the written data after compression.
 
 ` + timeHelp,
 		Example: "  varve volume history orders\n  varve volume history orders --from \"10m ago\" --to \"9m ago\" --step 1s",
@@ -42,34 +44,72 @@ size of the written data after compression; for encrypted data it is 100%.
 		if request.To, err = resolveTime(ctx, cluster, request.Name, to); err != nil {
 			return err
 		}
-		history, err := cluster.GetHistory(ctx, request)
+		history, report, err := anomaly.AnalyzeHistory(ctx, cluster, request)
 		if err != nil {
 			return err
 		}
-		return app.printResult(history, func(w io.Writer) { printHistory(w, history) })
+		result := convertMessage(history).(map[string]any)
+		result["findings"], result["omitted_finding_count"] = report.Findings, report.OmittedCount
+		return app.printResult(result, func(w io.Writer) {
+			printHistory(w, history, report.Findings)
+			printFindings(w, report)
+		})
 	})
 	return command
 }
 
-func printHistory(w io.Writer, history *varvev1.History) {
-	fmt.Fprintf(w, "From %s to %s, %s per row; rows without activity are omitted.\n\n",
-		formatTime(history.From), formatTime(history.To), units.FormatDuration(history.Step.AsDuration()))
+func printHistory(w io.Writer, history *varvev1.History, findings []anomaly.Finding) {
+	step := history.Step.AsDuration()
+	fmt.Fprintf(w, "From %s to %s, %s per row.\nRows without activity are omitted. █ is incompressible data, ░ compressible data.\n\n",
+		formatTime(history.From), formatTime(history.To), units.FormatDuration(step))
 	peakBytes := uint64(1)
 	for _, bucket := range history.Buckets {
 		peakBytes = max(peakBytes, bucket.WrittenBytes)
 	}
-	fmt.Fprintln(w, "START\tWRITES\tWRITTEN\tZEROED\tOVERWRITTEN\tSTORED\t")
+	fmt.Fprintln(w, "START\tWRITE RATE\tWRITTEN\tZEROED\tOVERWRITTEN\tSTORED\t")
 	for _, bucket := range history.Buckets {
 		if bucket.WriteCount == 0 && bucket.ZeroedBytes == 0 {
 			continue
 		}
+		start := bucket.StartTime.AsTime()
+		width := min(step, history.To.AsTime().Sub(start))
 		storedShare := float64(bucket.StoredBytes) / float64(max(bucket.WrittenBytes, 1))
-		bar := strings.Repeat("█", int(math.Ceil(historyBarWidth*float64(bucket.WrittenBytes)/float64(peakBytes))))
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%.0f%%\t%.0f%%\t%s\n", bucket.StartTime.AsTime().Format(time.RFC3339Nano), bucket.WriteCount,
-			units.FormatBytes(bucket.WrittenBytes), units.FormatBytes(bucket.ZeroedBytes), 100*bucket.OverwrittenShare, 100*storedShare, bar)
+		fmt.Fprintf(w, "%s\t%s/s\t%s\t%s\t%.0f%%\t%.0f%%\t%s", formatTime(bucket.StartTime),
+			units.FormatBytes(uint64(float64(bucket.WrittenBytes)/width.Seconds())), units.FormatBytes(bucket.WrittenBytes),
+			units.FormatBytes(bucket.ZeroedBytes), 100*bucket.OverwrittenShare, 100*storedShare, formatHistoryBar(bucket, peakBytes))
+		for index, finding := range findings {
+			if offset := finding.StartTime.Sub(start); offset >= 0 && offset < width {
+				fmt.Fprintf(w, " ◀ finding %d", index+1)
+			}
+		}
+		fmt.Fprintln(w)
 	}
-	fmt.Fprintln(w, "\nTIME\tEVENT\tDETAIL")
+	if len(history.Events) > 0 {
+		fmt.Fprintln(w, "\nTIME\tEVENT\tDETAIL")
+	}
 	for _, event := range history.Events {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", formatTime(event.Time), event.Kind, event.Detail)
+	}
+}
+
+func formatHistoryBar(bucket *varvev1.HistoryBucket, peakBytes uint64) string {
+	length := math.Ceil(historyBarWidth * float64(bucket.WrittenBytes) / float64(peakBytes))
+	solidLength := math.Round(length * float64(bucket.IncompressibleBytes) / float64(max(bucket.WrittenBytes, 1)))
+	return strings.Repeat("█", int(solidLength)) + strings.Repeat("░", int(length-solidLength))
+}
+
+func printFindings(w io.Writer, report anomaly.Report) {
+	if len(report.Findings) == 0 {
+		fmt.Fprintln(w, "\nNo findings.")
+	}
+	for index, finding := range report.Findings {
+		fmt.Fprintf(w, "\nFinding %d: %s, from %s to %s\n  %s\n  To restore the instant before:\n    %s\n",
+			index+1, finding.Kind, finding.StartTime, finding.EndTime, finding.Description, finding.RestoreCommand)
+		if finding.FallbackCommand != "" {
+			fmt.Fprintf(w, "  If files are missing or empty there, go back past the kernel's writeback delay:\n    %s\n", finding.FallbackCommand)
+		}
+	}
+	if report.OmittedCount > 0 {
+		fmt.Fprintf(w, "\n%d more findings are omitted; narrow the interval with --from and --to.\n", report.OmittedCount)
 	}
 }

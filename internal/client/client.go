@@ -165,3 +165,6 @@ func (c *Client) newInterruptionError(code codes.Code, lastFailure error) error 
 	return status.Errorf(code, "cluster %q did not finish the request before the timeout; "+
 		"check `varve cluster status`, then repeat the request with a longer timeout", c.cluster)
 }
+
+// GetClusterName returns the name of the cluster in the client configuration.
+func (c *Client) GetClusterName() string { return c.cluster }

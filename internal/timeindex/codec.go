@@ -7,7 +7,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // pageKind is the second byte of every page, after formatVersion.
 type pageKind byte

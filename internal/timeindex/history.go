@@ -26,6 +26,8 @@ type Bucket struct {
 	// WriteCount is the number of non-zero blocks written. WrittenBytes is
 	// their size, and StoredBytes their size after compression.
 	WriteCount, WrittenBytes, StoredBytes uint64
+	// IncompressibleBytes is the part of WrittenBytes that is stored uncompressed.
+	IncompressibleBytes uint64
 	// ZeroedBytes is the size of the zeroed and discarded ranges.
 	ZeroedBytes uint64
 	// OverwrittenShare estimates the fraction of WriteCount that replaced non-zero data.
@@ -74,12 +76,13 @@ func (x *Index) ReadHistory(ctx context.Context, from, to clock.Timestamp, bucke
 	history := History{Buckets: make([]Bucket, len(totals))}
 	for i, total := range totals {
 		history.Buckets[i] = Bucket{
-			Start:            from.Add(time.Duration(i) * bucketWidth),
-			WriteCount:       total.writeCount,
-			WrittenBytes:     total.writeCount * block.Size,
-			StoredBytes:      total.storedBytes,
-			ZeroedBytes:      total.zeroedBlocks * block.Size,
-			OverwrittenShare: float64(total.overwriteCount) / float64(max(total.writeCount, 1)),
+			Start:               from.Add(time.Duration(i) * bucketWidth),
+			WriteCount:          total.writeCount,
+			WrittenBytes:        total.writeCount * block.Size,
+			StoredBytes:         total.storedBytes,
+			IncompressibleBytes: total.incompressibleCount * block.Size,
+			ZeroedBytes:         total.zeroedBlocks * block.Size,
+			OverwrittenShare:    float64(total.overwriteCount) / float64(max(total.writeCount, 1)),
 		}
 	}
 	err = history.readEvents(ctx, state, max(from, state.root.earliestTime), to)

@@ -251,6 +251,9 @@ func (m *model) checkHistory(t *rapid.T) {
 			bucket.WriteCount++
 			bucket.WrittenBytes += block.Size
 			bucket.StoredBytes += uint64(step.StoredSize)
+			if step.StoredSize >= block.Size {
+				bucket.IncompressibleBytes += block.Size
+			}
 		}
 	}
 	for i := range history.Buckets {

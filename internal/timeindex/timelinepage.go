@@ -15,6 +15,8 @@ type summary struct {
 	recordCount, checkpointCount uint64
 	writeCount, overwriteCount   uint64
 	storedBytes, zeroedBlocks    uint64
+	// incompressibleCount is the number of writes whose block is stored uncompressed.
+	incompressibleCount uint64
 }
 
 // timelineRef names a subtree of a timeline.
@@ -42,6 +44,7 @@ func (s *summary) addSummary(next summary) {
 	s.checkpointCount += next.checkpointCount
 	s.writeCount += next.writeCount
 	s.overwriteCount += next.overwriteCount
+	s.incompressibleCount += next.incompressibleCount
 	s.storedBytes += next.storedBytes
 	s.zeroedBlocks += next.zeroedBlocks
 }
@@ -52,6 +55,7 @@ func (r *record) summarize() summary {
 		s.zeroedBlocks = r.extent.getLength()
 	} else if r.isEntry() {
 		s.writeCount, s.overwriteCount, s.storedBytes = 1, encodeBool(r.kind == recordOverwrite), uint64(r.storedSize)
+		s.incompressibleCount = encodeBool(r.storedSize >= block.Size)
 	}
 	return s
 }
@@ -80,7 +84,7 @@ func appendTimelineRefs(output []byte, refs []timelineRef) []byte {
 	var previous clock.Timestamp
 	for _, ref := range refs {
 		output = appendUvarints(output, uint64(ref.firstTime-previous), uint64(ref.lastTime-ref.firstTime), ref.recordCount,
-			ref.checkpointCount, ref.writeCount, ref.overwriteCount, ref.storedBytes, ref.zeroedBlocks, uint64(ref.height))
+			ref.checkpointCount, ref.writeCount, ref.overwriteCount, ref.incompressibleCount, ref.storedBytes, ref.zeroedBlocks, uint64(ref.height))
 		output, previous = append(output, ref.hash[:]...), ref.lastTime
 	}
 	return output
@@ -103,7 +107,7 @@ func (d *decoder) readTimelineNode() timelineNode {
 			summary: summary{
 				firstTime: readTime(), lastTime: readTime(),
 				recordCount: d.readUvarint(), checkpointCount: d.readUvarint(),
-				writeCount: d.readUvarint(), overwriteCount: d.readUvarint(),
+				writeCount: d.readUvarint(), overwriteCount: d.readUvarint(), incompressibleCount: d.readUvarint(),
 				storedBytes: d.readUvarint(), zeroedBlocks: d.readUvarint(),
 			},
 			height: uint8(d.readBounded("timeline height", math.MaxUint8-1)),

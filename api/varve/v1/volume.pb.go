@@ -1887,8 +1887,10 @@ type HistoryBucket struct {
 	ZeroedBytes uint64 `protobuf:"varint,5,opt,name=zeroed_bytes,json=zeroedBytes,proto3" json:"zeroed_bytes,omitempty"`
 	// The share of the written blocks that replaced earlier data, from 0 to 1.
 	OverwrittenShare float64 `protobuf:"fixed64,6,opt,name=overwritten_share,json=overwrittenShare,proto3" json:"overwritten_share,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The part of written_bytes in blocks that compression does not shrink by an eighth.
+	IncompressibleBytes uint64 `protobuf:"varint,7,opt,name=incompressible_bytes,json=incompressibleBytes,proto3" json:"incompressible_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HistoryBucket) Reset() {
@@ -1959,6 +1961,13 @@ func (x *HistoryBucket) GetZeroedBytes() uint64 {
 func (x *HistoryBucket) GetOverwrittenShare() float64 {
 	if x != nil {
 		return x.OverwrittenShare
+	}
+	return 0
+}
+
+func (x *HistoryBucket) GetIncompressibleBytes() uint64 {
+	if x != nil {
+		return x.IncompressibleBytes
 	}
 	return 0
 }
@@ -2351,7 +2360,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12-\n" +
 	"\x04step\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04step\x121\n" +
 	"\abuckets\x18\x04 \x03(\v2\x17.varve.v1.HistoryBucketR\abuckets\x12.\n" +
-	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\"\x83\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\"\xb6\x02\n" +
 	"\rHistoryBucket\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1f\n" +
@@ -2360,7 +2369,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\rwritten_bytes\x18\x03 \x01(\x04R\fwrittenBytes\x12!\n" +
 	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12!\n" +
 	"\fzeroed_bytes\x18\x05 \x01(\x04R\vzeroedBytes\x12+\n" +
-	"\x11overwritten_share\x18\x06 \x01(\x01R\x10overwrittenShare\"j\n" +
+	"\x11overwritten_share\x18\x06 \x01(\x01R\x10overwrittenShare\x121\n" +
+	"\x14incompressible_bytes\x18\a \x01(\x04R\x13incompressibleBytes\"j\n" +
 	"\fHistoryEvent\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x16\n" +

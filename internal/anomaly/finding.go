@@ -1,0 +1,75 @@
+package anomaly
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/units"
+)
+
+// writebackDelay is how long Linux keeps file data in the page cache by default: vm.dirty_expire_centisecs
+// plus vm.dirty_writeback_centisecs. The deletion of a file can reach the volume that long before its encrypted copy.
+const writebackDelay = 35 * time.Second
+
+// Kind classifies a finding.
+type Kind string
+
+// The kinds of findings.
+const (
+	KindPossibleEncryption Kind = "possible-encryption"
+	KindIncompressibleData Kind = "incompressible-data"
+	KindWriteBurst         Kind = "write-burst"
+)
+
+var kinds = map[Kind]struct {
+	severity    int
+	explanation string
+}{
+	KindPossibleEncryption: {2, "Incompressible data replaced existing blocks, as when files are encrypted."},
+	KindIncompressibleData: {1, "Mostly new blocks: encrypted copies of files, or archives or media."},
+	KindWriteBurst:         {0, "The rate jumped without a loss of compressibility, as in a checkpoint or bulk load."},
+}
+
+// Time is an instant that prints and encodes as RFC 3339 UTC with nine fractional digits.
+type Time struct{ time.Time }
+
+func (t Time) String() string { return clock.FromTime(t.Time).String() }
+
+// MarshalJSON implements json.Marshaler.
+func (t Time) MarshalJSON() ([]byte, error) { return json.Marshal(t.String()) }
+
+// Finding is an interval whose writes differ from the earlier ones.
+type Finding struct {
+	Kind                Kind    `json:"kind"`
+	Description         string  `json:"description"`
+	StartTime           Time    `json:"start_time"`
+	EndTime             Time    `json:"end_time"`
+	WrittenBytes        uint64  `json:"written_bytes"`
+	IncompressibleShare float64 `json:"incompressible_share"`
+	OverwrittenShare    float64 `json:"overwritten_share"`
+	// RestoreTime precedes StartTime and the metadata writes that lead up to it. RestoreCommand restores it.
+	RestoreTime    Time   `json:"restore_time"`
+	RestoreCommand string `json:"restore_command"`
+	// FallbackCommand restores the instant writebackDelay earlier. It is empty if that is not retained.
+	FallbackCommand string `json:"fallback_command"`
+}
+
+func newFinding(r run, cluster, volume string, firstChange, earliestTime time.Time) Finding {
+	formatCommand := func(instant time.Time) string {
+		return fmt.Sprintf("varve volume restore %s --cluster %s --to %s --force", volume, cluster, Time{instant})
+	}
+	restoreTime := firstChange.Add(-time.Nanosecond)
+	finding := Finding{
+		Kind: r.kind, StartTime: Time{r.start}, EndTime: Time{r.end}, WrittenBytes: uint64(r.writtenBytes),
+		IncompressibleShare: r.getIncompressibleShare(), OverwrittenShare: r.getOverwrittenShare(),
+		RestoreTime: Time{restoreTime}, RestoreCommand: formatCommand(restoreTime),
+	}
+	finding.Description = fmt.Sprintf("%s written, %.0f%% incompressible, %.0f%% overwritten. %s", units.FormatBytes(finding.WrittenBytes),
+		100*finding.IncompressibleShare, 100*finding.OverwrittenShare, kinds[r.kind].explanation)
+	if fallbackTime := restoreTime.Add(-writebackDelay); fallbackTime.After(earliestTime) {
+		finding.FallbackCommand = formatCommand(fallbackTime)
+	}
+	return finding
+}

@@ -1,0 +1,47 @@
+// DOM, request and formatting functions. Strings enter the document only as text nodes and attribute values.
+
+export const getElement = (id) => document.getElementById(id);
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export const createElement = (tag, attributes, ...children) => fillElement(document.createElement(tag), attributes, children);
+
+export const createShape = (tag, attributes, ...children) =>
+  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+export const createBadge = (text, className) => createElement("span", { class: `badge ${className}` }, text);
+
+export const createNote = (text) => createElement("span", { class: "note" }, text);
+
+export function renderTable(id, headings, rows, emptyText) {
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  getElement(id).replaceChildren(createRow("th", rows.length ? headings : [emptyText]), ...rows.map((row) => createRow("td", row)));
+}
+
+export async function fetchJSON(path, signal) {
+  const response = await fetch(`api/${path}`, { signal });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+// formatBytes accepts a number, or a 64-bit integer of the API, which JSON holds as a string.
+export function formatBytes(count) {
+  const exponent = Math.floor(Math.log2(Math.max(count, 1)) / 10);
+  const value = count / 1024 ** exponent;
+  return `${value.toFixed(exponent && value < 10 ? 1 : 0)}\u00a0${["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"][exponent]}`;
+}
+
+export function formatDuration(seconds) {
+  const [unitSeconds, unit] = [[86400, "d"], [3600, "h"], [60, "min"], [1, "s"]].find(([size]) => seconds >= size) ?? [0.001, "ms"];
+  return `${Number((seconds / unitSeconds).toFixed(1))}\u00a0${unit}`;
+}
+
+export const formatCount = (count) => Number(count).toLocaleString("en");
+
+export const formatShare = (share) => `${Math.round(100 * share)}%`;
+
+export const formatTime = (time) => new Date(time).toISOString().slice(0, 19).replace("T", " ");
