@@ -124,13 +124,13 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 func (s *Server) serveRequest(ctx context.Context, method string, request any, handle func() error) (err error) {
 	defer func() { s.requestCount.WithLabelValues(path.Base(method), status.Code(err).String()).Inc() }()
 	rule, requester := policy[method], getCaller(ctx)
-	err = s.authorizeCaller(requester, method)
-	if err != nil || rule.isAudited {
-		finish := s.config.Audit.StartRequest(s.newAuditRecord(requester, method, request))
-		defer func() { finish(status.Code(err).String()) }()
-	}
-	if err != nil {
+	if err := s.authorizeCaller(requester, method); err != nil {
+		s.config.Audit.RecordDenial(s.newAuditRecord(requester, method, request), status.Code(err))
 		return err
+	}
+	if rule.isAudited {
+		finish := s.config.Audit.StartRequest(s.newAuditRecord(requester, method, request))
+		defer func() { finish(status.Code(err)) }()
 	}
 	if !rule.worksWhileStarting && !s.config.Node.IsStarted() {
 		return status.Errorf(codes.Unavailable, "node %s is starting", s.config.Endpoint.GetSelf())

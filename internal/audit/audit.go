@@ -1,9 +1,10 @@
 // Package audit keeps one node's log of the API requests that it served.
 //
 // Invariants:
-//   - A request is logged before it runs and again with its outcome, so one that
-//     a crash of the process interrupts still appears.
-//   - The files have a bounded size; the oldest records are dropped first.
+//   - An authorized request is logged and synced before it runs and again with its
+//     outcome, so one that a crash or power loss interrupts still appears.
+//   - The log consists of streams of bounded size, each of which drops its oldest records first.
+//     Only requests of the same role that were not rejected can evict the record of a change.
 //   - A failure to write never blocks a request: the process log has every record too.
 package audit
 
@@ -20,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"github.com/varve-storage/varve/internal/id"
@@ -33,7 +35,19 @@ const (
 	formatVersion    = 1
 	maxFileMegabytes = 16
 	maxOldFileCount  = 7
+
+	// deniedStream has the requests that never ran. It is the only stream that is not synced.
+	deniedStream = "denied"
+	// attemptsStream has the start of every other request, and the outcomes of those that were rejected.
+	attemptsStream = "attempts"
+	// changesStreamPrefix and a role name the stream with the remaining outcomes of that role.
+	changesStreamPrefix = "changes."
 )
+
+// rejectionCodes are the outcomes of requests that changed nothing.
+var rejectionCodes = []codes.Code{
+	codes.PermissionDenied, codes.InvalidArgument, codes.NotFound, codes.AlreadyExists, codes.FailedPrecondition, codes.OutOfRange,
+}
 
 // Record describes one request. It is stored as one line of JSON.
 type Record struct {
@@ -52,54 +66,82 @@ type Record struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	file   *lumberjack.Logger
-	logger *slog.Logger
+	directory        string
+	maxFileMegabytes int
+	logger           *slog.Logger
 
 	mutex    sync.Mutex
 	lastTime time.Time
+	streams  map[string]*stream
 }
 
 // NewLog returns the log in directory, which is created on first use.
 func NewLog(directory string, logger *slog.Logger) *Log {
-	path := filepath.Join(directory, "audit.jsonl")
-	return &Log{file: &lumberjack.Logger{Filename: path, MaxSize: maxFileMegabytes, MaxBackups: maxOldFileCount}, logger: logger}
+	return &Log{directory: directory, maxFileMegabytes: maxFileMegabytes, logger: logger, streams: map[string]*stream{}}
 }
 
-// StartRequest logs record and returns the function that logs its outcome.
-func (l *Log) StartRequest(record Record) (finish func(outcome string)) {
+// RecordDenial logs a request that its caller may not make.
+func (l *Log) RecordDenial(record Record, outcome codes.Code) {
+	record.Time = l.allocateTime(record.Time)
+	l.writeOutcome(deniedStream, record, outcome)
+}
+
+// StartRequest logs an authorized request and returns the function that logs its outcome.
+func (l *Log) StartRequest(record Record) (finish func(outcome codes.Code)) {
+	record.Time, record.Outcome = l.allocateTime(record.Time), OutcomeStarted
+	l.writeRecord(attemptsStream, record)
+	return func(outcome codes.Code) {
+		streamName := changesStreamPrefix + string(record.Role)
+		if slices.Contains(rejectionCodes, outcome) {
+			streamName = attemptsStream
+		}
+		l.writeOutcome(streamName, record, outcome)
+	}
+}
+
+// allocateTime returns a time that is unique in this process and not before earliest.
+func (l *Log) allocateTime(earliest time.Time) time.Time {
 	l.mutex.Lock()
-	if !record.Time.After(l.lastTime) {
-		record.Time = l.lastTime.Add(time.Nanosecond)
+	defer l.mutex.Unlock()
+	if l.lastTime = l.lastTime.Add(time.Nanosecond); earliest.After(l.lastTime) {
+		l.lastTime = earliest
 	}
-	l.lastTime = record.Time
-	l.mutex.Unlock()
+	return l.lastTime
+}
 
-	record.FormatVersion, record.Outcome = formatVersion, OutcomeStarted
-	l.writeRecord(record)
-	return func(outcome string) {
-		record.Outcome = outcome
-		l.writeRecord(record)
-		l.logger.Info("audit", "caller", record.Caller, "role", record.Role, "serial", record.Serial,
-			"address", record.Address, "method", record.Method, "request", record.Request, "outcome", outcome)
+func (l *Log) writeOutcome(streamName string, record Record, outcome codes.Code) {
+	record.Outcome = outcome.String()
+	l.writeRecord(streamName, record)
+	l.logger.Info("audit", "caller", record.Caller, "role", record.Role, "serial", record.Serial,
+		"address", record.Address, "method", record.Method, "request", record.Request, "outcome", record.Outcome)
+}
+
+func (l *Log) writeRecord(streamName string, record Record) {
+	record.FormatVersion = formatVersion
+	if err := l.getStream(streamName).appendRecord(record, streamName != deniedStream); err != nil {
+		l.logger.Error("cannot write the audit log", "stream", streamName, "error", err)
 	}
 }
 
-func (l *Log) writeRecord(record Record) {
-	if err := json.NewEncoder(l.file).Encode(record); err != nil {
-		l.logger.Error("cannot write the audit log", "error", err)
+func (l *Log) getStream(name string) *stream {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.streams[name] == nil {
+		path := filepath.Join(l.directory, name+".jsonl")
+		l.streams[name] = &stream{file: &lumberjack.Logger{Filename: path, MaxSize: l.maxFileMegabytes, MaxBackups: maxOldFileCount}}
 	}
+	return l.streams[name]
 }
 
 // ListRecords returns, oldest first, the newest limit records that started before the given time.
 func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
-	directory := filepath.Dir(l.file.Filename)
-	entries, err := os.ReadDir(directory) // Sorted by name, which is oldest first.
+	entries, err := os.ReadDir(l.directory) // Sorted by name, so the start of a request precedes its outcome.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var newest []Record
 	for _, entry := range entries {
-		err := scanFile(filepath.Join(directory, entry.Name()), func(record Record) {
+		err := scanFile(filepath.Join(l.directory, entry.Name()), func(record Record) {
 			if record.Time.Before(before) {
 				newest = insertRecord(newest, record)
 				newest = newest[max(len(newest)-limit, 0):]
@@ -143,5 +185,12 @@ func scanFile(path string, visit func(Record)) (err error) {
 	return lines.Err()
 }
 
-// Close closes the current file.
-func (l *Log) Close() error { return l.file.Close() }
+// Close closes the current files.
+func (l *Log) Close() (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, stream := range l.streams {
+		err = errors.Join(err, stream.file.Close())
+	}
+	return err
+}

@@ -2,10 +2,14 @@ package audit
 
 import (
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/varve-storage/varve/internal/pki"
 )
 
 var (
@@ -32,9 +36,9 @@ func TestEachRequestIsListedOnceWithItsLastOutcome(t *testing.T) {
 	log := newTestLog(t)
 	finishFirst := log.StartRequest(Record{Time: startTime, Method: "first"})
 	log.StartRequest(Record{Time: startTime, Method: "second"})
-	require.NoError(t, log.file.Rotate())
-	log.StartRequest(Record{Time: startTime.Add(time.Second), Method: "third"})("NotFound")
-	finishFirst("OK")
+	require.NoError(t, log.getStream(attemptsStream).file.Rotate())
+	log.StartRequest(Record{Time: startTime.Add(time.Second), Method: "third"})(codes.NotFound)
+	finishFirst(codes.OK)
 
 	require.Equal(t, []string{"first:OK", "second:Started", "third:NotFound"}, listOutcomes(t, log, endTime, 10))
 	require.Equal(t, []string{"second:Started", "third:NotFound"}, listOutcomes(t, log, endTime, 2))
@@ -43,12 +47,39 @@ func TestEachRequestIsListedOnceWithItsLastOutcome(t *testing.T) {
 
 func TestTornLineIsSkippedAndUnknownVersionIsRefused(t *testing.T) {
 	log := newTestLog(t)
-	_, err := log.file.Write([]byte(`{"format_version":1,"ti` + "\x00\x00\n"))
+	_, err := log.getStream(attemptsStream).file.Write([]byte(`{"format_version":1,"ti` + "\x00\x00"))
 	require.NoError(t, err)
-	log.StartRequest(Record{Time: startTime, Method: "first"})("OK")
-	require.Equal(t, []string{"first:OK"}, listOutcomes(t, log, endTime, 10))
+	log.StartRequest(Record{Time: startTime, Method: "first"})
+	require.Equal(t, []string{"first:Started"}, listOutcomes(t, log, endTime, 10))
 
-	log.writeRecord(Record{FormatVersion: formatVersion + 1})
+	require.NoError(t, log.getStream(attemptsStream).appendRecord(Record{FormatVersion: formatVersion + 1}, true))
 	_, err = log.ListRecords(endTime, 10)
 	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestRequestFloodDoesNotEvictChanges(t *testing.T) {
+	const floodCount = 4 * (maxOldFileCount + 1)
+	for name, logRequest := range map[string]func(*Log, Record){
+		"denied by the policy":  func(log *Log, record Record) { log.RecordDenial(record, codes.Unauthenticated) },
+		"denied by the handler": func(log *Log, record Record) { log.StartRequest(record)(codes.PermissionDenied) },
+		"changes of another role": func(log *Log, record Record) {
+			record.Role = pki.RoleCSI
+			log.StartRequest(record)(codes.OK)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			log := newTestLog(t)
+			log.maxFileMegabytes = 1
+			log.StartRequest(Record{Time: startTime, Role: pki.RoleOperator, Method: "change"})(codes.OK)
+			for range floodCount {
+				logRequest(log, Record{Time: startTime, Role: pki.RoleOperator, Method: "flood", Request: strings.Repeat("x", 500<<10)})
+			}
+			// Old files are deleted in the background.
+			require.Eventually(t, func() bool {
+				records, err := log.ListRecords(endTime, 2*floodCount)
+				return err == nil && len(records) <= floodCount/2+1
+			}, time.Minute, 10*time.Millisecond)
+			require.Equal(t, "change:OK", listOutcomes(t, log, endTime, 2*floodCount)[0])
+		})
+	}
 }

@@ -1,0 +1,60 @@
+package audit
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"gopkg.in/natefinch/lumberjack.v2"
+
+	"github.com/varve-storage/varve/internal/atomicfile"
+)
+
+// stream is a bounded series of rotated files.
+type stream struct {
+	mutex sync.Mutex
+	file  *lumberjack.Logger
+	// currentFile is the file whose directory entry is synced. It is nil if the file may end in a torn line.
+	currentFile os.FileInfo
+}
+
+// appendRecord returns after record is written and, if isSynced, durable. Concurrent syncs overlap.
+func (s *stream) appendRecord(record Record, isSynced bool) error {
+	line, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	file, err := s.writeLine(append(line, '\n'))
+	if err != nil {
+		return err
+	}
+	if isSynced {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}
+
+// writeLine returns the open file that has line, which a later call may rotate.
+func (s *stream) writeLine(line []byte) (*os.File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.currentFile
+	if s.currentFile = nil; previous == nil {
+		line = append([]byte{'\n'}, line...)
+	}
+	if _, err := s.file.Write(line); err != nil {
+		return nil, err
+	}
+	current, err := os.Stat(s.file.Filename)
+	if err == nil && !os.SameFile(current, previous) {
+		directory := filepath.Dir(s.file.Filename)
+		err = errors.Join(atomicfile.Sync(directory), atomicfile.Sync(filepath.Dir(directory)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.currentFile = current
+	return os.Open(s.file.Filename)
+}
