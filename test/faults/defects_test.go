@@ -83,6 +83,11 @@ func (c defectCase) startCase(t *testing.T, binary string, enabledDefect defect.
 			report := workload.CheckRecord()
 			return report.Promises[c.promise].ViolationCount > 0 || status.Healthy && report.Requests[verify.KindWrite].SuccessCount >= writeCount+200
 		})
+		if enabledDefect == "" {
+			// Without a defect, every node must be up, and writes must succeed after that.
+			cluster.WaitUntilHealthy()
+			workload.WaitForWrites(200)
+		}
 	}
 }
 
