@@ -32,6 +32,12 @@ func newMetrics(registerer prometheus.Registerer, getUsage func() Usage) *metric
 		}
 		return count
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "fill_ratio", Help: "Size of the files as a share of that size plus the available space.",
+	}, func() float64 {
+		usage := getUsage()
+		return 1 - float64(usage.AvailableBytes)/float64(max(usage.FileBytes+usage.AvailableBytes, 1))
+	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}

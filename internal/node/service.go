@@ -25,8 +25,10 @@ type clusterService struct {
 func (p *process) startAPI() (stop func()) {
 	auditLog := audit.NewLog(p.getDataPath("audit"), p.logger)
 	p.addCleanup(auditLog.Close)
+	service := &clusterService{process: p}
+	service.startClusterMetrics()
 	server := api.NewServer(api.Config{
-		Node: &clusterService{process: p}, Volumes: p.volumes, Moves: p.moves, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
+		Node: service, Volumes: p.volumes, Moves: p.moves, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
 		Catalog: p.catalog, Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
 	})
 	p.serveReports()

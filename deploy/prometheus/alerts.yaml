@@ -1,0 +1,133 @@
+# The rules assume one scrape job per cluster.
+groups:
+  - name: varve
+    rules:
+      - alert: VarveClusterUnhealthy
+        expr: max by (job) (varve_cluster_healthy) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some data of {{ $labels.job }} may have fewer than three copies"
+          description: "Read the problems in `varve cluster status`."
+      - alert: VarveCatalogUnavailable
+        expr: max by (job) (varve_cluster_catalog_available) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog of {{ $labels.job }} has no quorum"
+          description: "Start the voters that `varve cluster status` names."
+      - alert: VarveClusterStatusMissing
+        expr: count by (job) (varve_node_info) unless count by (job) (varve_cluster_healthy)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No voter of {{ $labels.job }} reports the cluster status"
+          description: "Check that the voters run and are scraped."
+      - alert: VarveMetricsMissing
+        expr: absent(varve_node_info)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No Varve node is scraped"
+          description: "Check the nodes and their --metrics-address."
+      - alert: VarveNodeDown
+        expr: min by (job) (varve_cluster_down_nodes) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A node of {{ $labels.job }} is down"
+          description: "Follow docs/runbooks/lost-machine.md."
+      - alert: VarveSeveralNodesDown
+        expr: min by (job) (varve_cluster_down_nodes) >= 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes of {{ $labels.job }} are down"
+          description: "Follow docs/runbooks/lost-machine.md."
+      - alert: VarveRecoveryWaiting
+        expr: max by (job) (varve_cluster_waiting_recoveries) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A recovery in {{ $labels.job }} waits for a node"
+          description: "Follow docs/runbooks/lost-machine.md."
+      - alert: VarveNodeNotReady
+        expr: varve_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs but has not joined"
+          description: "Read the node's log."
+      - alert: VarveBlocksLost
+        expr: max by (job) (varve_repair_lost_blocks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A scrub found no copy of {{ $value }} blocks in {{ $labels.job }}"
+          description: "Run `varve cluster scrub`, which names the volumes."
+      - alert: VarvePoolNearlyFull
+        expr: varve_blockstore_fill_ratio > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pool on {{ $labels.instance }} is {{ $value | humanizePercentage }} full"
+          description: "Follow docs/runbooks/full-disk.md."
+      - alert: VarvePoolFull
+        expr: varve_volume_pool_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A full pool stops writes on {{ $labels.instance }}"
+          description: "Follow docs/runbooks/full-disk.md."
+      - alert: VarveDiskFailed
+        expr: varve_blockstore_failed_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A pool disk of {{ $labels.instance }} has failed"
+          description: "Replace the disk that `varve cluster status` names."
+      - alert: VarveCorruptCopies
+        expr: increase(varve_blockstore_lost_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} discarded corrupt or missing copies"
+          description: "Repair replaces them. Check the disk."
+      - alert: VarveLogWritesFailing
+        expr: increase(varve_logstore_commit_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log"
+          description: "Check the free space and health of its data directory."
+      - alert: VarveSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(varve_writelog_commit_seconds_bucket[5m]))) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commit p99 in {{ $labels.job }} is {{ $value | humanizeDuration }}"
+          description: "Compare varve_logstore_commit_seconds between the nodes."
+      - alert: VarveGarbageCollectionFailing
+        expr: sum by (job) (increase(varve_gc_failed_cycles_total[1d])) > 0 unless sum by (job) (increase(varve_gc_cycle_seconds_count[1d])) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Every collection of the last day failed in {{ $labels.job }}"
+          description: "Run `varve cluster gc` to see the cause."
+      - alert: VarveClockBoundHigh
+        expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Write times on {{ $labels.instance }} are uncertain by {{ $value | humanizeDuration }}"
+          description: "Check its network path to the voters."
+      - alert: VarveClockOffsetHigh
+        expr: abs(varve_clock_offset_seconds) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The system time of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time"
+          description: "Check NTP there and on the voters."
+      - alert: VarveCredentialExpiring
+        expr: min by (job) (varve_node_credential_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A node credential of {{ $labels.job }} expires in {{ $value | humanizeDuration }}"
+          description: "Rotate it as in docs/security.md."
