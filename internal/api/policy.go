@@ -59,9 +59,10 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true},
 
-	varvev1.SnapshotService_ListSnapshots_FullMethodName:  {roles: observers},
-	varvev1.SnapshotService_CreateSnapshot_FullMethodName: {roles: provisioners, isAudited: true},
-	varvev1.SnapshotService_DeleteSnapshot_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_ListSnapshots_FullMethodName:    {roles: observers},
+	varvev1.SnapshotService_CreateSnapshot_FullMethodName:   {roles: provisioners, isAudited: true},
+	varvev1.SnapshotService_DeleteSnapshot_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_UndeleteSnapshot_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 
 	varvev1.MoveService_ListMoves_FullMethodName:   {roles: observers},
 	varvev1.MoveService_ListPeers_FullMethodName:   {roles: observers},

@@ -34,7 +34,7 @@ const (
 		"BeginFormat FinishFormat RestoreVolume "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations " +
-		"CheckPeer PrepareMove CommitMove AbortMove "
+		"CheckPeer PrepareMove CommitMove AbortMove UndeleteSnapshot "
 )
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {

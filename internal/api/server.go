@@ -2,8 +2,7 @@
 //
 // Invariants:
 //   - A method that is not in the policy table is denied to every role.
-//   - Only an administrator can make a retained instant unrestorable; the CSI
-//     driver's own snapshots are the one exception.
+//   - Only an administrator can make a retained instant unrestorable.
 //   - UNAVAILABLE means that the request may be sent to another node.
 package api
 

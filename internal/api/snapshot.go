@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -35,6 +36,9 @@ func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.Li
 	if err != nil {
 		return nil, err
 	}
+	if !request.IncludeDeleted {
+		snapshots = slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool { return snapshot.DeletedAt != 0 })
+	}
 	page, nextToken := selectPage(snapshots, func(snapshot volume.Snapshot) string {
 		return snapshot.Volume + " " + snapshot.Time.String() + " " + snapshot.Name
 	}, request.PageToken)
@@ -52,7 +56,18 @@ func (s *snapshotService) DeleteSnapshot(ctx context.Context, request *varvev1.D
 	if err := s.authorizeDeletion(ctx, request); err != nil {
 		return nil, err
 	}
+	if getCaller(ctx).Role == pki.RoleCSI {
+		return &emptypb.Empty{}, s.Volumes.SoftDeleteSnapshot(ctx, request.Volume, request.Name)
+	}
 	return &emptypb.Empty{}, s.Volumes.DeleteSnapshot(ctx, request.Volume, request.Name)
+}
+
+func (s *snapshotService) UndeleteSnapshot(ctx context.Context, request *varvev1.UndeleteSnapshotRequest) (*varvev1.Snapshot, error) {
+	snapshot, err := s.Volumes.UndeleteSnapshot(ctx, request.Volume, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	return formatSnapshot(snapshot), nil
 }
 
 // authorizeDeletion limits the CSI driver to its own snapshots, and operators to
@@ -79,5 +94,8 @@ func (s *snapshotService) authorizeDeletion(ctx context.Context, request *varvev
 }
 
 func formatSnapshot(snapshot volume.Snapshot) *varvev1.Snapshot {
-	return &varvev1.Snapshot{Volume: snapshot.Volume, Name: snapshot.Name, Time: FormatTimestamp(snapshot.Time), SizeBytes: snapshot.SizeBytes}
+	return &varvev1.Snapshot{
+		Volume: snapshot.Volume, Name: snapshot.Name, Time: FormatTimestamp(snapshot.Time), SizeBytes: snapshot.SizeBytes,
+		DeletedTime: FormatTimestamp(snapshot.DeletedAt),
+	}
 }

@@ -16,6 +16,8 @@ type Snapshot struct {
 	Time      clock.Timestamp
 	SizeBytes uint64
 	Imports   []id.Move `cbor:",omitempty"`
+	// DeletedAt is set while the snapshot is deleted but recoverable. It remains a GC root.
+	DeletedAt clock.Timestamp `cbor:",omitempty"`
 }
 
 func getSnapshotKey(volumeID id.Volume, name string) string { return volumeID.String() + "/" + name }
@@ -79,16 +81,27 @@ func SetSnapshot(snapshot Snapshot) Option {
 // RequireSnapshot fails the transaction with ErrNotFound or ErrRootChanged unless the
 // snapshot still exists with snapshot.Root.
 func RequireSnapshot(snapshot Snapshot) Option {
+	return RequireSnapshotState(snapshot, func(current Snapshot) error {
+		if current.Root != snapshot.Root {
+			return ErrRootChanged
+		}
+		return nil
+	})
+}
+
+// RequireSnapshotState fails the transaction unless snapshot still exists and check accepts its present record.
+func RequireSnapshotState(snapshot Snapshot, check func(current Snapshot) error) Option {
 	return func(tx *Transaction) error {
 		snapshots := tx.catalog.snapshots
 		record, exists, err := snapshots.Read(tx, getSnapshotKey(snapshot.Volume, snapshot.Name))
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case !exists:
+		}
+		if !exists {
 			return snapshots.wrapError(snapshot.Name, ErrNotFound)
-		case record.Value.Root != snapshot.Root:
-			return snapshots.wrapError(snapshot.Name, ErrRootChanged)
+		}
+		if err := check(record.Value); err != nil {
+			return snapshots.wrapError(snapshot.Name, err)
 		}
 		return nil
 	}

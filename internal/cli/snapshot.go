@@ -15,7 +15,7 @@ import (
 
 func newSnapshotCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "snapshot", Short: "Name instants and keep them beyond the retention"}
-	command.AddCommand(newSnapshotCreateCommand(app), newSnapshotListCommand(app), newSnapshotDeleteCommand(app))
+	command.AddCommand(newSnapshotCreateCommand(app), newSnapshotListCommand(app), newSnapshotDeleteCommand(app), newSnapshotUndeleteCommand(app))
 	for _, child := range command.Commands() {
 		child.ValidArgsFunction = app.completeVolumeName
 	}
@@ -53,8 +53,11 @@ func newSnapshotListCommand(app *application) *cobra.Command {
 		Example: "  varve snapshot list orders",
 		Args:    acceptNames(cobra.MaximumNArgs(1)),
 	}
+	request := &varvev1.ListSnapshotsRequest{}
+	command.Flags().BoolVar(&request.IncludeDeleted, "all", false, "include deleted snapshots that are still recoverable")
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, optionalVolume []string) error {
-		snapshots, err := cluster.ListAllSnapshots(ctx, strings.Join(optionalVolume, ""))
+		request.Volume = strings.Join(optionalVolume, "")
+		snapshots, err := cluster.ListMatchingSnapshots(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -82,9 +85,30 @@ func newSnapshotDeleteCommand(app *application) *cobra.Command {
 	return command
 }
 
+func newSnapshotUndeleteCommand(app *application) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "undelete VOLUME NAME",
+		Short:   "Recover a snapshot that the CSI driver deleted within the retention",
+		Example: "  varve snapshot list orders --all\n  varve snapshot undelete orders csi-snapshot-1234",
+		Args:    acceptNames(cobra.ExactArgs(2)),
+	}
+	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		snapshot, err := cluster.UndeleteSnapshot(ctx, &varvev1.UndeleteSnapshotRequest{Volume: arguments[0], Name: arguments[1]})
+		if err != nil {
+			return err
+		}
+		return app.printResult(snapshot, func(w io.Writer) { printSnapshots(w, snapshot) })
+	})
+	return command
+}
+
 func printSnapshots(w io.Writer, snapshots ...*varvev1.Snapshot) {
 	fmt.Fprintln(w, "VOLUME\tNAME\tTIME\tSIZE")
 	for _, snapshot := range snapshots {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", snapshot.Volume, snapshot.Name, formatTime(snapshot.Time), units.FormatBytes(snapshot.SizeBytes))
+		name := snapshot.Name
+		if snapshot.DeletedTime != nil {
+			name += " (deleted)"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", snapshot.Volume, name, formatTime(snapshot.Time), units.FormatBytes(snapshot.SizeBytes))
 	}
 }

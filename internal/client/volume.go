@@ -81,8 +81,14 @@ func (c *Client) ListAllVolumes(ctx context.Context, request *varvev1.ListVolume
 
 // ListAllSnapshots returns the snapshots of the named volume, or of every volume if it is empty.
 func (c *Client) ListAllSnapshots(ctx context.Context, volume string) ([]*varvev1.Snapshot, error) {
+	return c.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{Volume: volume})
+}
+
+// ListMatchingSnapshots returns all pages of request, whose page token it overwrites.
+func (c *Client) ListMatchingSnapshots(ctx context.Context, request *varvev1.ListSnapshotsRequest) ([]*varvev1.Snapshot, error) {
 	return collectPages(func(token string) ([]*varvev1.Snapshot, string, error) {
-		page, err := c.ListSnapshots(ctx, &varvev1.ListSnapshotsRequest{Volume: volume, PageToken: token})
+		request.PageToken = token
+		page, err := c.ListSnapshots(ctx, request)
 		return page.GetSnapshots(), page.GetNextPageToken(), err
 	})
 }

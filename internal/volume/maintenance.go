@@ -30,6 +30,9 @@ const (
 	trimDelayDivisor = 8
 	maxTrimDelay     = time.Hour
 
+	// snapshotScanInterval is the least time between two reads of all snapshots.
+	snapshotScanInterval = 10 * time.Minute
+
 	// pinOwnerTimeout is how long the pins of a node that is down are kept.
 	pinOwnerTimeout = time.Minute
 )
@@ -45,6 +48,8 @@ type maintainer struct {
 	isRecordingAmbiguity atomic.Bool
 	// orphanedSince holds the time at which each pin was first seen without its owner.
 	orphanedSince map[id.Pin]time.Time
+	// snapshotScanTime is the start of the last search for expired snapshots.
+	snapshotScanTime time.Time
 }
 
 // taskQueue runs a bounded number of tasks, and holds at most one for each volume.
@@ -96,6 +101,12 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		t.tasks.Go(func() {
 			defer t.isRecordingAmbiguity.Store(false)
 			t.manager.logFailure(ctx, t.manager.recordAmbiguity(ctx, state.Pending, volumes), "cannot record a step of cluster time")
+		})
+	}
+	if err == nil && time.Since(t.snapshotScanTime) >= snapshotScanInterval {
+		t.snapshotScanTime = time.Now()
+		t.tasks.Go(func() {
+			t.manager.logFailure(ctx, t.manager.expireSnapshots(ctx, volumes, state), "cannot expire deleted snapshots")
 		})
 	}
 	for _, volume := range volumes {

@@ -96,7 +96,7 @@ func (m *Manager) ReadHistory(ctx context.Context, request HistoryRequest) (hist
 		}
 		snapshots, err := m.config.Catalog.ListSnapshots(ctx, state.volume.ID)
 		for _, snapshot := range snapshots {
-			if history.From <= snapshot.Time && snapshot.Time < history.To {
+			if snapshot.DeletedAt == 0 && history.From <= snapshot.Time && snapshot.Time < history.To {
 				history.Events = append(history.Events, timeindex.Event{Time: snapshot.Time, Kind: timeindex.EventSnapshot, Detail: snapshot.Name})
 			}
 		}

@@ -30,6 +30,9 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 		})
 		if errors.Is(err, catalog.ErrExists) {
 			snapshot, err = m.getSnapshot(ctx, source.volume, name)
+			if snapshot.DeletedAt != 0 {
+				return fmt.Errorf("%w: deleted snapshot %q of volume %q keeps its name for the retention; undelete it, or choose another name", ErrExists, name, volumeName)
+			}
 			if err == nil && at != (Instant{}) && snapshot.Time != source.time {
 				return fmt.Errorf("%w: snapshot %q of volume %q already exists at %s; delete it, or choose another name", ErrExists, name, volumeName, snapshot.Time)
 			}
@@ -41,7 +44,7 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 }
 
 // ListSnapshots returns the snapshots of a volume, or of all volumes if volumeName is
-// empty, ordered by volume and time.
+// empty, ordered by volume and time. It includes those that are soft-deleted.
 func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snapshot, error) {
 	var (
 		selected catalog.Volume
@@ -74,29 +77,18 @@ func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snaps
 	return snapshots, err
 }
 
-// DeleteSnapshot deletes a snapshot, if it exists. A hold protects snapshots too.
-func (m *Manager) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
-	defer translateError(&err)
-	volume, err := m.getVolume(ctx, volumeName)
-	if err = cmp.Or(wrapInvalidArgument(id.ValidateName(name)), err); err != nil {
-		return err
-	}
-	err = m.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, m.retention.RequireNoHold(errClusterHeld),
-		catalog.RequireVolume(volume, checkNotHeld), catalog.RequireVolume(volume, checkNotLeaving))
-	if err != nil || !isPurged(volume) {
-		return err
-	}
-	return m.removeUnusedRecord(ctx, volume)
-}
-
 func (m *Manager) getSnapshot(ctx context.Context, volume catalog.Volume, name string) (catalog.Snapshot, error) {
 	snapshot, err := m.config.Catalog.GetSnapshot(ctx, volume.ID, name)
 	if errors.Is(err, catalog.ErrNotFound) {
 		return snapshot, fmt.Errorf("snapshot %q of volume %q %w; see `varve snapshot list`", name, volume.Name, ErrNotFound)
 	}
+	if snapshot.DeletedAt != 0 {
+		return snapshot, fmt.Errorf("snapshot %q of volume %q %w: it is deleted; recover it with `varve snapshot undelete %s %s`",
+			name, volume.Name, ErrNotFound, volume.Name, name)
+	}
 	return snapshot, err
 }
 
 func newSnapshot(volumeName string, record catalog.Snapshot) Snapshot {
-	return Snapshot{Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes}
+	return Snapshot{Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes, DeletedAt: record.DeletedAt}
 }

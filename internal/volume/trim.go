@@ -12,7 +12,7 @@ import (
 var errClusterHeld = fmt.Errorf("%w for the whole cluster; release the cluster's hold first", ErrHeld)
 
 // ApplyRetention publishes the log of every volume, trims the history that has expired
-// and purges the deleted volumes that have. It returns when all that is complete.
+// and purges the deleted volumes and snapshots that have. It returns when all that is complete.
 func (m *Manager) ApplyRetention(ctx context.Context) error {
 	state, err := m.retention.ReadState(ctx)
 	if err != nil {
@@ -22,9 +22,10 @@ func (m *Manager) ApplyRetention(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return runForEach(volumes, func(volume catalog.Volume) error {
+	err = runForEach(volumes, func(volume catalog.Volume) error {
 		return m.maintainVolume(ctx, volume, state.GetHorizon(volume.Retention))
 	})
+	return errors.Join(err, m.expireSnapshots(ctx, volumes, state))
 }
 
 // maintainVolume publishes the log of a volume and expires what is before horizon.

@@ -201,6 +201,8 @@ type Snapshot struct {
 	Name      string
 	Time      clock.Timestamp
 	SizeBytes uint64
+	// DeletedAt is set while the snapshot is deleted but recoverable.
+	DeletedAt clock.Timestamp
 }
 
 // Mapping is the result of Manager.Map.

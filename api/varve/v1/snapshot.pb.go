@@ -24,11 +24,13 @@ const (
 )
 
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	SizeBytes     uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Volume    string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	SizeBytes uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// Set while the snapshot is deleted but recoverable.
+	DeletedTime   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deleted_time,json=deletedTime,proto3" json:"deleted_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *Snapshot) GetDeletedTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DeletedTime
+	}
+	return nil
 }
 
 type CreateSnapshotRequest struct {
@@ -156,9 +165,10 @@ type ListSnapshotsRequest struct {
 	// Empty selects every volume.
 	Volume string `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
 	// The next_page_token of the previous response.
-	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageToken      string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	IncludeDeleted bool   `protobuf:"varint,3,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListSnapshotsRequest) Reset() {
@@ -203,6 +213,13 @@ func (x *ListSnapshotsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListSnapshotsRequest) GetIncludeDeleted() bool {
+	if x != nil {
+		return x.IncludeDeleted
+	}
+	return false
 }
 
 type ListSnapshotsResponse struct {
@@ -310,35 +327,93 @@ func (x *DeleteSnapshotRequest) GetName() string {
 	return ""
 }
 
+type UndeleteSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Volume        string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteSnapshotRequest) Reset() {
+	*x = UndeleteSnapshotRequest{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteSnapshotRequest) ProtoMessage() {}
+
+func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UndeleteSnapshotRequest) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *UndeleteSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_varve_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\x85\x01\n" +
+	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\xc4\x01\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"f\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12=\n" +
+	"\fdeleted_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\"f\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"M\n" +
+	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"v\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\tR\tpageToken\"q\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\x12'\n" +
+	"\x0finclude_deleted\x18\x03 \x01(\bR\x0eincludeDeleted\"q\n" +
 	"\x15ListSnapshotsResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"C\n" +
 	"\x15DeleteSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2\xf5\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"E\n" +
+	"\x17UndeleteSnapshotRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name2\xc0\x02\n" +
 	"\x0fSnapshotService\x12E\n" +
 	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x12.varve.v1.Snapshot\x12P\n" +
 	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponse\x12I\n" +
-	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x16.google.protobuf.EmptyB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
+	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
+	"\x10UndeleteSnapshot\x12!.varve.v1.UndeleteSnapshotRequest\x1a\x12.varve.v1.SnapshotB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
 	file_varve_v1_snapshot_proto_rawDescOnce sync.Once
@@ -352,32 +427,36 @@ func file_varve_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_varve_v1_snapshot_proto_rawDescData
 }
 
-var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_varve_v1_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),              // 0: varve.v1.Snapshot
-	(*CreateSnapshotRequest)(nil), // 1: varve.v1.CreateSnapshotRequest
-	(*ListSnapshotsRequest)(nil),  // 2: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil), // 3: varve.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil), // 4: varve.v1.DeleteSnapshotRequest
-	(*timestamppb.Timestamp)(nil), // 5: google.protobuf.Timestamp
-	(*Instant)(nil),               // 6: varve.v1.Instant
-	(*emptypb.Empty)(nil),         // 7: google.protobuf.Empty
+	(*Snapshot)(nil),                // 0: varve.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),   // 1: varve.v1.CreateSnapshotRequest
+	(*ListSnapshotsRequest)(nil),    // 2: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),   // 3: varve.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),   // 4: varve.v1.DeleteSnapshotRequest
+	(*UndeleteSnapshotRequest)(nil), // 5: varve.v1.UndeleteSnapshotRequest
+	(*timestamppb.Timestamp)(nil),   // 6: google.protobuf.Timestamp
+	(*Instant)(nil),                 // 7: varve.v1.Instant
+	(*emptypb.Empty)(nil),           // 8: google.protobuf.Empty
 }
 var file_varve_v1_snapshot_proto_depIdxs = []int32{
-	5, // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	6, // 1: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
-	0, // 2: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	1, // 3: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	2, // 4: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	4, // 5: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	0, // 6: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
-	3, // 7: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	7, // 8: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	6, // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
+	7, // 2: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
+	0, // 3: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	1, // 4: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	2, // 5: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	4, // 6: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	5, // 7: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
+	0, // 8: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
+	3, // 9: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	8, // 10: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
+	0, // 11: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
+	8, // [8:12] is the sub-list for method output_type
+	4, // [4:8] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_snapshot_proto_init() }
@@ -392,7 +471,7 @@ func file_varve_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_snapshot_proto_rawDesc), len(file_varve_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,9 +20,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SnapshotService_CreateSnapshot_FullMethodName = "/varve.v1.SnapshotService/CreateSnapshot"
-	SnapshotService_ListSnapshots_FullMethodName  = "/varve.v1.SnapshotService/ListSnapshots"
-	SnapshotService_DeleteSnapshot_FullMethodName = "/varve.v1.SnapshotService/DeleteSnapshot"
+	SnapshotService_CreateSnapshot_FullMethodName   = "/varve.v1.SnapshotService/CreateSnapshot"
+	SnapshotService_ListSnapshots_FullMethodName    = "/varve.v1.SnapshotService/ListSnapshots"
+	SnapshotService_DeleteSnapshot_FullMethodName   = "/varve.v1.SnapshotService/DeleteSnapshot"
+	SnapshotService_UndeleteSnapshot_FullMethodName = "/varve.v1.SnapshotService/UndeleteSnapshot"
 )
 
 // SnapshotServiceClient is the client API for SnapshotService service.
@@ -34,7 +35,10 @@ type SnapshotServiceClient interface {
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
 	// ListSnapshots returns one page of snapshots.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// DeleteSnapshot by the CSI role is recoverable for the volume's retention. By other roles it is final.
 	DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// UndeleteSnapshot recovers a snapshot that the CSI role deleted.
+	UndeleteSnapshot(ctx context.Context, in *UndeleteSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
 }
 
 type snapshotServiceClient struct {
@@ -75,6 +79,16 @@ func (c *snapshotServiceClient) DeleteSnapshot(ctx context.Context, in *DeleteSn
 	return out, nil
 }
 
+func (c *snapshotServiceClient) UndeleteSnapshot(ctx context.Context, in *UndeleteSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Snapshot)
+	err := c.cc.Invoke(ctx, SnapshotService_UndeleteSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // SnapshotServiceServer is the server API for SnapshotService service.
 // All implementations must embed UnimplementedSnapshotServiceServer
 // for forward compatibility.
@@ -84,7 +98,10 @@ type SnapshotServiceServer interface {
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
 	// ListSnapshots returns one page of snapshots.
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	// DeleteSnapshot by the CSI role is recoverable for the volume's retention. By other roles it is final.
 	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*emptypb.Empty, error)
+	// UndeleteSnapshot recovers a snapshot that the CSI role deleted.
+	UndeleteSnapshot(context.Context, *UndeleteSnapshotRequest) (*Snapshot, error)
 	mustEmbedUnimplementedSnapshotServiceServer()
 }
 
@@ -103,6 +120,9 @@ func (UnimplementedSnapshotServiceServer) ListSnapshots(context.Context, *ListSn
 }
 func (UnimplementedSnapshotServiceServer) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteSnapshot not implemented")
+}
+func (UnimplementedSnapshotServiceServer) UndeleteSnapshot(context.Context, *UndeleteSnapshotRequest) (*Snapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method UndeleteSnapshot not implemented")
 }
 func (UnimplementedSnapshotServiceServer) mustEmbedUnimplementedSnapshotServiceServer() {}
 func (UnimplementedSnapshotServiceServer) testEmbeddedByValue()                         {}
@@ -179,6 +199,24 @@ func _SnapshotService_DeleteSnapshot_Handler(srv interface{}, ctx context.Contex
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SnapshotService_UndeleteSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UndeleteSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SnapshotServiceServer).UndeleteSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SnapshotService_UndeleteSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SnapshotServiceServer).UndeleteSnapshot(ctx, req.(*UndeleteSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // SnapshotService_ServiceDesc is the grpc.ServiceDesc for SnapshotService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -197,6 +235,10 @@ var SnapshotService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteSnapshot",
 			Handler:    _SnapshotService_DeleteSnapshot_Handler,
+		},
+		{
+			MethodName: "UndeleteSnapshot",
+			Handler:    _SnapshotService_UndeleteSnapshot_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
