@@ -35,8 +35,10 @@ func (m *Manager) fenceDeadWriter(ctx context.Context, volume catalog.Volume, mi
 // minDowntime and does not answer. A wrong verdict costs the writer its attachment, but no data.
 func (m *Manager) checkWriterDown(ctx context.Context, volume catalog.Volume, minDowntime time.Duration) error {
 	node, isMember := m.config.Members.GetSnapshot().GetNode(volume.Attachment.Node)
+	// A node is removed only without attachments, so this node's view lags behind the catalog.
 	if !isMember {
-		return nil
+		return fmt.Errorf("%w: %q has a writer on node %s, which node %s does not list as a member; "+
+			"retry, or run `varve volume detach` if it was removed", ErrAttached, volume.Name, volume.Attachment.Node, m.config.Self)
 	}
 	errHealthy := fmt.Errorf("%w: %q has a healthy writer on node %s; stop the workload that uses it there", ErrAttached, volume.Name, node.Name)
 	if node.Up {

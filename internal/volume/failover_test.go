@@ -23,6 +23,10 @@ func TestTakeoverDelayFencesOnlyANodeThatIsDown(t *testing.T) {
 	}
 
 	requireRefusal(time.Nanosecond, "the node is up")
+	member, _ := f.Log.Members.GetSnapshot().GetNode(f.Nodes[0].Name)
+	f.Log.Members.RemoveNode(member.Name)
+	requireRefusal(time.Nanosecond, "the membership view predates the node's registration")
+	f.Log.Members.SetNode(member)
 	f.Log.Members.SetUp(f.Nodes[0].Name, false)
 	requireRefusal(time.Nanosecond, "the node counts as down, but answers")
 	writer.writeData(0, generateBlock(1))
