@@ -15,6 +15,7 @@ copies and the status is healthy.
 | Replies carry the time since the holder first answered the repair of a new loss | Puts in progress at that moment are sent twice |
 
 The last was built. One repetition is enough, because the repair of any later loss finds the first attempt's copies.
+Hydration's stamp raise is a put without payloads, and repeats in the same way: the repair had copied the old stamp.
 
 ## Healthy after all three copies are gone
 
@@ -48,7 +49,5 @@ every interleaving of three steps with two cycles.
 
 ## Left as it is
 
-- Hydration raises stamps without the repetition above. After a disk loss at that moment, a cycle that began before the import
-  can delete one copy, until the next comparison.
 - While a root has imports, a scrub reports a lost local block as remote.
 - A paired cluster can create any number of refused moves, whose records are kept.

@@ -21,13 +21,28 @@ type raiseStampsRequest struct {
 	Hashes     []block.Hash
 }
 
+type raiseStampsReply struct {
+	IsPresent []bool
+	// RepairAge is the result of encodeRepairAge.
+	RepairAge []byte
+}
+
 // RaiseStamps is a put without payloads, to the responsive owners. It returns for each
 // hash the number of owners that have synced an intact copy with at least generation.
 // A block with fewer than three still needs a Put.
 func (c *Client) RaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, err error) {
+	copyCounts, overlapsRepair, err := c.attemptRaiseStamps(ctx, hashes, generation)
+	if err == nil && overlapsRepair {
+		// As for a put, once is enough.
+		copyCounts, _, err = c.attemptRaiseStamps(ctx, hashes, generation)
+	}
+	return copyCounts, err
+}
+
+func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	indexesByOwner := map[id.Node][]int{}
 	for index, hash := range hashes {
@@ -40,30 +55,32 @@ func (c *Client) RaiseStamps(ctx context.Context, hashes []block.Hash, generatio
 	copyCounts = make([]int, len(hashes))
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
+	start := readMonotonic()
 	for owner, indexes := range indexesByOwner {
 		request := raiseStampsRequest{Version: routing.table.Version, Generation: generation}
 		for _, index := range indexes {
 			request.Hashes = append(request.Hashes, hashes[index])
 		}
 		calls.Go(func() {
-			isPresent, err := transport.CallMonitored[[]bool](ctx, c.config.Endpoint, owner, raiseStampsTimeout, raiseStampsMethod, request)
-			if err != nil || len(isPresent) != len(indexes) {
+			reply, err := transport.CallMonitored[raiseStampsReply](ctx, c.config.Endpoint, owner, raiseStampsTimeout, raiseStampsMethod, request)
+			if err != nil || len(reply.IsPresent) != len(indexes) {
 				return
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			overlapsRepair = overlapsRepair || decodeRepairStart(reply.RepairAge) >= start
 			for position, index := range indexes {
-				if isPresent[position] {
+				if reply.IsPresent[position] {
 					copyCounts[index]++
 				}
 			}
 		})
 	}
 	calls.Wait()
-	return copyCounts, context.Cause(ctx)
+	return copyCounts, overlapsRepair, context.Cause(ctx)
 }
 
-func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request raiseStampsRequest) (isPresent []bool, err error) {
+func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request raiseStampsRequest) (reply raiseStampsReply, err error) {
 	entries := make([]blockstore.Entry, len(request.Hashes))
 	for index, hash := range request.Hashes {
 		entries[index] = blockstore.Entry{Hash: hash, Stamp: request.Generation}
@@ -77,7 +94,8 @@ func (s *Server) handleRaiseStamps(ctx context.Context, from id.Node, request ra
 		return err
 	})
 	for _, hash := range request.Hashes {
-		isPresent = append(isPresent, !isMissing[hash])
+		reply.IsPresent = append(reply.IsPresent, !isMissing[hash])
 	}
-	return isPresent, err
+	reply.RepairAge = s.encodeRepairAge()
+	return reply, err
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
-// delayedStore calls beforePut before each put.
+// delayedStore calls beforePut before each put and stamp raise.
 type delayedStore struct {
 	pool.Store
 	beforePut func()
@@ -31,31 +31,59 @@ func (s delayedStore) Put(ctx context.Context, blocks []block.Block, stamp id.Ge
 	return s.Store.Put(ctx, blocks, stamp, options)
 }
 
+func (s delayedStore) RaiseStamps(ctx context.Context, entries []blockstore.Entry) ([]block.Hash, error) {
+	s.beforePut()
+	return s.Store.RaiseStamps(ctx, entries)
+}
+
+// runAcrossDiskLoss wipes and repairs node n2 after it has answered operation, and before n0 and n1
+// apply it. All nodes start with stored. The client does not learn of the restart.
+func runAcrossDiskLoss(t *testing.T, stored []block.Block, operation func(context.Context, *pool.Client) error) *fixture {
+	resume := make(chan struct{})
+	f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, WrapStore: func(name id.Node, store pool.Store) pool.Store {
+		if name == "n2" {
+			return store
+		}
+		return delayedStore{Store: store, beforePut: func() { <-resume }}
+	}})
+	time.Sleep(time.Minute)
+	for _, node := range f.ListNodes() {
+		f.storeBlocks(node.Name, stored, 0)
+	}
+	node, staleMembers := f.GetNode("n0"), membership.NewPublisher(f.Members.GetSnapshot())
+	client := pool.NewClient(pool.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: staleMembers, Tables: node.Tables})
+	var call errgroup.Group
+	call.Go(func() error { return operation(f.ctx, client) })
+	time.Sleep(time.Second)
+	require.EqualValues(t, 1, f.GetNode("n2").Store.GetUsage().BlockCount)
+	f.wipeNodes("n2")
+	f.waitUntilConverged()
+	require.EqualValues(t, len(stored), f.GetNode("n2").Store.GetUsage().BlockCount)
+	close(resume)
+	require.NoError(t, call.Wait())
+	return f
+}
+
 func TestPutThatOverlapsAnUnnoticedDiskLossLeavesThreeCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		resume := make(chan struct{})
-		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, WrapStore: func(name id.Node, store pool.Store) pool.Store {
-			if name == "n2" {
-				return store
-			}
-			return delayedStore{Store: store, beforePut: func() { <-resume }}
-		}})
-		time.Sleep(time.Minute)
-		node, blocks := f.GetNode("n0"), pooltest.GenerateBlocks(1, 1)
-		staleMembers := membership.NewPublisher(f.Members.GetSnapshot())
-		client := pool.NewClient(pool.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: staleMembers, Tables: node.Tables})
-		var put errgroup.Group
-		put.Go(func() error {
-			_, err := client.Put(f.ctx, blocks)
+		blocks := pooltest.GenerateBlocks(1, 1)
+		runAcrossDiskLoss(t, nil, func(ctx context.Context, client *pool.Client) error {
+			_, err := client.Put(ctx, blocks)
 			return err
-		})
-		time.Sleep(time.Second)
-		require.Equal(t, []id.Node{"n2"}, f.ListCopies(blocks[0].Hash))
-		f.wipeNodes("n2")
-		f.waitUntilConverged()
-		close(resume)
-		require.NoError(t, put.Wait())
-		f.requireThreeCopies(blocks)
+		}).requireThreeCopies(blocks)
+	})
+}
+
+func TestStampRaiseThatOverlapsAnUnnoticedDiskLossLeavesThreeStamps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const generation = 5
+		blocks := pooltest.GenerateBlocks(1, 1)
+		var copyCounts []int
+		runAcrossDiskLoss(t, blocks, func(ctx context.Context, client *pool.Client) (err error) {
+			copyCounts, err = client.RaiseStamps(ctx, pooltest.ListHashes(blocks), generation)
+			return err
+		}).requireOnlyOnOwners(blocks, generation)
+		require.Equal(t, []int{3}, copyCounts)
 	})
 }
 
