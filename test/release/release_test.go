@@ -3,6 +3,7 @@ package release
 
 import (
 	"debug/elf"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,14 @@ import (
 )
 
 const version = "1.2.3-rc.1"
+
+var isEnabled = flag.Bool("release", false, "run the tests, which compile every dependency again")
+
+func requireEnabled(t *testing.T) {
+	if !*isEnabled {
+		t.Skip("needs -release")
+	}
+}
 
 func runProgram(t *testing.T, directory, program string, arguments ...string) string {
 	t.Helper()
@@ -45,6 +54,7 @@ func requireReleaseBinary(t *testing.T, path string) {
 }
 
 func TestReleaseFilesRunDemo(t *testing.T) {
+	requireEnabled(t)
 	testenv.RequireProgram(t, "dpkg-deb")
 	directory, archiveName := t.TempDir(), "varve-"+version+"-linux-"+runtime.GOARCH
 	runProgram(t, directory, getRepositoryPath(t, "deploy/build-release.sh"), version, ".")
@@ -67,13 +77,15 @@ func TestReleaseFilesRunDemo(t *testing.T) {
 }
 
 func TestBinaryInstalledFromGitURLRunsDemo(t *testing.T) {
-	if _, err := os.Stat(getRepositoryPath(t, ".git")); err != nil {
+	requireEnabled(t)
+	url := "file://" + getRepositoryPath(t, ".")
+	if err := exec.CommandContext(t.Context(), "git", "ls-remote", "--exit-code", url, "HEAD").Run(); err != nil {
 		t.Skipf("the source tree is not a git repository: %v", err)
 	}
 	checkout, binaryDirectory := t.TempDir(), t.TempDir()
 	t.Setenv("GOBIN", binaryDirectory)
 	t.Setenv("CGO_ENABLED", "0")
-	runProgram(t, checkout, "git", "clone", "--depth=1", "file://"+getRepositoryPath(t, "."), ".")
+	runProgram(t, checkout, "git", "clone", "--depth=1", url, ".")
 	runProgram(t, checkout, "go", "install", "-trimpath", "./cmd/varve")
 	require.NoError(t, os.RemoveAll(checkout))
 	runProgram(t, t.TempDir(), filepath.Join(binaryDirectory, "varve"), "demo")
