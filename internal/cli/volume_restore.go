@@ -93,6 +93,7 @@ restoring to an instant before it undoes it.
 			report.DryRun = false
 			err = app.runRestorePass(ctx, cluster, report, force)
 		}
+		report.DryRun = dryRun
 		if err == nil || len(report.Volumes) > 1 {
 			if err := app.printResult(report, report.printText); err != nil {
 				return err
