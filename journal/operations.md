@@ -1,0 +1,31 @@
+# Operations: audit log, snapshot deletion, health metrics, packaging
+
+## Audit log
+
+One unsynced file series of 128 MiB held every record, so a revoked credential could evict the record of a purge by repeating
+denied requests.
+
+| Option | Problem |
+| --- | --- |
+| Rate-limit denials | Only delays the eviction. |
+| A second series for denials | A handler can deny a request after its start is logged, and a `csi` credential can repeat a harmless change. |
+| Series for denials, for attempts, and for the changes of each role (chosen) | Up to 640 MiB per node. A role can still evict its own records. |
+
+An audited request now costs two syncs. Their effect on command latency was not measured.
+
+## Snapshot deletion by the CSI role
+
+Refusing the deletion of an old snapshot would leave its VolumeSnapshot undeletable. Making every deletion recoverable would stop
+`snapshot delete` from freeing space or a name. So only that role's deletions set a deletion time in the snapshot record, which GC, moves and
+backups already carry.
+
+## Cluster health as a metric
+
+A status queries every node, so computing it on each would be all-to-all. One elected node would be silent when it dies together
+with the catalog quorum. The five voters compute it, only while scraped, and in the background because a status takes seconds when nodes are down.
+
+## What trying the runbooks found
+
+- A drained node exits with status 0 and joins again when it is started, so `Restart=always` alone would undo `node remove`.
+- The README restored to `5s ago` a volume that was younger than that when the commands were pasted.
+- With 16,384 partitions, a nearly empty cluster took 9 to 19 s to be healthy after each restart, on a saturated machine.
