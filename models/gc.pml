@@ -6,20 +6,29 @@
  * outside the block's partition, may become a holder, and then takes over the
  * copy of node 0. Every process may pause between any two statements.
  *
- * Property: while a root or a pin names the block, some node stores it.
+ * With DIRECT_WRITE, the writer logs only the block's hash, under a GC hold,
+ * while another node presumes it dead and publishes its log.
+ *
+ * Property: while a root, a pin or the log names the block, some node stores it.
  *
  * Not modeled: index trees, several shards, the catalog's replication.
  */
 
 #define STORE_COUNT 2
 #define NO_SESSION 0
+#define NO_HOLD 255
+#define minimum(a, b) (a < b -> a : b)
 
 /* The catalog. Each atomic access is one transaction. */
 byte generation, floor;
 bool root_names_block, pin_names_block;
 bool is_holder[STORE_COUNT];
+byte hold = NO_HOLD;
+bool has_writer_hold_id;
+bool is_segment_open = true;
 
 /* Durable state of the nodes. */
+bool log_names_block;
 bool is_stored[STORE_COUNT];
 byte stamp[STORE_COUNT];
 
@@ -48,8 +57,7 @@ inline delete_block_if(node, condition) {
 	fi
 }
 
-proctype Writer() {
-	byte put_generation;
+inline put_on_any_holder() {
 	put_generation = generation;
 	atomic {
 		if
@@ -57,6 +65,11 @@ proctype Writer() {
 		:: is_holder[1] -> put_block(1, put_generation)
 		fi
 	}
+}
+
+proctype Writer() {
+	byte put_generation;
+	put_on_any_holder();
 	atomic {
 		if
 #ifndef SKIP_FLOOR_CHECK
@@ -66,6 +79,94 @@ proctype Writer() {
 		fi;
 		put_generation = 0
 	}
+}
+
+inline publish_log() {
+	root_names_block = root_names_block || log_names_block;
+	log_names_block = false
+}
+
+inline release_hold() {
+	hold = NO_HOLD;
+	has_writer_hold_id = false
+}
+
+proctype DirectWriter() {
+	byte put_generation;
+	bool was_put;
+acquire:
+	put_generation = generation;
+	atomic {
+		if
+#ifndef SKIP_HOLD_FLOOR_CHECK
+		:: put_generation < floor -> goto acquire
+#endif
+		:: else -> hold = minimum(hold, put_generation); has_writer_hold_id = true
+		fi
+	}
+	if
+#ifdef SKIP_PUT_AFTER_LOST_HOLD
+	:: was_put
+#endif
+	:: atomic { put_block(0, put_generation) }	/* The pool client has seen no newer generation. */
+	:: put_on_any_holder()
+	fi;
+	was_put = true;
+	do
+	:: atomic { is_segment_open -> log_names_block = true; break }
+#ifdef REOPEN_WITHOUT_HOLD
+	:: atomic { !is_segment_open -> is_segment_open = true }
+#else
+	:: atomic { !is_segment_open && has_writer_hold_id -> is_segment_open = true }
+	:: !is_segment_open && !has_writer_hold_id -> goto acquire
+#endif
+	od;
+#ifdef ADVANCE_HOLD_PAST_LOG
+	put_generation = generation;
+#endif
+	hold = (has_writer_hold_id -> put_generation : hold);
+#ifdef RELEASE_HOLD_BEFORE_PUBLISH
+	atomic { release_hold() }
+#endif
+	atomic { publish_log() }
+	atomic { release_hold() }
+}
+
+proctype Recovery() {
+	byte put_generation;
+	bool tail_names_block;
+	atomic { is_segment_open = false; tail_names_block = log_names_block }
+	if
+	:: atomic {
+		if
+		:: tail_names_block -> publish_log()
+		:: else
+		fi;
+		if
+#ifndef RELEASE_HOLD_OF_OPEN_LOG
+		:: is_segment_open
+#endif
+		:: else -> release_hold()
+		fi
+	}
+	:: true ->	/* The pool is full, so the tail stays in the log and the hold is renewed. */
+		if
+#ifndef RENEW_HOLD_WITHOUT_PUT
+		:: tail_names_block -> put_on_any_holder()
+#endif
+		:: else -> put_generation = generation
+		fi;
+		atomic {
+			if
+			:: !is_segment_open && hold != NO_HOLD ->
+#ifndef RENEW_HOLD_WITH_SAME_ID
+				has_writer_hold_id = false;
+#endif
+				hold = put_generation
+			:: else
+			fi
+		}
+	fi
 }
 
 proctype Retention() {
@@ -119,18 +220,29 @@ proctype Restart() {
 #else
 #define has_all_marks(node) (session[node].id == cycle && session[node].covers_block)
 #endif
-#define is_garbage(node) (has_all_marks(node) && !session[node].is_marked && stamp[node] < cycle)
+#define is_garbage(node) (has_all_marks(node) && !session[node].is_marked && stamp[node] < sweep_limit)
 
 inline raise_floor() {
 	floor = (floor < cycle -> cycle : floor)
 }
 
-inline read_roots() {
-#ifdef READ_ROOTS_AT_TWO_REVISIONS
-	is_reachable = root_names_block;
-	is_reachable = is_reachable || pin_names_block
+inline read_hold() {
+#ifdef IGNORE_HOLD
+	sweep_limit = cycle
 #else
-	is_reachable = root_names_block || pin_names_block
+	sweep_limit = minimum(cycle, hold)
+#endif
+}
+
+inline read_roots() {
+#if defined(READ_ROOTS_AT_TWO_REVISIONS)
+	atomic { is_reachable = root_names_block; read_hold() }
+	is_reachable = is_reachable || pin_names_block
+#elif defined(READ_HOLD_AFTER_ROOTS)
+	is_reachable = root_names_block || pin_names_block;
+	read_hold()
+#else
+	atomic { is_reachable = root_names_block || pin_names_block; read_hold() }
 #endif
 }
 
@@ -155,7 +267,7 @@ inline mark_and_sweep(node) {
 }
 
 proctype Coordinator() {
-	byte cycle, node;
+	byte cycle, sweep_limit, node;
 	bool is_reachable, was_garbage;
 
 	atomic { generation++; cycle = generation }
@@ -180,7 +292,7 @@ proctype Coordinator() {
 }
 
 proctype Monitor() {
-end:	atomic { (root_names_block || pin_names_block) && !is_stored[0] && !is_stored[1] -> assert(false) }
+end:	atomic { (root_names_block || pin_names_block || log_names_block) && !is_stored[0] && !is_stored[1] -> assert(false) }
 }
 
 init {
@@ -189,12 +301,21 @@ init {
 		is_stored[0] = true;
 		root_names_block = true;
 		run Monitor();
+#ifdef DIRECT_WRITE
+		run DirectWriter();
+		run Recovery();
+#else
 		run Writer();
-		run Retention();
 		run Restore();
-		run Handoff();
 		run Restart();
+#endif
+		run Retention();
+#ifndef NO_HANDOFF
+		run Handoff();
+#endif
+#ifndef ONE_CYCLE
 		run Coordinator();
+#endif
 		run Coordinator()
 	}
 }

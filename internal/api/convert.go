@@ -72,6 +72,7 @@ func formatVolume(info volume.Info) *varvev1.Volume {
 		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes,
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
 		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
+		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,
 		CreatedTime:  FormatTimestamp(info.CreatedAt),
 		EarliestTime: FormatTimestamp(info.EarliestTime),
 		DeletedTime:  FormatTimestamp(info.DeletedAt),

@@ -33,7 +33,7 @@ const (
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume "
 	operatorMethods = csiMethods +
-		"UndeleteVolume MapOffset SetRetention SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations " +
+		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations " +
 		"CheckPeer PrepareMove CommitMove AbortMove UndeleteSnapshot "
 )
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -27,6 +28,7 @@ func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.Creat
 	}
 	return formatVolumeResult(s.Volumes.Create(ctx, volume.CreateRequest{
 		Name: request.Name, SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels,
+		WriteLimits: catalog.WriteLimits{WritesPerSecond: request.MaxWritesPerSecond, BytesPerSecond: request.MaxWriteBytesPerSecond},
 	}))
 }
 
@@ -110,6 +112,10 @@ func (s *volumeService) SalvageVolume(ctx context.Context, request *varvev1.Salv
 
 func (s *volumeService) SetRetention(ctx context.Context, request *varvev1.SetRetentionRequest) (*varvev1.Volume, error) {
 	return formatVolumeResult(s.Volumes.SetRetention(ctx, request.Name, request.Retention.AsDuration(), isAdministrator(ctx)))
+}
+
+func (s *volumeService) SetWriteLimits(ctx context.Context, request *varvev1.SetWriteLimitsRequest) (*varvev1.Volume, error) {
+	return formatVolumeResult(s.Volumes.SetWriteLimits(ctx, request.Name, request.MaxWritesPerSecond, request.MaxWriteBytesPerSecond))
 }
 
 func (s *volumeService) SetHold(ctx context.Context, request *varvev1.SetHoldRequest) (*varvev1.Volume, error) {

@@ -80,6 +80,20 @@ func (e Encoded) AppendContent(destination []byte) ([]byte, error) {
 	return destination, nil
 }
 
+// ComputeHash returns the name of the content. It copies only compressed content.
+func (e Encoded) ComputeHash() (Hash, error) {
+	if _, err := e.ContentLength(); err != nil {
+		return Hash{}, err
+	}
+	if e[0] == codecRaw {
+		return ComputeHash(e[EncodingOverhead:]), nil
+	}
+	buffer := compressionBuffers.Get().(*[]byte)
+	defer compressionBuffers.Put(buffer)
+	content, err := e.AppendContent((*buffer)[:0])
+	return ComputeHash(content), err
+}
+
 // AppendVerifiedContent appends the uncompressed content to destination, and
 // returns ErrCorrupt unless that content matches b.Hash.
 func (b Block) AppendVerifiedContent(destination []byte) ([]byte, error) {

@@ -56,7 +56,7 @@ func (c *Catalog) copyEntry(ctx context.Context, entry Entry, pin Pin) ([]Entry,
 	switch {
 	case c.volumes.containsKey(entry.Key):
 		return c.volumes.copyWithPin(ctx, entry.Key, func(volume *Volume) Pin {
-			volume.Attachment, volume.Segments, volume.LeaseOutstanding = nil, nil, false
+			volume.Attachment, volume.Segments, volume.GCHold, volume.LeaseOutstanding = nil, nil, nil, false
 			pin.Root, pin.Volume, pin.Imports = volume.Root, volume.ID, volume.Imports
 			return pin
 		})

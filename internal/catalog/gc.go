@@ -28,6 +28,16 @@ type Roots struct {
 	Snapshots []Snapshot
 }
 
+// GetSweepLimit returns the lowest stamp that the cycle of generation must not delete.
+func (r Roots) GetSweepLimit(generation id.Generation) id.Generation {
+	for _, volume := range r.Volumes {
+		if volume.GCHold != nil && !defect.IsEnabled(defect.IgnoreGCHolds) {
+			generation = min(generation, volume.GCHold.Generation)
+		}
+	}
+	return generation
+}
+
 // GetGCState returns the current GC state.
 func (c *Catalog) GetGCState(ctx context.Context) (GCState, error) {
 	record, err := c.gcState.Get(ctx, gcStateKey)

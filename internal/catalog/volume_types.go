@@ -27,7 +27,8 @@ type Volume struct {
 	// DeletedAt is non-zero while the volume is deleted but recoverable.
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 	// Hold suspends trimming.
-	Hold bool `cbor:",omitempty"`
+	Hold        bool        `cbor:",omitempty"`
+	WriteLimits WriteLimits `cbor:",omitempty"`
 	// Formatting means that every write so far belongs to an unfinished creation of a file system.
 	Formatting bool `cbor:",omitempty"`
 
@@ -37,6 +38,8 @@ type Volume struct {
 	LeaseOutstanding bool `cbor:",omitempty"`
 	// Segments is the unpublished part of the write log, oldest first.
 	Segments []Segment `cbor:",omitempty"`
+	// GCHold is set while Segments may name blocks in the pool.
+	GCHold *GCHold `cbor:",omitempty"`
 
 	Root              block.Hash
 	PublishedSequence id.Sequence
@@ -71,6 +74,19 @@ type Attachment struct {
 	Node   id.Node
 	Boot   id.Boot
 	Device bool `cbor:",omitempty"`
+}
+
+// WriteLimits are the highest write rates of a volume. Zero means no limit.
+type WriteLimits struct {
+	WritesPerSecond uint64 `cbor:",omitempty"`
+	BytesPerSecond  uint64 `cbor:",omitempty"`
+}
+
+// GCHold keeps the garbage collector from deleting any block with a stamp at or above Generation.
+type GCHold struct {
+	// ID is zero if no writer may log further references under the hold.
+	ID         id.GCHold
+	Generation id.Generation
 }
 
 // Member is one run of a node process.

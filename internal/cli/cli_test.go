@@ -207,3 +207,13 @@ func TestCredentialIsIssuedAuditedRotatedAndRevoked(t *testing.T) {
 	administrator.requireSuccess("credential rotate --client " + alice.configPath)
 	alice.requireSuccess("volume list")
 }
+
+func TestWriteLimitsChangeIndependently(t *testing.T) {
+	runner := startTestCluster(t)
+	require.Contains(t, runner.requireSuccess("volume create data --size 1Mi --max-writes-per-second 500"), "500 writes/s")
+	require.Contains(t, runner.requireSuccess("volume set-limits data --max-write-bytes-per-second 100MiB"), "500 writes/s, 100 MiB/s")
+	volume := runner.requireObject("volume set-limits data --max-writes-per-second 0")
+	require.EqualValues(t, 0, volume["max_writes_per_second"])
+	require.EqualValues(t, 100<<20, volume["max_write_bytes_per_second"])
+	runner.requireFailure(ExitUsage, "volume set-limits data", "max-writes-per-second")
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/node"
 	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
 func newNodeCommand(app *application) *cobra.Command {
@@ -66,6 +67,10 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` for /metrics, /healthz and /readyz over HTTP; on loopback also /debug/pprof/")
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
 	flags.StringVar(&options.DeviceHolderSocket, "device-holder", "", "`SOCKET` of a separate \"varve device hold\" (default: the node starts one if it needs one)")
+	options.DirectQueueBytes = new(uint64)
+	addParsedFlag(command, parsedFlag[uint64]{target: options.DirectQueueBytes, parse: units.ParseBytes, typeName: "BYTES"},
+		"direct-write-threshold", units.FormatBytes(uint64(datapath.DefaultLimits.DirectQueueBytes)),
+		"unacknowledged bytes of a volume from which only hashes are logged; 0 logs all data")
 	addDurationFlag(command, &options.GCInterval, "gc-interval", units.FormatDuration(gc.DefaultInterval), "least time between automatic garbage collections")
 	addParsedFlag(command, parsedFlag[gateway.Optimizations]{target: &options.DisabledMoveOptimizations, parse: gateway.ParseOptimizations, typeName: "LIST"},
 		"move-without", "", "for measurements only: disable hydration, merging, prefetch or priorities of incoming moves")

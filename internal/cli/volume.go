@@ -38,6 +38,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeSalvageCommand(app),
 		newVolumeLabelCommand(app),
 		newVolumeSetRetentionCommand(app),
+		newVolumeSetLimitsCommand(app),
 		newVolumeHoldCommand(app),
 		newVolumeHistoryCommand(app),
 		newVolumeDiffCommand(app),
@@ -68,6 +69,7 @@ func (app *application) printVolume(volume *varvev1.Volume) error {
 		fmt.Fprintf(w, "State:\t%s\n", describeVolumeState(volume))
 		fmt.Fprintf(w, "Retention:\t%s\n", units.FormatDuration(volume.Retention.AsDuration()))
 		fmt.Fprintf(w, "Restorable from:\t%s\n", formatTime(volume.EarliestTime))
+		fmt.Fprintf(w, "Write limits:\t%s\n", describeWriteLimits(volume))
 		fmt.Fprintf(w, "Log nodes:\t%s\n", cmp.Or(strings.Join(volume.LogNodes, ", "), "-"))
 		fmt.Fprintf(w, "Labels:\t%s\n", cmp.Or(labels.Format(volume.Labels), "-"))
 	})
@@ -101,6 +103,7 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	addSizeFlag(command, &request.SizeBytes, "size", "", "size, such as 10G (10^9) or 10Gi (2^30), rounded up to 4 KiB")
 	addDurationFlag(command, &retention, "retention", "7d", "how long every write stays restorable")
 	addLabelFlag(command, &request.Labels)
+	addWriteLimitFlags(command, &request.MaxWritesPerSecond, &request.MaxWriteBytesPerSecond)
 	requireFlags(command, "size")
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
 		request.Name, request.Retention = arguments[0], durationpb.New(retention)

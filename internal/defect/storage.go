@@ -18,6 +18,8 @@ const (
 	SkipPinCheck             Name = "skip-pin-check"
 	ReadRootsBeforeFloor     Name = "read-roots-before-floor"
 	IgnorePins               Name = "ignore-pins"
+	IgnoreGCHolds            Name = "ignore-gc-holds"
+	ReopenWithoutHold        Name = "reopen-without-hold"
 	IgnoreUnreadablePage     Name = "ignore-unreadable-page"
 	SweepCurrentGeneration   Name = "sweep-current-generation"
 	SweepWithIncompleteMarks Name = "sweep-with-incomplete-marks"

@@ -35,6 +35,7 @@ type cycle struct {
 
 	startTime  time.Time
 	rootGroups [][]root
+	sweepLimit id.Generation
 
 	mutex sync.Mutex
 	// sessions has the nodes that have completed every step so far.
@@ -95,7 +96,7 @@ func (c *cycle) raiseFloor(ctx context.Context) error {
 func (c *cycle) readRoots(ctx context.Context) error {
 	c.startTime = time.Now()
 	roots, err := c.config.Catalog.ListRoots(ctx)
-	c.rootGroups = groupRootsByVolume(roots)
+	c.rootGroups, c.sweepLimit = groupRootsByVolume(roots), roots.GetSweepLimit(c.report.Generation)
 	c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
 	return err
 }
@@ -110,7 +111,7 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 	for _, node := range table.GetNodes() {
 		c.sessions[node.Name] = 0
 	}
-	request := beginRequest{Generation: c.report.Generation, TableVersion: table.Version}
+	request := beginRequest{Generation: c.report.Generation, SweepLimit: c.sweepLimit, TableVersion: table.Version}
 	var hasTableChanged atomic.Bool
 	err = callNodes(ctx, c, func(node id.Node, _ sessionID) (sessionID, error) {
 		session, err := callWhileUp[sessionID](ctx, c.config, node, beginMethod, request)

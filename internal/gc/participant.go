@@ -34,6 +34,7 @@ type participant struct {
 type session struct {
 	id         sessionID
 	generation id.Generation
+	sweepLimit id.Generation
 	table      *placement.Table
 	marks      *spool
 	hasSwept   atomic.Bool
@@ -73,7 +74,7 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 		}
 		previous.cancel(fmt.Errorf("%w: generation %d has begun", errInterrupted, request.Generation))
 	}
-	s := &session{id: sessionID(rand.Uint64() | 1), generation: request.Generation, table: table}
+	s := &session{id: sessionID(rand.Uint64() | 1), generation: request.Generation, sweepLimit: request.SweepLimit, table: table}
 	s.marks = newSpool(p.config.FS, p.config.FS.PathJoin(p.config.SpoolDirectory, fmt.Sprintf("%016x", s.id)))
 	s.lifetime, s.cancel = bindToNode(context.Background(), p.config, coordinator)
 	p.current = s

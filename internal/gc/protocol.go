@@ -35,7 +35,9 @@ func isTransient(err error) bool {
 type sessionID uint64
 
 type beginRequest struct {
-	Generation   id.Generation
+	Generation id.Generation
+	// SweepLimit is the lowest stamp that the sweep keeps: Generation, or the lowest GC hold.
+	SweepLimit   id.Generation
 	TableVersion id.TableVersion
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
@@ -29,6 +30,7 @@ var ruleScenarios = []struct {
 	{"restart", restartBeforeEachStep, []defect.Name{defect.SweepAfterRestart}},
 	{"new holder", becomeHolderInMidCycle, []defect.Name{defect.SweepNewPartitions}},
 	{"lost marks", loseMarksToOneHolder, []defect.Name{defect.SweepWithIncompleteMarks}},
+	{"direct write", collectUnderHold, []defect.Name{defect.IgnoreGCHolds}},
 	{"unreadable page", loseIndexPage, []defect.Name{defect.IgnoreUnreadablePage}},
 }
 
@@ -52,7 +54,8 @@ func restartBeforeEachStep(t *testing.T) (violation error) {
 		f.runSteps(c.listSteps()[:position]...)
 		f.restartNode("n3")
 		if c.sessions != nil {
-			_, err := f.getCollector("n3").participant.handleBegin(f.ctx, "n0", beginRequest{Generation: c.report.Generation, TableVersion: 1})
+			request := beginRequest{Generation: c.report.Generation, SweepLimit: c.sweepLimit, TableVersion: 1}
+			_, err := f.getCollector("n3").participant.handleBegin(f.ctx, "n0", request)
 			require.NoError(t, err)
 		}
 		f.runSteps(c.listSteps()[position:]...)
@@ -126,4 +129,22 @@ func loseIndexPage(t *testing.T) error {
 		require.NoError(t, f.checkCopies(blocks[20:]), "garbage must remain too")
 	}
 	return f.checkCopies(blocks[:20])
+}
+
+// collectUnderHold also requires that a GC hold keeps no older block.
+func collectUnderHold(t *testing.T) error {
+	f := newFixture(t)
+	volume, garbage, direct := f.createVolume(f.generateBlocks(1)), f.generateBlocks(10), f.generateBlocks(10)
+	f.putBlocks(garbage)
+	f.runSteps(f.newCycle().raiseGeneration)
+	require.NoError(t, f.getClient().RefreshGeneration(f.ctx))
+	hold := &catalog.GCHold{Generation: f.putBlocks(direct)}
+	_, err := f.Catalog.UpdateVolume(f.ctx, *volume, func(volume *catalog.Volume) error {
+		volume.GCHold = hold
+		return nil
+	})
+	require.NoError(t, err)
+	f.runCycle()
+	require.Zero(t, f.countCopies(garbage))
+	return f.checkCopies(direct)
 }

@@ -20,7 +20,7 @@ func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier ses
 	defer cancel()
 	s.hasSwept.Store(true)
 
-	table, below := s.table, s.generation
+	table, below := s.table, s.sweepLimit
 	if defect.IsEnabled(defect.SweepNewPartitions) {
 		table = p.config.Tables.GetTable()
 	}

@@ -28,6 +28,9 @@ type Attachment uint64
 // Pin identifies a root that the garbage collector must retain.
 type Pin uint64
 
+// GCHold identifies one acquisition of a volume's GC hold.
+type GCHold uint64
+
 // Move identifies one transfer of a volume between clusters.
 type Move uint64
 
@@ -50,7 +53,7 @@ type Partition uint32
 type Revision int64
 
 // NewRandom returns a random, non-zero identifier.
-func NewRandom[T Boot | Volume | Segment | Attachment | Pin | Move]() T {
+func NewRandom[T Boot | Volume | Segment | Attachment | Pin | GCHold | Move]() T {
 	var buffer [8]byte
 	for {
 		_, _ = rand.Read(buffer[:]) // crypto/rand.Read never returns an error.

@@ -102,6 +102,9 @@ func (s *Snapshot) GetNode(name id.Node) (node Node, exists bool) {
 // ListNodes returns a copy of all nodes, in any state, sorted by name.
 func (s *Snapshot) ListNodes() []Node { return slices.Clone(s.nodes) }
 
+// CountNodes returns the length of ListNodes.
+func (s *Snapshot) CountNodes() int { return len(s.nodes) }
+
 // ListVoters returns the sorted names of the voters that are not destroyed.
 func (s *Snapshot) ListVoters() []id.Node {
 	var voters []id.Node

@@ -149,7 +149,7 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, source c
 	defer index.Discard(update)
 	record := source
 	record.ID, record.Name, record.Root, record.Imports = move.Volume, move.Name, update.Root, imports
-	record.Leaving, record.Attachment, record.Segments, record.LeaseOutstanding = 0, nil, nil, false
+	record.Leaving, record.Attachment, record.Segments, record.GCHold, record.LeaseOutstanding = 0, nil, nil, nil, false
 	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: source.Root, Volume: move.Volume, Imports: imports, Purpose: catalog.PinImport}
 	steps := []catalog.Option{
 		s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {

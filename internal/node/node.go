@@ -66,6 +66,8 @@ type Options struct {
 	DeviceHolderSocket string
 	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
 	GCInterval time.Duration
+	// DirectQueueBytes, if set, replaces the value in datapath.DefaultLimits.
+	DirectQueueBytes *uint64
 	// DisabledMoveOptimizations is for measurements.
 	DisabledMoveOptimizations gateway.Optimizations
 	// Reload makes the node read its credential from JoinPath again.

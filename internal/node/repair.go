@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/repair"
 )
+
+// scrubPublishTimeout keeps a log that cannot be recovered from blocking a scrub.
+const scrubPublishTimeout = 30 * time.Second
 
 func (p *process) openRepair() error {
 	p.repair.Store(repair.NewService(repair.Config{
@@ -31,9 +35,15 @@ func (p *process) reportLoss(loss blockstore.Loss) {
 }
 
 func (s *clusterService) Scrub(ctx context.Context, _ *varvev1.ScrubRequest) (*varvev1.ScrubResponse, error) {
+	publishContext, cancel := context.WithTimeout(ctx, scrubPublishTimeout)
+	defer cancel()
+	publishErr := s.volumes.PublishDirectWrites(publishContext)
 	result, err := s.repair.Load().ScrubCluster(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if publishErr != nil {
+		result.Warnings = append(result.Warnings, "the copies of unpublished direct writes were not counted: "+publishErr.Error())
 	}
 	return &varvev1.ScrubResponse{
 		CheckedBlockCount: result.CheckedBlockCount, CorruptCopyCount: result.CorruptCopyCount,

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
@@ -39,8 +40,12 @@ func (p *process) openVolumes() error {
 	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.logger)
 	p.addCleanup(p.exporter.Close)
 	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
+	limits := datapath.DefaultLimits
+	if queueBytes := p.options.DirectQueueBytes; queueBytes != nil {
+		limits.DirectQueueBytes = int64(min(*queueBytes, uint64(limits.NodeBytes)))
+	}
 	p.volumes = volume.NewManager(volume.Config{
-		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint,
+		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
 		Logger:           p.logger, Registerer: p.registry,

@@ -65,8 +65,8 @@ func GetReserve(ctx context.Context) blockstore.Reserve {
 	return reserve
 }
 
-// WithBackground marks gets that no user waits for. They use the bulk lane,
-// hedge late and do not fill the cache.
+// WithBackground marks gets and puts that no user waits for. Such gets use the bulk
+// lane, hedge late and do not fill the cache. Such puts are sent in small windows.
 func WithBackground(ctx context.Context) context.Context {
 	return context.WithValue(ctx, backgroundKey{}, true)
 }

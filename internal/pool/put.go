@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -18,6 +19,8 @@ import (
 const (
 	// maxPutBytesInFlight bounds the puts of one client. A larger put runs alone.
 	maxPutBytesInFlight = 128 << 20
+	// windowBlocksPerNode scales a window with the cluster, so that each node still receives large messages.
+	windowBlocksPerNode = 20
 	// putPlanInterval is how often a waiting put looks for overdue targets.
 	putPlanInterval = 25 * time.Millisecond
 	// putRetryDelay is how long a put waits before it sends to a failed target again.
@@ -26,8 +29,29 @@ const (
 
 var errRoutingChanged = errors.New("the table changed or a target restarted")
 
-// Put implements Writer.
+// Put implements Writer. In the background it sends one window of blocks at a time, so concurrent
+// puts alternate whatever their sizes, and log syncs do not queue behind a burst on the disks.
 func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+	if !IsBackground(ctx) {
+		return c.putWindow(ctx, blocks)
+	}
+	routing, err := c.waitForRouting(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
+	}
+	windowCount := max(1, len(blocks)/(windowBlocksPerNode*len(routing.routes)))
+	lowest := id.Generation(math.MaxUint64)
+	for index := range windowCount {
+		generation, err := c.putWindow(ctx, blocks[index*len(blocks)/windowCount:(index+1)*len(blocks)/windowCount])
+		if err != nil {
+			return 0, err
+		}
+		lowest = min(lowest, generation)
+	}
+	return lowest, nil
+}
+
+func (c *Client) putWindow(ctx context.Context, blocks []block.Block) (id.Generation, error) {
 	start, size := time.Now(), int64(0)
 	for _, added := range blocks {
 		size = min(size+int64(getPutSize(added)), maxPutBytesInFlight)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
-	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
@@ -140,11 +139,13 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]by
 // verifyBlocks keeps wrong content from taking a hash, onto which correct puts
 // would then deduplicate.
 func verifyBlocks(blocks []block.Block) error {
-	content := bufferpool.Get(block.MaxPageSize)
-	defer content.Release()
 	for _, received := range blocks {
-		if _, err := received.AppendVerifiedContent(content.Bytes[:0]); err != nil {
+		actual, err := received.Encoded.ComputeHash()
+		if err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
+		}
+		if actual != received.Hash {
+			return fmt.Errorf("%w: %w: content of %s has hash %s", ErrInvalidBlock, block.ErrCorrupt, received.Hash, actual)
 		}
 	}
 	return nil

@@ -18,7 +18,9 @@ import (
 // volume already, Create returns that volume.
 func (m *Manager) Create(ctx context.Context, request CreateRequest) (info Info, err error) {
 	defer translateError(&err)
-	volume := catalog.Volume{Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels}
+	volume := catalog.Volume{
+		Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels, WriteLimits: request.WriteLimits,
+	}
 	if volume.SizeBytes, err = roundSize(request.SizeBytes); err != nil {
 		return Info{}, err
 	}
@@ -86,6 +88,8 @@ func (m *Manager) getIdenticalVolume(ctx context.Context, requested catalog.Volu
 	case existing.SizeBytes != requested.SizeBytes || existing.Retention != requested.Retention || !maps.Equal(existing.Labels, requested.Labels):
 		return Info{}, fmt.Errorf("%w: volume %q already exists with size %d, retention %s and %d labels; choose another name",
 			ErrExists, existing.Name, existing.SizeBytes, existing.Retention, len(existing.Labels))
+	case requested.WriteLimits != catalog.WriteLimits{} && existing.WriteLimits != requested.WriteLimits:
+		return Info{}, fmt.Errorf("%w: volume %q already exists with other write limits; run `varve volume set-limits`", ErrExists, existing.Name)
 	}
 	return NewInfo(existing), nil
 }

@@ -36,3 +36,19 @@ func TestSeededDefectsLoseBlocksOfPausedCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestSeededDefectsIgnoreGCHolds(t *testing.T) {
+	defect.Enable(t, defect.IgnoreGCHolds)
+	f := newSerialFixture(t, newDirectOptions())
+	writer := f.createDisk("data")
+	data := writer.writeDirectly(0, 1)
+	f.collectGarbage()
+	require.Error(t, writer.Read(f.ctx, 0, data))
+}
+
+func TestSeededDefectsReopenWithoutHold(t *testing.T) {
+	defect.Enable(t, defect.ReopenWithoutHold)
+	f := newSerialFixture(t, newDirectOptions())
+	writer, data := resumeAfterCollection(f)
+	require.Error(t, writer.Read(f.ctx, 0, data))
+}

@@ -67,7 +67,7 @@ func (m *Manager) purgeVolume(ctx context.Context, volume catalog.Volume) error 
 		}
 		// The new epoch stops a node that is still destaging the log.
 		current.Epoch++
-		current.Root, current.Segments, current.Imports = block.Hash{}, nil, nil
+		current.Root, current.Segments, current.GCHold, current.Imports = block.Hash{}, nil, nil, nil
 		return checkNotHeld(*current)
 	}, m.retention.RequireNoHold(errClusterHeld))
 	if err != nil {

@@ -65,7 +65,7 @@ func (m *Manager) flushWriter(ctx context.Context, request flushRequest) error {
 
 func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume, request flushRequest) error {
 	isBarrierOnly := request.SizeBytes == 0 && request.TrimBefore == 0
-	if isBarrierOnly && len(volume.Segments) == 0 {
+	if isBarrierOnly && !hasLog(volume) {
 		return nil
 	}
 	recovered, err := m.config.Log.Recover(ctx, volume)

@@ -172,9 +172,12 @@ func isOrphanedPin(pin catalog.Pin, members *membership.Snapshot) bool {
 
 // hasOrphanedLog reports whether a volume has log segments that no running writer will publish.
 func hasOrphanedLog(volume catalog.Volume, members *membership.Snapshot) bool {
-	if len(volume.Segments) == 0 || volume.Attachment == nil {
-		return len(volume.Segments) > 0
+	if !hasLog(volume) || volume.Attachment == nil {
+		return hasLog(volume)
 	}
 	node, _ := members.GetNode(volume.Attachment.Node)
 	return !node.Up || node.Boot != volume.Attachment.Boot
 }
+
+// hasLog reports whether a volume has log segments, or a GC hold that a publish would end.
+func hasLog(volume catalog.Volume) bool { return len(volume.Segments) > 0 || volume.GCHold != nil }

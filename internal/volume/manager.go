@@ -114,7 +114,7 @@ func NewManager(config Config) *Manager {
 	m := &Manager{
 		config: config,
 		datapath: datapath.Config{
-			Catalog: config.Catalog, Log: config.Log, Destage: service, Clock: config.Clock,
+			Catalog: config.Catalog, Log: config.Log, Members: config.Members, Pool: config.Pool, Destage: service, Clock: config.Clock,
 			Budget: datapath.NewBudget(config.Limits, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
 			Heat: heat.NewStore(heat.Config{Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader}),
 		},

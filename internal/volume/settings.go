@@ -47,6 +47,22 @@ func (m *Manager) SetRetention(ctx context.Context, name string, retention time.
 	})
 }
 
+// SetWriteLimits changes the limits that are not nil. Zero removes a limit. A writer that
+// is reachable has applied the change when the call returns.
+func (m *Manager) SetWriteLimits(ctx context.Context, name string, writesPerSecond, bytesPerSecond *uint64) (info Info, err error) {
+	defer translateError(&err)
+	info, err = m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+		limits := &volume.WriteLimits
+		limits.WritesPerSecond = *cmp.Or(writesPerSecond, &limits.WritesPerSecond)
+		limits.BytesPerSecond = *cmp.Or(bytesPerSecond, &limits.BytesPerSecond)
+		return checkMutable(*volume, Precondition{})
+	})
+	if err != nil || info.AttachedNode == "" {
+		return info, err
+	}
+	return info, ignoreFullPool(m.flushVolume(ctx, flushRequest{Volume: info.ID}))
+}
+
 // SetHold suspends or resumes the expiry of a volume's history. The volume may be deleted.
 func (m *Manager) SetHold(ctx context.Context, name string, hold bool) (Info, error) {
 	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
@@ -28,6 +29,16 @@ func (m *Manager) ApplyRetention(ctx context.Context) error {
 	return errors.Join(err, m.expireSnapshots(ctx, volumes, state))
 }
 
+// PublishDirectWrites publishes the logs that may name blocks in the pool, so that a scrub reaches those blocks.
+func (m *Manager) PublishDirectWrites(ctx context.Context) error {
+	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	if err != nil {
+		return err
+	}
+	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return volume.GCHold == nil })
+	return runForEach(volumes, func(volume catalog.Volume) error { return m.maintainVolume(ctx, volume, 0) })
+}
+
 // maintainVolume publishes the log of a volume and expires what is before horizon.
 func (m *Manager) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
 	var err error
@@ -36,7 +47,7 @@ func (m *Manager) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 		err = m.purgeVolume(ctx, volume)
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
 		err = m.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
-	case len(volume.Segments) > 0:
+	case hasLog(volume):
 		err = ignoreFullPool(m.flushOnOwner(ctx, flushRequest{Volume: volume.ID}))
 	}
 	translateError(&err)

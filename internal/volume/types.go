@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -54,13 +55,14 @@ type ExportInfo struct {
 
 // Info describes a volume.
 type Info struct {
-	ID        id.Volume
-	Name      string
-	SizeBytes uint64
-	Retention time.Duration
-	Labels    map[string]string
-	Hold      bool
-	CreatedAt clock.Timestamp
+	ID          id.Volume
+	Name        string
+	SizeBytes   uint64
+	Retention   time.Duration
+	Labels      map[string]string
+	Hold        bool
+	WriteLimits catalog.WriteLimits
+	CreatedAt   clock.Timestamp
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
 	// DeletedAt is zero unless the volume is deleted and still recoverable.
@@ -93,8 +95,9 @@ type CreateRequest struct {
 	// SizeBytes is rounded up to a multiple of block.Size.
 	SizeBytes uint64
 	// Retention defaults to DefaultRetention.
-	Retention time.Duration
-	Labels    map[string]string
+	Retention   time.Duration
+	Labels      map[string]string
+	WriteLimits catalog.WriteLimits
 }
 
 // CloneRequest holds the parameters of Manager.Clone.

@@ -55,6 +55,9 @@ func (w *Writer) switchSegment(ctx context.Context, minCount int) error {
 			added.First, err = w.findFirstSequence(volume)
 			volume.Segments, volume.LeaseOutstanding = append(volume.Segments, added), true
 		}
+		if err == nil && w.callbacks.CheckNewSegment != nil {
+			err = w.callbacks.CheckNewSegment(*volume)
+		}
 		return err
 	})
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 
 var errNoProgress = errors.New("no progress before the timeout")
 
-// Callbacks receive the events of a Writer. All are required. They run with no lock
+// Callbacks receive the events of a Writer. They run with no lock
 // of the Writer held, never inside one of its methods, and must not block.
 type Callbacks struct {
 	// OnDurable reports that all requests through a sequence are durable. Calls are serialized and in order.
@@ -27,6 +27,9 @@ type Callbacks struct {
 	// OnDestageNeeded asks for all durable records to be published now, because
 	// some may have lost a copy or a member is short of space.
 	OnDestageNeeded func()
+	// CheckNewSegment, if set, receives the volume record in each transaction that adds a
+	// segment. After an error, the Writer tries that transaction again.
+	CheckNewSegment func(catalog.Volume) error
 }
 
 // Writer appends to the log of one volume under one epoch. It hedges, replaces

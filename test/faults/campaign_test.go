@@ -14,12 +14,14 @@ import (
 )
 
 // runCampaign divides totalCount among parallel clusters. Four consecutive seeds cover two node counts in both data modes.
-func runCampaign(t *testing.T, nodeCounts [2]int, totalCount int, run func(t *testing.T, cluster *testbed.Cluster, config verify.Config, count int)) {
+func runCampaign(
+	t *testing.T, nodeCounts [2]int, totalCount int, run func(t *testing.T, cluster *testbed.Cluster, config verify.Config, count int), nodeArguments ...string,
+) {
 	for index := range *clusterCount {
 		seed := *firstSeed + uint64(index)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			options := testbed.Options{NodeCount: nodeCounts[seed%2]}
+			options := testbed.Options{NodeCount: nodeCounts[seed%2], NodeArguments: nodeArguments}
 			if testbed.HasNamespaces() {
 				options.DataMode = []testbed.DataMode{testbed.DataJournal, testbed.DataOrdered}[seed/2%2]
 			}
@@ -90,6 +92,35 @@ func TestGarbageCollectionUnderFaults(t *testing.T) {
 		t.Logf("result: %d collections, %d faults, %d blocks in the last scrub; pool files shrank from %d to %d bytes",
 			report.Requests[verify.KindGC].SuccessCount, injector.FaultCount, retainedCount, usedBytes, status.PhysicalBytes)
 	})
+}
+
+func TestDirectWritesUnderRandomFaultsAndGarbageCollection(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, [2]int{7, 5}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+		config.Retention, config.GCInterval = 5*time.Second, time.Millisecond
+		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval, config.SharedContentCount = nil, 1, 500, 0, 2000
+		busyWorkload := cluster.StartWorkload(config)
+		for injector.FaultCount < faultCount {
+			injector.RunRound()
+			workload.RequireRunning()
+		}
+		cluster.WaitUntilHealthy()
+		readDirectBytes := func() (total float64) {
+			for _, node := range cluster.Nodes {
+				total += cluster.ReadMetric(node, "varve_volume_direct_bytes_total")
+			}
+			return total
+		}
+		directBytes := readDirectBytes()
+		harness.WaitUntil(t, "writes are direct after the faults", func() bool { return readDirectBytes() > directBytes })
+		cluster.RequireCleanScrub()
+		busyWorkload.RequirePromises()
+		report := workload.RequirePromises()
+		collectGarbageUntil(t, cluster, func(status *varvev1.ClusterStatus) bool { return status.UniqueBytes == 0 })
+		t.Logf("result: %d collections, %d faults, %.0f direct bytes since the last restarts",
+			report.Requests[verify.KindGC].SuccessCount, injector.FaultCount, directBytes)
+	}, "--direct-write-threshold", "12Ki")
 }
 
 func collectGarbageUntil(t *testing.T, cluster *testbed.Cluster, condition func(*varvev1.ClusterStatus) bool) *varvev1.ClusterStatus {

@@ -45,9 +45,12 @@ type Volume struct {
 	DeletedTime *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=deleted_time,json=deletedTime,proto3" json:"deleted_time,omitempty"`
 	Hold        bool                   `protobuf:"varint,12,opt,name=hold,proto3" json:"hold,omitempty"`
 	// False while blocks of a moved volume remain in another cluster only.
-	Hydrated      bool `protobuf:"varint,13,opt,name=hydrated,proto3" json:"hydrated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hydrated bool `protobuf:"varint,13,opt,name=hydrated,proto3" json:"hydrated,omitempty"`
+	// Zero means no limit.
+	MaxWritesPerSecond     uint64 `protobuf:"varint,14,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
+	MaxWriteBytesPerSecond uint64 `protobuf:"varint,15,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -169,6 +172,20 @@ func (x *Volume) GetHydrated() bool {
 		return x.Hydrated
 	}
 	return false
+}
+
+func (x *Volume) GetMaxWritesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxWritesPerSecond
+	}
+	return 0
+}
+
+func (x *Volume) GetMaxWriteBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxWriteBytesPerSecond
+	}
+	return 0
 }
 
 // Instant is a point in a volume's history. An unset Instant is the present.
@@ -314,10 +331,13 @@ type CreateVolumeRequest struct {
 	// Rounded up to a multiple of 4,096.
 	SizeBytes uint64 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Seven days if unset.
-	Retention     *durationpb.Duration `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
-	Labels        map[string]string    `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *durationpb.Duration `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	Labels    map[string]string    `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Zero means no limit.
+	MaxWritesPerSecond     uint64 `protobuf:"varint,5,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
+	MaxWriteBytesPerSecond uint64 `protobuf:"varint,6,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CreateVolumeRequest) Reset() {
@@ -376,6 +396,20 @@ func (x *CreateVolumeRequest) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *CreateVolumeRequest) GetMaxWritesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxWritesPerSecond
+	}
+	return 0
+}
+
+func (x *CreateVolumeRequest) GetMaxWriteBytesPerSecond() uint64 {
+	if x != nil {
+		return x.MaxWriteBytesPerSecond
+	}
+	return 0
 }
 
 type GetVolumeRequest struct {
@@ -1458,6 +1492,67 @@ func (x *SetRetentionRequest) GetRetention() *durationpb.Duration {
 	return nil
 }
 
+type SetWriteLimitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// An unset limit keeps its value. Zero removes it.
+	MaxWritesPerSecond     *uint64 `protobuf:"varint,2,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3,oneof" json:"max_writes_per_second,omitempty"`
+	MaxWriteBytesPerSecond *uint64 `protobuf:"varint,3,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3,oneof" json:"max_write_bytes_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *SetWriteLimitsRequest) Reset() {
+	*x = SetWriteLimitsRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetWriteLimitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetWriteLimitsRequest) ProtoMessage() {}
+
+func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetWriteLimitsRequest.ProtoReflect.Descriptor instead.
+func (*SetWriteLimitsRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetWriteLimitsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetWriteLimitsRequest) GetMaxWritesPerSecond() uint64 {
+	if x != nil && x.MaxWritesPerSecond != nil {
+		return *x.MaxWritesPerSecond
+	}
+	return 0
+}
+
+func (x *SetWriteLimitsRequest) GetMaxWriteBytesPerSecond() uint64 {
+	if x != nil && x.MaxWriteBytesPerSecond != nil {
+		return *x.MaxWriteBytesPerSecond
+	}
+	return 0
+}
+
 type SetHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1469,7 +1564,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1576,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1589,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1521,7 +1616,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1628,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1641,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetClusterHoldRequest) GetRelease() bool {
@@ -1567,7 +1662,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1674,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1687,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1627,7 +1722,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1734,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1747,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1688,7 +1783,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1795,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1808,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1745,7 +1840,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1852,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1865,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -1814,7 +1909,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1921,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1934,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -1895,7 +1990,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +2002,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +2015,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -1983,7 +2078,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2090,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2103,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -2045,7 +2140,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2152,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2165,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2112,7 +2207,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2219,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2232,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2164,7 +2259,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2271,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2284,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2210,7 +2305,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x04\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x05\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2226,7 +2321,9 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\fearliestTime\x12=\n" +
 	"\fdeleted_time\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\x12\x12\n" +
 	"\x04hold\x18\f \x01(\bR\x04hold\x12\x1a\n" +
-	"\bhydrated\x18\r \x01(\bR\bhydrated\x1a9\n" +
+	"\bhydrated\x18\r \x01(\bR\bhydrated\x121\n" +
+	"\x15max_writes_per_second\x18\x0e \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
+	"\x1amax_write_bytes_per_second\x18\x0f \x01(\x04R\x16maxWriteBytesPerSecond\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
@@ -2236,13 +2333,15 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04kind\"A\n" +
 	"\fPrecondition\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xff\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xee\x02\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x127\n" +
 	"\tretention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12A\n" +
-	"\x06labels\x18\x04 \x03(\v2).varve.v1.CreateVolumeRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x04 \x03(\v2).varve.v1.CreateVolumeRequest.LabelsEntryR\x06labels\x121\n" +
+	"\x15max_writes_per_second\x18\x05 \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
+	"\x1amax_write_bytes_per_second\x18\x06 \x01(\x04R\x16maxWriteBytesPerSecond\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"&\n" +
@@ -2330,7 +2429,13 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x14accept_inexact_times\x18\x02 \x01(\bR\x12acceptInexactTimes\"b\n" +
 	"\x13SetRetentionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
-	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\">\n" +
+	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\"\xdd\x01\n" +
+	"\x15SetWriteLimitsRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x126\n" +
+	"\x15max_writes_per_second\x18\x02 \x01(\x04H\x00R\x12maxWritesPerSecond\x88\x01\x01\x12?\n" +
+	"\x1amax_write_bytes_per_second\x18\x03 \x01(\x04H\x01R\x16maxWriteBytesPerSecond\x88\x01\x01B\x18\n" +
+	"\x16_max_writes_per_secondB\x1d\n" +
+	"\x1b_max_write_bytes_per_second\">\n" +
 	"\x0eSetHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\"1\n" +
@@ -2387,7 +2492,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\x96\v\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xdb\v\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -2403,7 +2508,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
 	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\rSalvageVolume\x12\x1e.varve.v1.SalvageVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
-	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x125\n" +
+	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x12C\n" +
+	"\x0eSetWriteLimits\x12\x1f.varve.v1.SetWriteLimitsRequest\x1a\x10.varve.v1.Volume\x125\n" +
 	"\aSetHold\x12\x18.varve.v1.SetHoldRequest\x1a\x10.varve.v1.Volume\x12I\n" +
 	"\x0eSetClusterHold\x12\x1f.varve.v1.SetClusterHoldRequest\x1a\x16.google.protobuf.Empty\x12?\n" +
 	"\fUpdateLabels\x12\x1d.varve.v1.UpdateLabelsRequest\x1a\x10.varve.v1.Volume\x12D\n" +
@@ -2425,7 +2531,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2448,67 +2554,68 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*PurgeVolumeRequest)(nil),    // 18: varve.v1.PurgeVolumeRequest
 	(*SalvageVolumeRequest)(nil),  // 19: varve.v1.SalvageVolumeRequest
 	(*SetRetentionRequest)(nil),   // 20: varve.v1.SetRetentionRequest
-	(*SetHoldRequest)(nil),        // 21: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 22: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 23: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 24: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 25: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 26: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 27: varve.v1.History
-	(*HistoryBucket)(nil),         // 28: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 29: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 30: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 31: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 32: varve.v1.ByteRange
-	nil,                           // 33: varve.v1.Volume.LabelsEntry
-	nil,                           // 34: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 35: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 36: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 37: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 39: google.protobuf.Empty
+	(*SetWriteLimitsRequest)(nil), // 21: varve.v1.SetWriteLimitsRequest
+	(*SetHoldRequest)(nil),        // 22: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 23: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 24: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 25: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 26: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 27: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 28: varve.v1.History
+	(*HistoryBucket)(nil),         // 29: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 30: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 31: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 32: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 33: varve.v1.ByteRange
+	nil,                           // 34: varve.v1.Volume.LabelsEntry
+	nil,                           // 35: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 36: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 37: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 40: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	37, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	33, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	38, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	38, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	38, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	38, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	37, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	34, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	38, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	34, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	39, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	39, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	39, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	39, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	38, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	35, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	37, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	38, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	38, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	39, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	2,  // 13: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	37, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	38, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
 	1,  // 15: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
 	2,  // 16: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	38, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	38, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	39, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	39, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
 	1,  // 19: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	35, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	37, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	36, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	38, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
 	2,  // 22: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	37, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	36, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	38, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	37, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
 	1,  // 25: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	38, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	38, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	38, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	37, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	38, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	38, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	37, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
-	28, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	29, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	38, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	38, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	39, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	39, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	39, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	38, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	39, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	39, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	38, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
+	29, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	30, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	39, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	39, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
 	1,  // 37: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
 	1,  // 38: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	32, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	33, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
 	3,  // 40: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
 	4,  // 41: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
 	5,  // 42: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
@@ -2524,35 +2631,37 @@ var file_varve_v1_volume_proto_depIdxs = []int32{
 	18, // 52: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
 	19, // 53: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
 	20, // 54: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	21, // 55: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	22, // 56: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	23, // 57: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	24, // 58: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	26, // 59: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	30, // 60: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 61: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 62: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 63: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 64: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 65: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 66: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	39, // 67: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	13, // 68: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 69: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 70: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 71: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 72: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	39, // 73: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
-	0,  // 74: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 75: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 76: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	39, // 77: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 78: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	25, // 79: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	27, // 80: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	31, // 81: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	61, // [61:82] is the sub-list for method output_type
-	40, // [40:61] is the sub-list for method input_type
+	21, // 55: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	22, // 56: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	23, // 57: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	24, // 58: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	25, // 59: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	27, // 60: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	31, // 61: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 62: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 63: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 64: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 65: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 66: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 67: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	40, // 68: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	13, // 69: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 70: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 71: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 72: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 73: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	40, // 74: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
+	0,  // 75: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 76: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 77: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 78: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	40, // 79: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 80: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	26, // 81: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	28, // 82: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	32, // 83: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	62, // [62:84] is the sub-list for method output_type
+	40, // [40:62] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -2568,14 +2677,15 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[31].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[21].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,6 +35,7 @@ const (
 	VolumeService_PurgeVolume_FullMethodName    = "/varve.v1.VolumeService/PurgeVolume"
 	VolumeService_SalvageVolume_FullMethodName  = "/varve.v1.VolumeService/SalvageVolume"
 	VolumeService_SetRetention_FullMethodName   = "/varve.v1.VolumeService/SetRetention"
+	VolumeService_SetWriteLimits_FullMethodName = "/varve.v1.VolumeService/SetWriteLimits"
 	VolumeService_SetHold_FullMethodName        = "/varve.v1.VolumeService/SetHold"
 	VolumeService_SetClusterHold_FullMethodName = "/varve.v1.VolumeService/SetClusterHold"
 	VolumeService_UpdateLabels_FullMethodName   = "/varve.v1.VolumeService/UpdateLabels"
@@ -77,6 +78,8 @@ type VolumeServiceClient interface {
 	SalvageVolume(ctx context.Context, in *SalvageVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*Volume, error)
+	// SetWriteLimits changes the rates to which the writes of a volume are delayed.
+	SetWriteLimits(ctx context.Context, in *SetWriteLimitsRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
 	SetHold(ctx context.Context, in *SetHoldRequest, opts ...grpc.CallOption) (*Volume, error)
 	// SetClusterHold is SetHold for all present and future volumes.
@@ -248,6 +251,16 @@ func (c *volumeServiceClient) SetRetention(ctx context.Context, in *SetRetention
 	return out, nil
 }
 
+func (c *volumeServiceClient) SetWriteLimits(ctx context.Context, in *SetWriteLimitsRequest, opts ...grpc.CallOption) (*Volume, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Volume)
+	err := c.cc.Invoke(ctx, VolumeService_SetWriteLimits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *volumeServiceClient) SetHold(ctx context.Context, in *SetHoldRequest, opts ...grpc.CallOption) (*Volume, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
@@ -342,6 +355,8 @@ type VolumeServiceServer interface {
 	SalvageVolume(context.Context, *SalvageVolumeRequest) (*Volume, error)
 	// SetRetention changes how long history is kept. Only an administrator may shorten it.
 	SetRetention(context.Context, *SetRetentionRequest) (*Volume, error)
+	// SetWriteLimits changes the rates to which the writes of a volume are delayed.
+	SetWriteLimits(context.Context, *SetWriteLimitsRequest) (*Volume, error)
 	// SetHold suspends or resumes the expiry of history. Only an administrator may resume it.
 	SetHold(context.Context, *SetHoldRequest) (*Volume, error)
 	// SetClusterHold is SetHold for all present and future volumes.
@@ -407,6 +422,9 @@ func (UnimplementedVolumeServiceServer) SalvageVolume(context.Context, *SalvageV
 }
 func (UnimplementedVolumeServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedVolumeServiceServer) SetWriteLimits(context.Context, *SetWriteLimitsRequest) (*Volume, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetWriteLimits not implemented")
 }
 func (UnimplementedVolumeServiceServer) SetHold(context.Context, *SetHoldRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetHold not implemented")
@@ -717,6 +735,24 @@ func _VolumeService_SetRetention_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VolumeService_SetWriteLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetWriteLimitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).SetWriteLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_SetWriteLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).SetWriteLimits(ctx, req.(*SetWriteLimitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _VolumeService_SetHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetHoldRequest)
 	if err := dec(in); err != nil {
@@ -891,6 +927,10 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _VolumeService_SetRetention_Handler,
+		},
+		{
+			MethodName: "SetWriteLimits",
+			Handler:    _VolumeService_SetWriteLimits_Handler,
 		},
 		{
 			MethodName: "SetHold",

@@ -32,7 +32,8 @@ type Budget struct {
 	// nodeBytes is limits.NodeBytes, or less if the pool has little space.
 	nodeBytes        atomic.Int64
 	measurePoolSpace func() (uint64, error)
-	delaySeconds     prometheus.Counter
+
+	delaySeconds, throttledSeconds, directBytes, directTimeoutCount prometheus.Counter
 }
 
 // NewBudget returns an unused budget. measurePoolSpace returns the bytes that this node's block
@@ -42,6 +43,15 @@ func NewBudget(limits Limits, measurePoolSpace func() (uint64, error), registere
 	b := &Budget{limits: limits, measurePoolSpace: measurePoolSpace, delaySeconds: factory.NewCounter(prometheus.CounterOpts{
 		Name: "varve_volume_backpressure_seconds_total", Help: "Time that writes waited for the log budget.",
 	})}
+	b.throttledSeconds = factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_throttled_seconds_total", Help: "Time that writes waited for the write limits of their volumes.",
+	})
+	b.directBytes = factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_direct_bytes_total", Help: "Written bytes that went to the pool without passing through the log.",
+	})
+	b.directTimeoutCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_direct_timeouts_total", Help: "Times that a volume logged its direct writes because a put was overdue.",
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_volume_unpublished_bytes", Help: "Log budget that this node's writers use.",
 	}, func() float64 { return float64(b.usedBytes.Load()) })

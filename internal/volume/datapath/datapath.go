@@ -2,7 +2,8 @@
 //
 // A write is compressed on the caller's goroutine, stamped and sequenced under one lock,
 // and acknowledged on the goroutine that receives the log's quorum. Hashing, puts and
-// publishing run behind the acknowledgement.
+// publishing run behind the acknowledgement, except that a direct write is hashed and put
+// before it is sequenced.
 //
 // Invariants:
 //   - Stamps increase strictly with the sequence, and are never before the issue of a write.
@@ -23,6 +24,8 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/writelog"
@@ -56,21 +59,31 @@ type Limits struct {
 	BatchAge   time.Duration
 	// FullPoolTimeout is how long a full pool delays writes before it refuses them.
 	FullPoolTimeout time.Duration
+	// DirectQueueBytes is the length of a volume's unacknowledged writes from which they are direct.
+	// Large clusters raise it. Zero disables direct writes.
+	DirectQueueBytes int64
+	// DirectPutTimeout is when direct writes are logged with their data instead, because a put
+	// needs particular nodes and the log needs any three.
+	DirectPutTimeout time.Duration
 }
 
 // DefaultLimits suits a node that hosts a volume with 50,000 writes per second.
 var DefaultLimits = Limits{
-	NodeBytes:       512 << 20,
-	VolumeBytes:     128 << 20,
-	BatchBytes:      8 << 20,
-	BatchAge:        20 * time.Second,
-	FullPoolTimeout: 5 * time.Second,
+	NodeBytes:        512 << 20,
+	VolumeBytes:      128 << 20,
+	BatchBytes:       8 << 20,
+	BatchAge:         20 * time.Second,
+	FullPoolTimeout:  5 * time.Second,
+	DirectQueueBytes: 1536 << 10,
+	DirectPutTimeout: 35 * time.Millisecond,
 }
 
 // Config holds what the writers of one node share.
 type Config struct {
 	Catalog *catalog.Catalog
 	Log     *writelog.Client
+	Members membership.View
+	Pool    pool.Writer
 	Destage *destage.Service
 	Clock   clock.Cluster
 	Budget  *Budget

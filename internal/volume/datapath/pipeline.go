@@ -53,6 +53,7 @@ func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
 			change.Index.Time = w.publisher.GetVolume().PublishedTime
 		}
 		change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
+		_ = w.updateHold() // A GC cycle may follow at once. runHoldUpdater retries a failure.
 		return w.publisher.Publish(w.ctx, nil, change)
 	})
 }
@@ -74,6 +75,13 @@ func (w *Writer) waitUntilPublished(ctx context.Context, sequence id.Sequence) e
 }
 
 func (w *Writer) freezeStartedWrites(ctx context.Context) (barrier, error) {
+	w.mutex.Lock()
+	staged := slices.Clone(w.direct.groups)
+	w.startOpenGroup()
+	w.mutex.Unlock()
+	if err := w.waitUntil(ctx, func() bool { return len(staged) == 0 || !slices.Contains(w.direct.groups, staged[len(staged)-1]) }); err != nil {
+		return barrier{}, err
+	}
 	w.mutex.Lock()
 	position := barrier{sequence: w.sequenced, stamp: w.takeStamp()}
 	w.mutex.Unlock()
@@ -159,6 +167,7 @@ func (w *Writer) storeBatch(batch *tail.Batch) error {
 		w.refusedBatchCount++
 		w.broadcastChange()
 		w.mutex.Unlock()
+		err = errors.Join(err, w.renewReferences())
 	}
 	if err != nil {
 		// The next attempt needs a newer view if this one was collected.
@@ -233,12 +242,16 @@ func (w *Writer) reloadVolume(ctx context.Context) error {
 	return w.runPublisherJob(ctx, func() error { return w.publisher.Reload(w.ctx) })
 }
 
-// usePublisher runs operation and installs the publisher's state, which may change on failure too.
-func (w *Writer) usePublisher(operation func() error) error {
-	err := operation()
+func (w *Writer) stopIfFenced(err error) {
 	if errors.Is(err, ErrFenced) || errors.Is(err, catalog.ErrNotFound) {
 		w.cancel(err)
 	}
+}
+
+// usePublisher runs operation and installs the publisher's state, which may change on failure too.
+func (w *Writer) usePublisher(operation func() error) error {
+	err := operation()
+	w.stopIfFenced(err)
 	if installErr := w.installPublishedState(); installErr != nil {
 		return installErr
 	}
@@ -258,22 +271,43 @@ func (w *Writer) installPublishedState() error {
 		if w.acknowledged < volume.PublishedSequence {
 			return false
 		}
-		for _, batch := range w.image.Batches {
-			if batch.GetLastSequence() > volume.PublishedSequence {
-				image.Batches = append(image.Batches, batch)
-				continue
-			}
-			w.addUsage(-batch.GetMemoryBytes())
-			delete(w.stored, batch)
+		w.image.View, w.image.Reader, w.published = image.View, image.Reader, volume.PublishedSequence
+		w.dropPublishedRecords()
+		w.installSettings(volume)
+		if w.hold.mayBeRecorded {
+			w.holdChanged.notify()
 		}
-		if len(image.Batches) > 0 && w.stored[image.Batches[0]] != nil {
-			w.batchStored.notify()
-		}
-		w.image, w.published = image, volume.PublishedSequence
-		w.sizeBytes.Store(volume.SizeBytes)
 		w.broadcastChange()
 		return true
 	})
+}
+
+// dropPublishedRecords also cuts a batch that another node has published in part, because the
+// blocks of its published references may expire. It requires w.mutex.
+func (w *Writer) dropPublishedRecords() {
+	cutBatch := func(batch *tail.Batch) *tail.Batch {
+		suffix := batch.GetSuffix(w.published)
+		w.addUsage(suffix.GetMemoryBytes() - batch.GetMemoryBytes())
+		return suffix
+	}
+	frozen := w.image.Batches
+	w.image.Batches = nil
+	for _, batch := range frozen {
+		suffix := cutBatch(batch)
+		if suffix == batch {
+			w.image.Batches = append(w.image.Batches, batch)
+			continue
+		}
+		if delete(w.stored, batch); !suffix.IsEmpty() {
+			w.startStore(suffix)
+		}
+	}
+	if len(w.image.Batches) > 0 && w.stored[w.image.Batches[0]] != nil {
+		w.batchStored.notify()
+	}
+	if w.active = cutBatch(w.active); w.active.IsEmpty() {
+		w.stopBatchTimer()
+	}
 }
 
 func (w *Writer) listStoredPrefix() []*destage.StoredBatch {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
@@ -13,12 +14,26 @@ import (
 
 const fullPoolPollInterval = 20 * time.Millisecond
 
-// request is a write that is sequenced but not yet acknowledged.
+// request is a write that is started but not yet acknowledged.
 type request struct {
 	payloads     [][]byte
 	lastSequence id.Sequence
 	stamp        clock.Timestamp
 	done         func(error)
+	dataBytes    int
+	isBulk       bool
+	// buffer holds the data records of a request that is staged for a direct put.
+	buffer *bufferpool.Buffer
+	// If payloads are references, dataPayloads are the data records, which group keeps valid.
+	dataPayloads [][]byte
+	group        *directGroup
+}
+
+func (r *request) estimateMemory() (byteCount int64) {
+	for _, payload := range r.payloads {
+		byteCount += record.EstimateMemory(payload)
+	}
+	return byteCount
 }
 
 // StartWrite sequences a write in call order. data is valid only during the call, which
@@ -33,7 +48,7 @@ func (w *Writer) StartWrite(offset block.Offset, data []byte, done func(error)) 
 		return
 	}
 	w.heat.RecordWrite(offset, len(data))
-	if err := w.startRequest(record.EncodeWrite(offset, data), true, done); err != nil {
+	if err := w.startRequest(w.encodeWrite(offset, data, done), true); err != nil {
 		done(err)
 	}
 }
@@ -46,45 +61,73 @@ func (w *Writer) StartZero(offset block.Offset, length uint64, done func(error))
 		return
 	}
 	needsSpace := offset%block.Size != 0 || length%block.Size != 0
-	if err := w.startRequest([][]byte{record.EncodeZero(offset, length)}, needsSpace, done); err != nil {
+	if err := w.startRequest(request{payloads: [][]byte{record.EncodeZero(offset, length)}, done: done}, needsSpace); err != nil {
 		done(err)
 	}
 }
 
-// Dispatch sends the started writes to the log, on the calling goroutine.
-func (w *Writer) Dispatch() { w.log.Dispatch() }
+// Dispatch sends the started writes to the log, on the calling goroutine, or to the pool.
+func (w *Writer) Dispatch() {
+	w.log.Dispatch()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.startOpenGroup()
+}
 
-func (w *Writer) startRequest(payloads [][]byte, needsSpace bool, done func(error)) error {
+func (w *Writer) encodeWrite(offset block.Offset, data []byte, done func(error)) request {
+	encoded := request{dataBytes: len(data), isBulk: w.isBulkWrite(len(data)), done: done}
+	if encoded.isBulk && w.canPutDirectly() {
+		encoded.payloads, encoded.buffer = record.EncodePooledWrite(offset, data)
+	} else {
+		encoded.payloads = record.EncodeWrite(offset, data)
+	}
+	return encoded
+}
+
+func (w *Writer) startRequest(started request, needsSpace bool) error {
+	if err := w.waitForWriteLimits(started.dataBytes); err != nil {
+		return err
+	}
 	if needsSpace {
 		if err := w.waitForPoolSpace(); err != nil {
 			return err
 		}
 	}
-	var requestBytes int64
-	for _, payload := range payloads {
-		requestBytes += record.EstimateMemory(payload)
-	}
-
 	w.mutex.Lock()
-	if w.usedBytes > w.config.Budget.getShare()/2 {
+	if w.usedBytes > w.config.Budget.getShare()/2 || w.isStagingFull() {
 		w.mutex.Unlock()
-		if err := w.waitForBudget(requestBytes); err != nil {
+		if err := w.waitForBudget(started.estimateMemory()); err != nil {
 			return err
 		}
 		w.mutex.Lock()
 	}
 	defer w.mutex.Unlock()
-	if w.refusal != nil {
+	switch {
+	case w.refusal != nil:
 		return w.refusal
+	case started.buffer != nil || len(w.direct.groups) > 0:
+		w.stageRequest(started)
+	default:
+		w.sequenceRequest(started)
 	}
-	stamp := w.takeStamp()
-	for _, payload := range payloads {
-		record.SetTime(payload, stamp)
-	}
-	w.addUsage(requestBytes)
-	w.sequenced = w.log.Append(payloads...)
-	w.pending = append(w.pending, request{payloads: payloads, lastSequence: w.sequenced, stamp: stamp, done: done})
+	w.queuedBytes.Add(int64(started.dataBytes))
 	return nil
+}
+
+// sequenceRequest requires w.mutex.
+func (w *Writer) sequenceRequest(added request) {
+	added.stamp = w.takeStamp()
+	for _, payload := range added.payloads {
+		record.SetTime(payload, added.stamp)
+	}
+	w.addUsage(added.estimateMemory())
+	added.lastSequence = w.log.Append(added.payloads...)
+	w.sequenced, w.pending = added.lastSequence, append(w.pending, added)
+	if added.isBulk {
+		if w.hold.neededThrough = w.sequenced; w.hold.confirmed == 0 {
+			w.holdChanged.notify()
+		}
+	}
 }
 
 func (w *Writer) waitForPoolSpace() error {
@@ -106,6 +149,9 @@ func (w *Writer) waitForPoolSpace() error {
 func (w *Writer) waitForBudget(requestBytes int64) error {
 	var delay time.Duration
 	tryAdmit := func() bool {
+		if w.isStagingFull() {
+			return false
+		}
 		share := w.config.Budget.getShare()
 		if share/2 < w.usedBytes && w.usedBytes < share {
 			delay = w.pacer.reserveDelay(time.Now(), requestBytes, w.usedBytes, share)
@@ -182,6 +228,10 @@ func (w *Writer) applyRequest(request *request) error {
 		}
 	}
 	w.acknowledged = request.lastSequence
+	w.queuedBytes.Add(-int64(request.dataBytes))
+	if request.group != nil {
+		request.group.releaseBuffers()
+	}
 	w.freezeFullBatch()
 	return nil
 }

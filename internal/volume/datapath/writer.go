@@ -48,6 +48,12 @@ type Writer struct {
 	mergeReady    signal
 	flushNeeded   signal
 	stampPending  signal
+	holdChanged   signal
+	// holdMutex serializes the changes of the GC hold. It precedes mutex.
+	holdMutex sync.Mutex
+	// queuedBytes is the length of the writes that are staged or pending.
+	queuedBytes                  atomic.Int64
+	hasDeepQueue, hasWriteLimits atomic.Bool
 
 	// completionMutex serializes acknowledgements and guards completions. It precedes mutex.
 	completionMutex sync.Mutex
@@ -61,6 +67,8 @@ type Writer struct {
 	// The sequences satisfy published <= acknowledged <= durable <= sequenced.
 	sequenced, durable, acknowledged, published id.Sequence
 	pending                                     []request
+	direct                                      directQueue
+	hold                                        holdState
 	// image holds the published view and the frozen batches. active holds the later writes.
 	image      tail.Image
 	active     *tail.Batch
@@ -68,6 +76,7 @@ type Writer struct {
 	stored     map[*tail.Batch]*destage.StoredBatch
 	usedBytes  int64
 	pacer      pacer
+	throttle   throttle
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
 	// changed is closed at the next acknowledgement or publish. It is nil while nothing waits.
@@ -96,7 +105,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 		stopped: make(chan struct{}), publisherJobs: make(chan publisherJob),
 		storeSlots:  semaphore.NewWeighted(destage.StoreConcurrency),
 		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), stampPending: newSignal(),
-		active: new(tail.Batch), stored: map[*tail.Batch]*destage.StoredBatch{},
+		holdChanged: newSignal(), active: new(tail.Batch), stored: map[*tail.Batch]*destage.StoredBatch{},
 	}
 	var err error
 	options := destage.PublisherOptions{Check: w.checkEpoch, OnMergeReady: w.mergeReady.notify}
@@ -112,6 +121,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 	w.workers.Go(w.loadHeat)
 	w.workers.Go(w.runFlusher)
 	w.workers.Go(w.runCommitWaiter)
+	w.workers.Go(w.runHoldUpdater)
 	go func() {
 		w.runPublisher()
 		w.releaseResources()
@@ -132,14 +142,15 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 		OnDurable:       w.acknowledgeRequests,
 		OnFenced:        func(cause error) { w.cancel(fmt.Errorf("%w: %w", ErrFenced, cause)) },
 		OnDestageNeeded: w.flushNeeded.notify,
+		CheckNewSegment: w.checkHold,
 	})
 	if err != nil {
 		return err
 	}
-	w.sizeBytes.Store(volume.SizeBytes)
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.installSettings(volume)
 	w.image, w.sequenced, w.lastStamp = w.publisher.GetImage(), volume.PublishedSequence, volume.PublishedTime
 	for _, batch := range batches {
 		w.sequenced, w.lastStamp = batch.GetLastSequence(), max(w.lastStamp, batch.GetLastStamp())
@@ -147,6 +158,7 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 		w.startStore(batch)
 	}
 	w.durable, w.acknowledged, w.published = w.sequenced, w.sequenced, volume.PublishedSequence
+	w.inheritHold(volume.GCHold)
 	return nil
 }
 
@@ -202,7 +214,10 @@ func (w *Writer) releaseResources() {
 	}
 	w.mutex.Lock()
 	failed := w.pending
-	w.refusal, w.pending = cause, nil
+	for _, group := range w.direct.groups {
+		failed = append(failed, group.requests...)
+	}
+	w.refusal, w.pending, w.direct.groups = cause, nil, nil
 	w.stopBatchTimer()
 	w.addUsage(-w.usedBytes)
 	w.mutex.Unlock()

@@ -2,9 +2,11 @@ package destage
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
 )
@@ -47,6 +49,9 @@ func (p *Publisher) PublishTail(ctx context.Context, log *writelog.Client) error
 			return err
 		}
 		stored, err := p.storeBatches(ctx, batches)
+		if errors.Is(err, pool.ErrFull) {
+			return errors.Join(err, p.renewHold(ctx, batches))
+		}
 		if err != nil {
 			return err
 		}

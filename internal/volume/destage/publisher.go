@@ -123,7 +123,7 @@ func MergeImports(imports, added []id.Move) []id.Move {
 // Publish appends the unpublished writes of consecutive batches to the history, applies
 // change, and drops the published log segments. If all that changes nothing, it makes no transaction.
 func (p *Publisher) Publish(ctx context.Context, batches []*StoredBatch, change Change) error {
-	if len(batches) == 0 && change.isEmpty() && !hasPublishedSegments(p.volume) {
+	if len(batches) == 0 && change.isEmpty() && !hasPublishedLog(p.volume) {
 		return nil
 	}
 	return p.publishUntilAccepted(ctx, batches, change)
@@ -220,7 +220,7 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 	volume.PublishedTime = max(volume.PublishedTime, change.Index.Time)
 	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
 	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
-	writelog.DropPublishedSegments(volume)
+	dropPublishedLog(volume)
 	if change.Mutate == nil {
 		return nil
 	}
@@ -244,9 +244,15 @@ func hasSameRoot(a, b catalog.Volume) bool {
 	return a.Root == b.Root && a.PublishedSequence == b.PublishedSequence
 }
 
-func hasPublishedSegments(volume catalog.Volume) bool {
-	segmentCount := len(volume.Segments)
-	volume.Segments = slices.Clone(volume.Segments)
-	writelog.DropPublishedSegments(&volume)
-	return len(volume.Segments) < segmentCount
+// dropPublishedLog removes the published segments, and the GC hold with the last of them.
+func dropPublishedLog(volume *catalog.Volume) {
+	if writelog.DropPublishedSegments(volume); len(volume.Segments) == 0 {
+		volume.GCHold = nil
+	}
+}
+
+func hasPublishedLog(volume catalog.Volume) bool {
+	remaining := volume
+	dropPublishedLog(&remaining)
+	return len(remaining.Segments) < len(volume.Segments) || remaining.GCHold != volume.GCHold
 }

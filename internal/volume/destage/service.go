@@ -5,7 +5,8 @@
 //   - A publish is a compare-and-swap on the previous root and the published sequence, so
 //     any number of nodes may destage one volume, and each record enters the history once.
 //   - The transaction of a publish checks that every block put for it has a generation
-//     at or above the GC floor. A refused publish puts its blocks again.
+//     at or above the GC floor. A refused publish puts its blocks again. The blocks of
+//     references need no check, because the volume's GC hold lasts until they are published.
 //   - An acknowledged write is destaged even if the pool is full, into its reserve. It never
 //     takes the part of the reserve that index pages need.
 package destage

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
@@ -34,13 +34,7 @@ func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.I
 }
 
 func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch) error {
-	if len(stored.blocks) == 0 {
-		stored.generation = maxGeneration
-		return nil
-	}
-	generation, err := callWithReserveFallback(ctx, s, blockstore.TailReserve, func(ctx context.Context) (id.Generation, error) {
-		return s.config.Pool.Put(ctx, stored.blocks)
-	})
+	generation, err := s.PutLogged(pool.WithBackground(ctx), stored.blocks)
 	if err == nil {
 		stored.generation = generation
 	}

@@ -24,7 +24,7 @@ func Decode(payload []byte, buffer []Extent) (stamp clock.Timestamp, extents []E
 		return 0, nil, fmt.Errorf("%w: offset %d, length %d", ErrMalformed, offset, length)
 	}
 	switch kind := payload[kindField]; {
-	case kind == kindData:
+	case kind == kindData, kind == kindReference:
 		extents, err = appendDataExtents(buffer[:0], payload, block.Offset(offset), length)
 	case kind != kindZero:
 		err = fmt.Errorf("%w: kind %d; upgrade this node", ErrUnknownFormat, kind)
@@ -61,6 +61,10 @@ func appendDataExtents(extents []Extent, payload []byte, offset block.Offset, le
 		if extent.IsPartial() && extent.dataLength != extent.End-extent.Start {
 			return nil, fmt.Errorf("%w: block %d has %d bytes, expected %d", ErrMalformed, extent.Block, extent.dataLength, extent.End-extent.Start)
 		}
+		extent.isReference = payload[kindField] == kindReference && !extent.IsPartial() && !extent.IsZero()
+		if extent.isReference && extent.dataLength != referenceSize {
+			return nil, fmt.Errorf("%w: reference of block %d has %d bytes, expected %d", ErrMalformed, extent.Block, extent.dataLength, referenceSize)
+		}
 		if extent.IsZero() && followsZeroBlock {
 			extents[len(extents)-1].Count++
 		} else {
@@ -82,7 +86,7 @@ func EstimateMemory(payload []byte) int64 {
 	offset := binary.LittleEndian.Uint64(payload[offsetField:])
 	length := binary.LittleEndian.Uint64(payload[lengthField:])
 	total := int64(len(payload)) + bytesPerEntry
-	if payload[kindField] == kindData {
+	if payload[kindField] != kindZero {
 		total += bytesPerEntry * int64((length-1)/block.Size)
 	}
 	first := getFirstExtent(block.Offset(offset), length)

@@ -11,15 +11,31 @@ import (
 
 // EncodeWrite returns the records of one write, without a time. They do not alias data.
 func EncodeWrite(offset block.Offset, data []byte) [][]byte {
-	scratch := bufferpool.Get(min(MaxSize, headerSize+len(data)+(len(data)/block.Size+2)*blockOverhead))
-	defer scratch.Release()
-	var payloads [][]byte
-	for len(data) > 0 {
+	payloads, buffer := EncodePooledWrite(offset, data)
+	defer buffer.Release()
+	return ClonePayloads(payloads)
+}
+
+// EncodePooledWrite is EncodeWrite with records that are valid until the caller releases buffer.
+func EncodePooledWrite(offset block.Offset, data []byte) (payloads [][]byte, buffer *bufferpool.Buffer) {
+	blockCount := len(data)/block.Size + 2
+	buffer = bufferpool.Get(len(data) + blockCount*blockOverhead + (blockCount/maxBlockCount+1)*headerSize)
+	for free := buffer.Bytes; len(data) > 0; {
 		length := min(len(data), maxBlockCount*block.Size-int(offset%block.Size))
-		payloads = append(payloads, bytes.Clone(appendDataRecord(scratch.Bytes[:0], offset, data[:length])))
+		payload := appendDataRecord(free[:0], offset, data[:length])
+		payloads, free = append(payloads, payload), free[len(payload):]
 		offset, data = offset+block.Offset(length), data[length:]
 	}
-	return payloads
+	return payloads, buffer
+}
+
+// ClonePayloads returns a deep copy of payloads.
+func ClonePayloads(payloads [][]byte) [][]byte {
+	clones := make([][]byte, len(payloads))
+	for index, payload := range payloads {
+		clones[index] = bytes.Clone(payload)
+	}
+	return clones
 }
 
 // EncodeZero returns the record that zeroes a range, without a time.

@@ -2,7 +2,7 @@
 // docs/formats/volume.md has the layout.
 //
 // Invariants:
-//   - A record is self-contained: it carries its time, its range and its bytes.
+//   - A record carries its time, its range, and its bytes or the hashes of its whole blocks.
 //   - A whole block is compressed here, once, and reaches the pool in that encoding.
 //   - Encoding never needs the previous content of a block.
 package record
@@ -16,8 +16,9 @@ import (
 const (
 	formatVersion = 1
 
-	kindData = 1
-	kindZero = 2
+	kindData      = 1
+	kindZero      = 2
+	kindReference = 3
 
 	versionField = 0
 	kindField    = 1
@@ -52,8 +53,9 @@ type Extent struct {
 	// Start and End bound the written bytes within each block.
 	Start, End uint16
 
-	dataLength uint16
-	dataOffset uint32
+	dataLength  uint16
+	isReference bool
+	dataOffset  uint32
 }
 
 // IsPartial reports whether the extent leaves some bytes of its block unchanged.
@@ -66,7 +68,7 @@ func (e Extent) IsZero() bool { return e.dataLength == 0 }
 func (e Extent) GetEndBlock() block.Index { return e.Block + block.Index(e.Count) }
 
 // GetData returns the extent's bytes in the payload that it was decoded from: nothing
-// for zeros, plain bytes for a partial block, and otherwise a block.Encoded.
+// for zeros, plain bytes for a partial block, a hash and a size for a reference, and otherwise a block.Encoded.
 func (e Extent) GetData(payload []byte) []byte {
 	return payload[e.dataOffset:][:e.dataLength:e.dataLength]
 }

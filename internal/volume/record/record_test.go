@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,6 +55,26 @@ func TestRecordsReproduceRequests(t *testing.T) {
 	})
 }
 
+func TestReferencesReplaceOnlyWholeNonZeroBlocks(t *testing.T) {
+	data := bytes.Repeat([]byte{7}, 2+2*block.Size)
+	clear(data[1+block.Size:][:block.Size])
+	payload, blocks, err := EncodeReferences(EncodeWrite(block.Size-1, data)[0], nil)
+	require.NoError(t, err)
+	expected := block.New(data[1:][:block.Size])
+	require.Equal(t, []block.Block{expected}, blocks)
+	require.Equal(t, slices.Concat([]byte{1, 0, 7, 34, 0}, expected.Hash[:], []byte{byte(len(expected.Encoded)), 0, 0, 0, 1, 0, 7}), payload[headerSize:])
+
+	_, extents, err := Decode(payload, nil)
+	require.NoError(t, err)
+	require.Len(t, extents, 4)
+	for index, extent := range extents {
+		require.Equal(t, index == 1, extent.IsReference())
+	}
+	hash, storedSize := extents[1].GetReference(payload)
+	require.Equal(t, expected.Hash, hash)
+	require.Len(t, expected.Encoded, int(storedSize))
+}
+
 func TestLargestRecordFitsTheLog(t *testing.T) {
 	data := make([]byte, maxBlockCount*block.Size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
@@ -99,6 +120,9 @@ func TestEstimateMemoryChargesAWholeBlockForEachPartialOne(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(EncodeZero(1, 1<<32))
 	f.Add(EncodeWrite(4000, bytes.Repeat([]byte{7}, 2*block.Size))[0])
+	references, _, err := EncodeReferences(EncodeWrite(0, bytes.Repeat([]byte{7}, block.Size))[0], nil)
+	require.NoError(f, err)
+	f.Add(references)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, extents, err := Decode(payload, nil)
 		if err != nil {

@@ -72,6 +72,18 @@ func (b *Batch) Append(sequence id.Sequence, payload []byte) error {
 	return nil
 }
 
+// GetSuffix returns a batch of the records after sequence: b itself if that is all of them.
+func (b *Batch) GetSuffix(sequence id.Sequence) *Batch {
+	if b.IsEmpty() || b.first > sequence {
+		return b
+	}
+	suffix := new(Batch)
+	for next := sequence + 1; next <= b.GetLastSequence(); next++ {
+		_ = suffix.Append(next, b.payloads[next-b.first]) // b has accepted the same record.
+	}
+	return suffix
+}
+
 // IsEmpty reports whether the batch has no records.
 func (b *Batch) IsEmpty() bool { return len(b.payloads) == 0 }
 
@@ -83,6 +95,17 @@ func (b *Batch) GetLastStamp() clock.Timestamp { return b.writes[len(b.writes)-1
 
 // GetMemoryBytes returns the sum of record.EstimateMemory over the records.
 func (b *Batch) GetMemoryBytes() int64 { return b.memoryBytes }
+
+// ListReferences returns the hashes of the blocks that are in the pool rather than in the batch.
+func (b *Batch) ListReferences() (hashes []block.Hash) {
+	for _, write := range b.writes {
+		if write.IsReference() {
+			hash, _ := write.GetReference(b.payloads[write.payloadIndex])
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
 
 // visitWrites visits the writes that determine a block, newest first. It reports
 // whether the last of them covers the whole block.

@@ -77,7 +77,7 @@ func (r *Read) Finish(ctx context.Context, image Image) error {
 	for _, batch := range slices.Backward(image.Batches) {
 		r.AddBatch(batch)
 	}
-	if err := r.readPublished(ctx, image); err != nil {
+	if err := r.readPoolBlocks(ctx, image); err != nil {
 		return err
 	}
 	for _, source := range slices.Backward(r.sources) {
@@ -94,13 +94,19 @@ func (r *Read) release() {
 	reads.Put(r)
 }
 
-func (r *Read) readPublished(ctx context.Context, image Image) error {
-	if !slices.Contains(r.isCovered, false) {
-		return nil
-	}
+// readPoolBlocks reads the blocks that the view or a reference names.
+func (r *Read) readPoolBlocks(ctx context.Context, image Image) error {
 	r.hashes = append(r.hashes[:0], make([]block.Hash, len(r.isCovered))...)
-	if err := image.View.Lookup(ctx, r.offset.Index(), r.hashes); err != nil {
-		return err
+	if slices.Contains(r.isCovered, false) {
+		if err := image.View.Lookup(ctx, r.offset.Index(), r.hashes); err != nil {
+			return err
+		}
+	}
+	for _, source := range r.sources {
+		if index := source.target - r.offset.Index(); source.extent.IsReference() {
+			r.hashes[index], _ = source.extent.GetReference(source.payload)
+			r.isCovered[index] = false
+		}
 	}
 	r.targets = r.targets[:0]
 	for index, hash := range r.hashes {
@@ -124,6 +130,8 @@ func (r *Read) readPublished(ctx context.Context, image Image) error {
 func (r *Read) applySource(source source) error {
 	data := source.extent.GetData(source.payload)
 	switch {
+	case source.extent.IsReference():
+		return nil
 	case source.extent.IsZero():
 		data = zeroContent[source.extent.Start:source.extent.End]
 	case !source.extent.IsPartial():

@@ -3,6 +3,7 @@ package tail
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,29 +28,29 @@ type blockContents map[block.Index]*[block.Size]byte
 // If base.View already has writes of the batch, the entries of those writes are
 // arbitrary, and the later ones are exact.
 func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []block.Block, error) {
-	contents, err := b.readBaseContents(ctx, base)
+	contents, referenced, err := b.readBaseContents(ctx, base)
 	if err != nil {
 		return nil, nil, err
 	}
 	entries := make([]timeindex.Entry, len(b.writes))
-	blocks := make([]block.Block, 0, len(b.writes))
-	var scratch [block.Size]byte
+	var blocks []block.Block
 	for index, write := range b.writes {
-		content := contents[write.Block]
-		if content == nil {
-			content = &scratch
+		entry, payload := &entries[index], b.payloads[write.payloadIndex]
+		*entry = timeindex.Entry{Sequence: b.first + id.Sequence(write.payloadIndex), Time: write.stamp, Block: write.Block, Count: write.Count}
+		if write.IsReference() {
+			entry.Hash, entry.StoredSize = write.GetReference(payload)
+			if content := referenced[writeIndex(index+1)]; content != nil {
+				contents[write.Block] = content
+			}
+			continue
 		}
-		resolved, err := applyWrite(content, write, b.payloads[write.payloadIndex])
+		resolved, err := applyWrite(contents[write.Block], write, payload)
 		if err != nil {
 			return nil, nil, err
 		}
 		contents.clearRange(write.Block+1, write.GetEndBlock())
-		entries[index] = timeindex.Entry{
-			Sequence: b.first + id.Sequence(write.payloadIndex), Time: write.stamp, Block: write.Block,
-			Count: write.Count, Hash: resolved.Hash, StoredSize: uint32(len(resolved.Encoded)),
-		}
-		if !resolved.Hash.IsZero() {
-			blocks = append(blocks, resolved)
+		if entry.Hash, entry.StoredSize = resolved.Hash, uint32(len(resolved.Encoded)); !resolved.Hash.IsZero() {
+			blocks = append(slices.Grow(blocks, len(b.writes)-index), resolved)
 		}
 		if index%yieldInterval == yieldInterval-1 {
 			runtime.Gosched()
@@ -58,7 +59,8 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 	return entries, blocks, nil
 }
 
-// applyWrite updates content and returns it as a block, which is the zero value for zeros.
+// applyWrite returns the block after write, which is the zero value for zeros. It updates
+// content, which is nil unless the block has partial writes.
 func applyWrite(content *[block.Size]byte, write write, payload []byte) (block.Block, error) {
 	if write.IsPartial() {
 		write.ApplyPartial(content[:], payload)
@@ -67,31 +69,50 @@ func applyWrite(content *[block.Size]byte, write write, payload []byte) (block.B
 		}
 		return block.New(content[:]), nil
 	}
-	encoded := write.GetData(payload)
-	if err := decodeBlock(content, encoded); err != nil || write.IsZero() {
-		return block.Block{}, err
+	encoded := block.Encoded(write.GetData(payload))
+	// decodeBlock also reports an invalid encoding.
+	if length, _ := encoded.ContentLength(); content != nil || length != block.Size && !write.IsZero() {
+		if content == nil {
+			content = new([block.Size]byte)
+		}
+		if err := decodeBlock(content, encoded); err != nil {
+			return block.Block{}, err
+		}
 	}
-	return block.Block{Hash: block.ComputeHash(content[:]), Encoded: encoded}, nil
+	if write.IsZero() {
+		return block.Block{}, nil
+	}
+	hash, err := encoded.ComputeHash()
+	return block.Block{Hash: hash, Encoded: encoded}, err
 }
 
-// readBaseContents allocates a buffer for each partly written block, and reads those
-// that no earlier single-block write of the batch replaces.
-func (b *Batch) readBaseContents(ctx context.Context, base Image) (blockContents, error) {
-	contents := blockContents{}
+// readBaseContents allocates a buffer for each partly written block, and reads those that no earlier
+// single-block write of the batch replaces. It also reads each reference that a partial write follows.
+func (b *Batch) readBaseContents(ctx context.Context, base Image) (blockContents, map[writeIndex]*[block.Size]byte, error) {
+	contents, referenced := blockContents{}, map[writeIndex]*[block.Size]byte{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(baseReadConcurrency)
 	for _, write := range b.writes {
-		target := write.Block
-		if !write.IsPartial() || contents[target] != nil {
+		if !write.IsPartial() {
 			continue
 		}
-		content := new([block.Size]byte)
-		contents[target] = content
-		if write.previous == noWrite {
-			group.Go(func() error { return NewRead(target.Offset(), content[:]).Finish(ctx, base) })
+		if write.previous != noWrite && b.writes[write.previous-1].IsReference() {
+			previous, content := b.writes[write.previous-1], new([block.Size]byte)
+			referenced[write.previous] = content
+			hash, _ := previous.GetReference(b.payloads[previous.payloadIndex])
+			group.Go(func() error {
+				return base.Reader.GetMany(ctx, []block.Hash{hash}, func(_ int, stored []byte) { copy(content[:], stored) })
+			})
+		}
+		if target := write.Block; contents[target] == nil {
+			content := new([block.Size]byte)
+			contents[target] = content
+			if write.previous == noWrite {
+				group.Go(func() error { return NewRead(target.Offset(), content[:]).Finish(ctx, base) })
+			}
 		}
 	}
-	return contents, group.Wait()
+	return contents, referenced, group.Wait()
 }
 
 // clearRange zeroes the blocks [first, end), iterating over the range or the map, whichever is smaller.

@@ -192,7 +192,7 @@ func (c *Cluster) CollectGarbage(ctx context.Context) error {
 			return err
 		}
 	}
-	c.Pool.Sweep(state.Generation, func(hash block.Hash) bool { return isMarked[hash] })
+	c.Pool.Sweep(roots.GetSweepLimit(state.Generation), func(hash block.Hash) bool { return isMarked[hash] })
 	return nil
 }
 

@@ -1,0 +1,79 @@
+package destage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume/tail"
+	"github.com/varve-storage/varve/internal/writelog"
+)
+
+// referencesPerRenewal bounds the blocks that RenewReferences holds in memory.
+const referencesPerRenewal = 1024
+
+// RefreshGeneration returns the catalog's GC generation, and makes later puts use at least that.
+func (s *Service) RefreshGeneration(ctx context.Context) (id.Generation, error) {
+	state, err := s.config.Catalog.GetGCState(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return state.Generation, s.config.Pool.RefreshGeneration(ctx)
+}
+
+// PutLogged puts the blocks of writes that are in the log, into the pool's reserve if necessary.
+func (s *Service) PutLogged(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+	if len(blocks) == 0 {
+		return maxGeneration, nil
+	}
+	return callWithReserveFallback(ctx, s, blockstore.TailReserve, func(ctx context.Context) (id.Generation, error) {
+		return s.config.Pool.Put(ctx, blocks)
+	})
+}
+
+// RenewReferences raises the stamps of the blocks that the references in batches name from held
+// to the current generation, which it returns. That needs no space for blocks, so a GC hold can
+// advance while a full pool keeps its log from being published.
+func (s *Service) RenewReferences(ctx context.Context, batches []*tail.Batch, held id.Generation) (id.Generation, error) {
+	renewed, err := s.RefreshGeneration(ctx)
+	if err != nil || renewed <= held {
+		return held, err
+	}
+	for _, batch := range batches {
+		for hashes := range slices.Chunk(batch.ListReferences(), referencesPerRenewal) {
+			blocks := make([]block.Block, len(hashes))
+			if err := s.config.Pool.GetMany(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) }); err != nil {
+				return held, err
+			}
+			generation, err := s.PutLogged(ctx, blocks)
+			if err != nil {
+				return held, err
+			}
+			renewed = min(renewed, generation)
+		}
+	}
+	return renewed, nil
+}
+
+// renewHold advances the GC hold of a closed log that consists of batches. The hold loses its ID,
+// because it no longer covers the writes that a writer which is only cut off has in flight.
+func (p *Publisher) renewHold(ctx context.Context, batches []*tail.Batch) error {
+	if p.volume.GCHold == nil {
+		return nil
+	}
+	renewed, err := p.service.RenewReferences(ctx, batches, p.volume.GCHold.Generation)
+	if err != nil || renewed <= p.volume.GCHold.Generation {
+		return err
+	}
+	_, err = p.service.config.Catalog.UpdateVolume(ctx, p.volume, func(volume *catalog.Volume) error {
+		isOpen := slices.ContainsFunc(volume.Segments, func(segment catalog.Segment) bool { return !segment.Closed })
+		if volume.GCHold != nil && !isOpen && writelog.GetEnd(*volume) == writelog.GetEnd(p.volume) {
+			volume.GCHold = &catalog.GCHold{Generation: renewed}
+		}
+		return nil
+	})
+	return err
+}
