@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,8 @@ const (
 	settleTime   = 3 * time.Second
 	baselineTime = 3 * time.Second
 	neighborTime = 12 * time.Second
+	// neighborSetupTime lets the neighbors write their volumes before each measurement.
+	neighborSetupTime = 10 * time.Second
 )
 
 type sourceResult struct {
@@ -51,6 +54,7 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 		}
 		request.Names = append(request.Names, w.volumeName)
 	}
+	slog.Info("the volumes are filled")
 	var load errgroup.Group
 	if o.workload == "database" {
 		if err := runConcurrently(o.hotBytes/pageBytes, queueDepth, func(rank uint64) error { return w.readHotPage(ctx, rank) }); err != nil {
@@ -58,6 +62,7 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 		}
 		load.Go(func() error { return ignoreFence(w.runReaders(ctx)) })
 	}
+	slog.Info("the workload has started")
 	var lastWriteAt time.Time
 	load.Go(func() (err error) {
 		lastWriteAt, err = w.runLogWriter(ctx)
@@ -71,11 +76,13 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 	initialCount := w.readCount.Load()
 	time.Sleep(baselineTime)
 	result.ReadsPerSecond = float64(w.readCount.Load()-initialCount) / baselineTime.Seconds()
-	if result.NeighborsBefore, err = measureNeighbors(time.Now().Add(settleTime)); err != nil {
+	if result.NeighborsBefore, err = measureNeighbors(time.Now().Add(neighborSetupTime)); err != nil {
 		return result, err
 	}
 	var during *neighborLatency
-	result.CommandAt = time.Now().Add(settleTime) // The neighbors first write their volumes.
+	if result.CommandAt = time.Now(); o.neighborRate > 0 {
+		result.CommandAt = result.CommandAt.Add(neighborSetupTime)
+	}
 	commandAt := result.CommandAt
 	load.Go(func() (err error) {
 		during, err = measureNeighbors(commandAt)
