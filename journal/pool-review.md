@@ -29,6 +29,12 @@ copies since the last complete repair, and three of them start that walk. The se
 Ending the process would also end its volumes and its log replicas. The node now reports the failure in its membership record,
 and only placement, repair and the pool client treat it as down.
 
+## Lost or remote
+
+A scrub called every missing block of a root with imports remote, including blocks written after the move. Reading each one
+through the link would tell them apart, but would make a scrub as long as the hydration. The scrub now sends the source the
+hashes alone. The walk after three disk losses does pull the data: hydration may have passed a block that was lost afterwards.
+
 ## GC races on the real code
 
 The volume tests pause a publish, restore, clone and snapshot before each put, get and commit for two cycles of the test
@@ -49,5 +55,4 @@ every interleaving of three steps with two cycles.
 
 ## Left as it is
 
-- While a root has imports, a scrub reports a lost local block as remote.
 - A paired cluster can create any number of refused moves, whose records are kept.

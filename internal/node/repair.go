@@ -5,7 +5,9 @@ import (
 	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/repair"
 )
 
@@ -16,6 +18,9 @@ func (p *process) openRepair() error {
 	p.repair.Store(repair.NewService(repair.Config{
 		Boot: p.self.Boot, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
 		Store: p.blocks, Server: p.poolServer, Client: p.pool, Index: p.index, OpenReader: p.openImportReader, IsSweeping: p.collector.IsSweeping,
+		ListAbsentAtSources: func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error) {
+			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
+		},
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {

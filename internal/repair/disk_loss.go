@@ -186,12 +186,12 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 	}
 	if len(record.Value) >= placement.OwnerCount {
 		previousDamage := s.damage.Load()
-		report, err := s.finishScrub(ctx, s.newClusterScrub())
+		report, err := s.finishScrub(ctx, s.newClusterScrub(true))
 		if err != nil {
 			return err
 		}
-		if report.UnavailableBlockCount > 0 {
-			return errUnavailableBlock
+		if report.isInconclusive() {
+			return fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
 		}
 		for s.damage.Load() == previousDamage { // Until watchDamage has the result.
 			if err := retry.Sleep(ctx, backlogPollInterval); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
@@ -30,17 +32,20 @@ type fixture struct {
 	services sync.Map // From id.Node to the *Service of its newest run.
 	// scrubInterval applies to the nodes that start later.
 	scrubInterval time.Duration
+	// source is the pool of the cluster that all imports come from.
+	source     *pooltest.Memory
+	isLinkDown atomic.Bool
 }
 
 func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx}
+	f := &fixture{t: t, ctx: ctx, source: pooltest.NewMemory()}
 	options.OnStart = func(node *pooltest.Node) {
 		service := NewService(Config{
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
-			ScrubInterval: f.scrubInterval,
+			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.source }, ListAbsentAtSources: f.listAbsentAtSource,
 		})
 		f.services.Store(node.Name, service)
 		node.ObserveLosses(service.ReportLoss)
@@ -55,6 +60,16 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 func newSinglePartitionFixture(t *testing.T) (*fixture, []id.Node) {
 	f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1})
 	return f, f.GetNode("n0").ListHolders(block.Hash{})
+}
+
+func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []block.Hash) ([]block.Hash, error) {
+	if f.isLinkDown.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
+		_, err := f.source.Get(ctx, hash)
+		return err == nil
+	}), nil
 }
 
 func (f *fixture) getService(name id.Node) *Service {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +26,6 @@ const (
 	readConcurrency  = 16
 	// readAttemptTimeout is how often a waiting read checks whether a holder has gone down.
 	readAttemptTimeout = 5 * time.Second
-	// remotePageTimeout is how long a scrub waits for the source of a move before it reports an incomplete walk.
-	remotePageTimeout = 30 * time.Second
 )
 
 var (
@@ -41,6 +40,9 @@ type rootChecker struct {
 	visited   map[block.Hash]struct{}
 	unchecked []block.Hash
 	result    rootScrubResult
+	// pullsData is rootReference.PullsData. Index pages are always pulled.
+	pullsData     bool
+	sourceFailure atomic.Pointer[error]
 }
 
 func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubResult {
@@ -65,9 +67,7 @@ func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubR
 		visitData(unreadable.hash) // The walk may read a page before it visits it.
 	}
 	c.checkBatch(ctx)
-	if errors.Is(err, errRemoteBlock) {
-		c.result.RemoteCount = max(c.result.RemoteCount, 1) // The page may have arrived since.
-	} else if err != nil {
+	if err != nil {
 		c.result.Failure = "the walk is incomplete: " + err.Error()
 	}
 	return c.result
@@ -134,7 +134,11 @@ func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Ha
 // repairBlocks puts the readable blocks again, and classifies the others.
 func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, copyCounts map[block.Hash]int) error {
 	blocks := make([]block.Block, len(hashes))
-	failures := c.readBlocks(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) })
+	deliver := func(index int, content []byte) { blocks[index] = block.New(content) }
+	failures := c.readBlocks(ctx, hashes, deliver)
+	if c.pullsData {
+		c.pullRemoteBlocks(ctx, hashes, failures, deliver)
+	}
 	var readable []block.Block
 	missingCopyCount := 0
 	for index, err := range failures {
@@ -167,7 +171,7 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 	failures := slices.Repeat([]error{err}, len(hashes))
 	var reads errgroup.Group
 	reads.SetLimit(readConcurrency)
-	for _, index := range missing {
+	for _, index := range c.classifyRemoteBlocks(ctx, hashes, missing, failures) {
 		reads.Go(func() error {
 			failures[index] = retry.UntilSuccess(ctx, func() error {
 				return c.readMissingBlock(ctx, hashes[index], func(_ int, content []byte) { deliver(index, content) })
@@ -180,9 +184,6 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 }
 
 func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
-	if len(c.imports) > 0 {
-		return retry.Permanent(errRemoteBlock)
-	}
 	if current := c.backlog.getView(); slices.ContainsFunc(
 		current.listHolders(current.table.GetPartition(hash)), func(h holder) bool { return h.isDown() && !h.isDestroyed },
 	) {
@@ -209,20 +210,12 @@ func (e *unreadablePageError) Unwrap() error { return e.cause }
 
 // GetMany implements timeindex.Reader.
 func (c *rootChecker) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
-	var remoteIndexes []int
-	var remoteHashes []block.Hash
-	for index, err := range c.readBlocks(ctx, hashes, deliver) {
-		if errors.Is(err, errRemoteBlock) && c.config.OpenReader != nil {
-			remoteIndexes, remoteHashes = append(remoteIndexes, index), append(remoteHashes, hashes[index])
-		} else if err != nil {
+	failures := c.readBlocks(ctx, hashes, deliver)
+	c.pullRemoteBlocks(ctx, hashes, failures, deliver)
+	for index, err := range failures {
+		if err != nil {
 			return &unreadablePageError{hash: hashes[index], cause: err}
 		}
 	}
-	if len(remoteHashes) == 0 {
-		return nil
-	}
-	// Local blocks may lie under a page that is not hydrated yet.
-	ctx, cancel := context.WithTimeout(ctx, remotePageTimeout)
-	defer cancel()
-	return c.config.OpenReader(c.imports).GetMany(ctx, remoteHashes, func(position int, content []byte) { deliver(remoteIndexes[position], content) })
+	return nil
 }

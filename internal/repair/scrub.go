@@ -34,7 +34,7 @@ type ScrubReport struct {
 	// LostBlockCount counts the distinct retained blocks that no holder has, up to
 	// maxLostHashes. Blocks below a lost index page cannot be counted.
 	LostBlockCount uint64
-	// UnavailableBlockCount counts the blocks that only a node that is down can have.
+	// UnavailableBlockCount counts the blocks that only a node or source cluster that is down can have.
 	UnavailableBlockCount uint64
 	// RemoteBlockCount counts the blocks that a move has not yet brought to this cluster.
 	RemoteBlockCount uint64
@@ -42,6 +42,11 @@ type ScrubReport struct {
 	Problems []string
 	// Warnings names the nodes and roots that were not completely checked.
 	Warnings []string
+}
+
+// isInconclusive reports whether another walk is needed to tell whether blocks are lost.
+func (r *ScrubReport) isInconclusive() bool {
+	return r.UnavailableBlockCount > 0 || r.LostBlockCount == 0 && len(r.Problems) > 0
 }
 
 // damageRecord is what the last scrub of the cluster leaves in the catalog.
@@ -52,13 +57,14 @@ type damageRecord struct {
 // clusterScrub coordinates one ScrubCluster.
 type clusterScrub struct {
 	*Service
-	mutex  sync.Mutex
-	report ScrubReport
-	lost   map[block.Hash]bool
+	pullsData bool
+	mutex     sync.Mutex
+	report    ScrubReport
+	lost      map[block.Hash]bool
 }
 
-func (s *Service) newClusterScrub() *clusterScrub {
-	return &clusterScrub{Service: s, lost: map[block.Hash]bool{}}
+func (s *Service) newClusterScrub(pullsData bool) *clusterScrub {
+	return &clusterScrub{Service: s, pullsData: pullsData, lost: map[block.Hash]bool{}}
 }
 
 // ScrubCluster verifies that every retained block has three intact copies, and
@@ -69,7 +75,7 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 	if err != nil {
 		return ScrubReport{}, err
 	}
-	scrub := s.newClusterScrub()
+	scrub := s.newClusterScrub(false)
 	var nodeScrubs sync.WaitGroup
 	for _, node := range table.GetNodes() {
 		nodeScrubs.Go(func() { scrub.scrubNode(ctx, node.Name) })
@@ -83,14 +89,14 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 	if err := scrub.scrubRoots(ctx, rootsPerNode*len(s.config.Tables.GetTable().GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
+	scrub.report.LostBlockCount = uint64(len(scrub.lost))
 	record := damageRecord{LostBlockCount: len(scrub.lost)}
-	if scrub.report.UnavailableBlockCount > 0 { // An earlier loss is not disproved.
+	if scrub.report.isInconclusive() { // An earlier loss is not disproved.
 		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
 	}
 	if _, err := s.config.Catalog.Transact(ctx, s.openDamageCollection().PutRecord(damageKey, record)); err != nil {
 		return ScrubReport{}, fmt.Errorf("record scrub result: %w", err)
 	}
-	scrub.report.LostBlockCount = uint64(len(scrub.lost))
 	slices.Sort(scrub.report.Problems)
 	slices.Sort(scrub.report.Warnings)
 	return scrub.report, nil
@@ -121,6 +127,7 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index, root := range listRootReferences(roots) {
+		root.PullsData = c.pullsData
 		group.Go(func() error {
 			return retry.UntilSuccess(ctx, func() error { return c.scrubRoot(ctx, uint64(index), root) })
 		})
@@ -161,7 +168,7 @@ func (r *ScrubReport) addRoot(description string, result rootScrubResult) {
 		r.Problems = append(r.Problems, fmt.Sprintf("%s: %s", description, result.Failure))
 	}
 	if result.RemoteCount > 0 {
-		r.Warnings = append(r.Warnings, description+" is not hydrated, so it was checked only in part")
+		r.Warnings = append(r.Warnings, description+" is not hydrated, so the copies of some blocks were not counted")
 	}
 }
 

@@ -23,6 +23,9 @@ type rootReference struct {
 	Volume      id.Volume
 	Snapshot    *catalog.Snapshot
 	Pin         *catalog.Pin
+	// PullsData makes the walk store the remote blocks. Hydration does not return to a block that it
+	// has stored, so one that was lost since would be gone when the source is released.
+	PullsData bool
 }
 
 type rootScrubResult struct {
@@ -69,7 +72,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if err != nil {
 		return rootScrubResult{}, err
 	}
-	checker := &rootChecker{Service: s, imports: pin.Imports, visited: map[block.Hash]struct{}{}}
+	checker := &rootChecker{Service: s, imports: pin.Imports, pullsData: root.PullsData, visited: map[block.Hash]struct{}{}}
 	result := checker.checkRoot(pool.WithBackground(ctx), pin.Root)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
@@ -101,16 +103,54 @@ func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
 	f.requireThreeCopies(blocks[1:])
 }
 
+// copyToSource gives the source cluster a copy of a block.
+func (f *fixture) copyToSource(hash block.Hash) {
+	content, err := f.ListNodes()[0].Client.Get(pool.WithBackground(f.ctx), hash)
+	require.NoError(f.t, err)
+	_, err = f.source.Put(f.ctx, []block.Block{block.New(content)})
+	require.NoError(f.t, err)
+}
+
 func TestScrubDoesNotReportUnhydratedBlocksAsLost(t *testing.T) {
 	f := newFixture(t, pooltest.ClusterOptions{})
 	volume, blocks := f.createVolume(7)
-	for _, remote := range []block.Hash{blocks[3].Hash, volume.Root} {
+	for index, remote := range []block.Hash{blocks[3].Hash, volume.Root} {
+		f.copyToSource(remote)
 		f.deleteAllCopies(remote)
 		report := f.scrubCluster()
 		require.Empty(t, report.Problems)
 		require.Zero(t, report.LostBlockCount)
-		require.EqualValues(t, 1, report.RemoteBlockCount)
+		require.EqualValues(t, index+1, report.RemoteBlockCount)
 	}
+}
+
+func TestScrubReportsLostLocalBlockOfRootWithImports(t *testing.T) {
+	f := newFixture(t, pooltest.ClusterOptions{})
+	_, blocks := f.createVolume(7)
+	f.deleteAllCopies(blocks[0].Hash)
+	f.isLinkDown.Store(true)
+	report := f.scrubCluster()
+	require.EqualValues(t, 1, report.UnavailableBlockCount)
+	require.Zero(t, report.LostBlockCount+report.RemoteBlockCount)
+
+	f.isLinkDown.Store(false)
+	report = f.scrubCluster()
+	require.EqualValues(t, 1, report.LostBlockCount)
+	require.Zero(t, report.UnavailableBlockCount+report.RemoteBlockCount)
+}
+
+func TestWalkAfterThreeDiskLossesPullsHydratedBlocksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		_, blocks := f.createVolume(7)
+		require.NoError(t, f.GetNode(holders[0]).Store.Scan(blockstore.AllHashes, func(entry blockstore.Entry) error {
+			f.copyToSource(entry.Hash)
+			return nil
+		}))
+		f.wipeNodes(holders[:3]...)
+		f.waitUntilHealthy()
+		f.requireThreeCopies(blocks)
+	})
 }
 
 func TestScrubPinsRootWhileItWalks(t *testing.T) {

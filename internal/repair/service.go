@@ -32,6 +32,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -66,8 +67,10 @@ type Config struct {
 	BytesPerSecond int
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
-	// OpenReader returns the reader of a root whose pages may be in another cluster. Without it, a scrub stops at the first such page.
+	// OpenReader returns the reader of a root whose pages may be in another cluster.
 	OpenReader func(imports []id.Move) pool.Reader
+	// ListAbsentAtSources returns the hashes that no source of imports has. Only roots with imports need it and OpenReader.
+	ListAbsentAtSources func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error)
 	// IsSweeping reports whether this node has deleted garbage that other nodes
 	// still have. It is optional, and postpones periodic comparisons.
 	IsSweeping func() bool

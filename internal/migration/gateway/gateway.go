@@ -90,6 +90,7 @@ func New(config Config) *Gateway {
 	link.Handle(config.Link, demandReadMethod, g.servePull)
 	link.Handle(config.Link, backgroundReadMethod, g.servePull)
 	link.Handle(config.Link, lookupMethod, g.serveLookup)
+	link.Handle(config.Link, findMethod, g.serveFind)
 	return g
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -234,4 +235,19 @@ func readAfterMovingBackTwice(t *testing.T, timeout time.Duration) error {
 
 func TestForwardedPullEndsAtEarliestMove(t *testing.T) {
 	require.ErrorIs(t, readAfterMovingBackTwice(t, time.Minute), pool.ErrNotFound)
+}
+
+func TestListAbsentAtSourcesFollowsEarlierMovesWithoutPulling(t *testing.T) {
+	a, b := newMovePair(t, 1e9)
+	c := newTestCluster(t, "c")
+	openMove(t, 2, b, c, 1e9, testMove)
+	hashes := slices.Concat(a.putBlocks(t, 1, maxHashesPerFind), []block.Hash{{1}}, b.putBlocks(t, 2, 5))
+	absent, err := c.ListAbsentAtSources(t.Context(), []id.Move{2}, hashes)
+	require.NoError(t, err)
+	require.Equal(t, []block.Hash{{1}}, absent)
+	require.Zero(t, a.countServedBytes()+b.countServedBytes())
+
+	absent, err = c.ListAbsentAtSources(t.Context(), []id.Move{3}, hashes)
+	require.NoError(t, err)
+	require.Equal(t, hashes, absent, "a move that is not open has no blocks")
 }

@@ -13,6 +13,7 @@ var (
 	backgroundReadMethod = transport.Method{Code: 0x0811, Lane: transport.LaneBulk, Name: "move.background-read"}
 	lookupMethod         = transport.Method{Code: 0x0812, Lane: transport.LaneRead, Name: "move.lookup"}
 	storeMethod          = transport.Method{Code: 0x0813, Lane: transport.LaneBulk, Name: "move.store"}
+	findMethod           = transport.Method{Code: 0x0814, Lane: transport.LaneBulk, Name: "move.find"}
 )
 
 var (
