@@ -5,6 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // Write durably and atomically replaces the file at path, with mode 0600.
@@ -28,14 +32,5 @@ func Rename(oldPath, newPath string) error {
 	if err := os.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return Sync(filepath.Dir(newPath))
-}
-
-// Sync flushes the file or directory at path to stable storage.
-func Sync(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return fileio.SyncDirectory(vfs.Default, filepath.Dir(newPath))
 }

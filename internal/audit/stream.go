@@ -7,9 +7,10 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"gopkg.in/natefinch/lumberjack.v2"
 
-	"github.com/varve-storage/varve/internal/atomicfile"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // stream is a bounded series of rotated files.
@@ -50,7 +51,7 @@ func (s *stream) writeLine(line []byte) (*os.File, error) {
 	current, err := os.Stat(s.file.Filename)
 	if err == nil && !os.SameFile(current, previous) {
 		directory := filepath.Dir(s.file.Filename)
-		err = errors.Join(atomicfile.Sync(directory), atomicfile.Sync(filepath.Dir(directory)))
+		err = errors.Join(fileio.SyncDirectory(vfs.Default, directory), fileio.SyncDirectory(vfs.Default, filepath.Dir(directory)))
 	}
 	if err != nil {
 		return nil, err

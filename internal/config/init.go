@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pki"
 )
@@ -78,7 +80,7 @@ func InitCluster(directory string, join Join, cluster Cluster) error {
 	case joinErr == nil:
 		return errConflict
 	default:
-		if err := os.MkdirAll(directory, 0o700); err != nil {
+		if err := fileio.CreateDirectory(vfs.Default, directory); err != nil {
 			return err
 		}
 		if err := (Client{Clusters: []Cluster{cluster}}).Save(clientPath); err != nil {

@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -71,7 +73,7 @@ func (p *process) claimDirectory(path string, expected directoryIdentity) error 
 
 // lockDirectory creates path if necessary, and locks it until the result is closed.
 func lockDirectory(path string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := fileio.CreateDirectory(vfs.Default, path); err != nil {
 		return nil, err
 	}
 	directory, err := os.Open(path)

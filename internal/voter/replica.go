@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
@@ -25,6 +26,7 @@ import (
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -50,8 +52,8 @@ func replaceReplica(parent string, incarnation clock.Timestamp, build func(direc
 		return errors.Join(err, os.RemoveAll(partial))
 	}
 	err := errors.Join(
-		atomicfile.Sync(datadir.ToSnapDir(partial)),
-		atomicfile.Sync(datadir.ToMemberDir(partial)),
+		fileio.SyncDirectory(vfs.Default, datadir.ToSnapDir(partial)),
+		fileio.SyncDirectory(vfs.Default, datadir.ToMemberDir(partial)),
 		catalog.SaveCacheFile(filepath.Join(partial, incarnationFileName), incarnation))
 	if err != nil {
 		return err

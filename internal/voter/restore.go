@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -22,6 +23,7 @@ import (
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const seedFileName = "backup"
@@ -40,7 +42,7 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 	statePath, replicaPath := filepath.Join(directory, stateFileName), filepath.Join(directory, replicaDirectoryName)
 	var previous storedState
 	err = errors.Join(
-		os.MkdirAll(directory, 0o700),
+		fileio.CreateDirectory(vfs.Default, directory),
 		catalog.LoadCacheFile(statePath, &previous, slog.Default()),
 		completeReplacement(directory),
 		atomicfile.Write(filepath.Join(directory, seedFileName), content))

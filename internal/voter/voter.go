@@ -19,18 +19,19 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pki"
 )
@@ -97,7 +98,7 @@ func Open(config Config) (*Service, error) {
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, defaultReplacementDelay)
 	s := &Service{config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), phase: PhaseStarting}
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
-	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+	if err := fileio.CreateDirectory(vfs.Default, config.Directory); err != nil {
 		return nil, err
 	}
 	if err := catalog.LoadCacheFile(s.getPath(stateFileName), &s.state, config.Logger); err != nil {
