@@ -101,6 +101,7 @@ func formatHistoryBar(bucket *varvev1.HistoryBucket, peakBytes uint64) string {
 func printFindings(w io.Writer, report anomaly.Report) {
 	if len(report.Findings) == 0 {
 		fmt.Fprintln(w, "\nNo findings.")
+		return
 	}
 	for index, finding := range report.Findings {
 		fmt.Fprintf(w, "\nFinding %d: %s, from %s to %s\n  %s\n  To restore the instant before:\n    %s\n",
@@ -109,6 +110,7 @@ func printFindings(w io.Writer, report anomaly.Report) {
 			fmt.Fprintf(w, "  If files are missing or empty there, go back past the kernel's writeback delay:\n    %s\n", finding.FallbackCommand)
 		}
 	}
+	fmt.Fprintln(w, "\nFindings are estimates. To check an instant first, use `varve volume clone SOURCE NAME --at TIME`.")
 	if report.OmittedCount > 0 {
 		fmt.Fprintf(w, "\n%d more findings are omitted; narrow the interval with --from and --to.\n", report.OmittedCount)
 	}
