@@ -43,14 +43,15 @@ func resetLink(t *testing.T, f *fixture, _ harness.Node, release func()) func() 
 	return func() {}
 }
 
-func TestFaultAtEachStep(t *testing.T) {
+func TestKillAtEachStep(t *testing.T)      { injectAtEachStep(t, killNode) }
+func TestPauseAtEachStep(t *testing.T)     { injectAtEachStep(t, pauseNode) }
+func TestLinkResetAtEachStep(t *testing.T) { injectAtEachStep(t, resetLink) }
+
+func injectAtEachStep(t *testing.T, inject injectFault) {
 	f := startFixture(t, "--clusters", "a,b", "--wan-rtt", "4ms")
-	for faultName, inject := range map[string]injectFault{"kill": killNode, "pause": pauseNode, "cut": resetLink} {
-		for _, point := range handOverPoints {
-			name := faultName + "-" + string(point)
-			if !t.Run(name, func(t *testing.T) { moveWithFault(t, f, name, point, inject) }) {
-				return
-			}
+	for _, point := range handOverPoints {
+		if !t.Run(string(point), func(t *testing.T) { moveWithFault(t, f, string(point), point, inject) }) {
+			return
 		}
 	}
 	for _, cluster := range []*harness.Cluster{f.a, f.b} {
