@@ -85,3 +85,14 @@ func TestRestoreDetachesVolumesAndAdvancesCounters(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, catalog.GCState{Generation: counter, Floor: counter}, state)
 }
+
+func TestRestoreEndsAFormatThatTheLostCatalogMayHaveFinished(t *testing.T) {
+	c, ctx := catalogtest.New(t), t.Context()
+	createVolume(t, c, catalog.Volume{Name: "v", Formatting: true})
+	backup, err := c.CreateBackup(ctx, 1)
+	require.NoError(t, err)
+
+	volume, err := restoreBackup(t, backup, time.Now()).GetVolumeByName(ctx, "v")
+	require.NoError(t, err)
+	require.False(t, volume.Formatting)
+}

@@ -182,11 +182,9 @@ func TestResizeIsPartOfTheHistory(t *testing.T) {
 func TestHistoryAndDiff(t *testing.T) {
 	f := newFixture(t, volumetest.Options{ClockErrors: []time.Duration{20 * time.Millisecond}})
 	target := f.createDisk("data")
-	require.False(t, callTwice(t, func() (bool, error) { return f.manager.HasHeldData(f.ctx, "data") }))
 	empty := f.readInstant()
 	target.writeData(0, generateData(1, 3*block.Size))
 	target.writeData(8*block.Size, generateBlock(2))
-	require.True(t, callTwice(t, func() (bool, error) { return f.manager.HasHeldData(f.ctx, "data") }))
 
 	var ranges []volume.Range
 	require.NoError(t, f.manager.Diff(f.ctx, "data", empty, volume.Instant{}, block.Size, func(changed volume.Range) bool {

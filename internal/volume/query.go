@@ -76,15 +76,6 @@ func (m *Manager) Diff(ctx context.Context, name string, from, to Instant, start
 	})
 }
 
-// HasHeldData reports whether the volume, or the source of a clone, ever held a non-zero block.
-func (m *Manager) HasHeldData(ctx context.Context, name string) (hasHeldData bool, err error) {
-	err = m.useIndex(ctx, name, func(_ pinnedState, index *timeindex.Index) error {
-		hasHeldData = index.HasHeldData()
-		return nil
-	})
-	return hasHeldData, err
-}
-
 // ReadHistory returns the write activity and the events in the retained part of a range.
 func (m *Manager) ReadHistory(ctx context.Context, request HistoryRequest) (history History, err error) {
 	err = m.useIndex(ctx, request.Name, func(state pinnedState, index *timeindex.Index) error {
