@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Client struct {
 	putBytes      *semaphore.Weighted
 
 	getHedging, backgroundGetHedging, putHedging hedgePolicy
+	// putSlots has one element per put message in flight.
+	putSlots chan struct{}
 
 	generationMutex sync.Mutex
 	generation      id.Generation
@@ -72,6 +75,7 @@ func NewClient(config ClientConfig) *Client {
 		// No write waits for a put, and a needless hedge costs a copy and its handoff.
 		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
 	}
+	c.putSlots = make(chan struct{}, putSlotsPerCore*runtime.GOMAXPROCS(0))
 	// Before any sample, a slow cluster must not look like three faulty owners.
 	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
 	for index := range c.fetches {

@@ -15,6 +15,11 @@ const (
 	maxPutBatchBytes      = 960 << 10
 	maxPutMessageBytes    = 2000 << 10
 	maxPutMessagesPerPeer = 4
+	// putSlotsPerCore limits the messages in flight to all peers. A put in a large cluster is
+	// hundreds of messages, and log appends would otherwise wait behind all of them.
+	putSlotsPerCore = 4
+	// putSlotTimeout is how long a message holds its slot, so that slow peers do not block others.
+	putSlotTimeout = 20 * time.Millisecond
 	// slowPutPenaltyFactor times the latency of an overdue put is how long its peer is avoided.
 	slowPutPenaltyFactor = 2
 )
@@ -50,11 +55,25 @@ func (c *Client) enqueueBatch(batch *putBatch) {
 	if queue.senderCount < maxPutMessagesPerPeer {
 		queue.senderCount++
 		go func() {
-			for batches := queue.takeBatches(); len(batches) > 0; batches = queue.takeBatches() {
-				c.sendBatches(target, batches)
+			for c.sendNextMessage(target) {
 			}
 		}()
 	}
+}
+
+// sendNextMessage waits for a slot in putSlots, and reports whether target had a batch.
+func (c *Client) sendNextMessage(target *peer) bool {
+	c.putSlots <- struct{}{}
+	releaseSlot := func() { <-c.putSlots }
+	expiry := time.AfterFunc(putSlotTimeout, releaseSlot)
+	batches := target.queue.takeBatches()
+	if len(batches) > 0 {
+		c.sendBatches(target, batches)
+	}
+	if expiry.Stop() {
+		releaseSlot()
+	}
+	return len(batches) > 0
 }
 
 // takeBatches removes the batches of the next message. If there are none, the
