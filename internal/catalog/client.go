@@ -48,6 +48,7 @@ type Client struct {
 	probeRequests chan struct{}
 	// hasRecentReply suppresses the next periodic probe.
 	hasRecentReply atomic.Bool
+	recentLatency  latencyPeak
 	// connections belongs to the monitor goroutine.
 	connections map[string]*grpc.ClientConn
 
@@ -114,6 +115,7 @@ func (c *Client) callVoter(ctx context.Context, operation string, call func(cont
 	})
 	if err == nil {
 		c.hasRecentReply.Store(true)
+		c.recentLatency.recordLatency(time.Since(start))
 		c.callSeconds.WithLabelValues(operation).Observe(time.Since(start).Seconds())
 	}
 	return err

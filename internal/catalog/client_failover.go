@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +19,11 @@ import (
 const (
 	// probeHedgeDelay is the time that each voter gets before the next one is probed too.
 	probeHedgeDelay = 100 * time.Millisecond
+	// probeHedgeFactor times the recent latency extends probeHedgeDelay. A failover
+	// cancels all calls and watches, which only adds load if this node or all voters are slow.
+	probeHedgeFactor = 4
+	// maxProbeHedgeDelay leaves time to pass two dead voters before the liveness lease expires.
+	maxProbeHedgeDelay = 600 * time.Millisecond
 	// probeRetryDelay separates the probes of a voter that fails at once.
 	probeRetryDelay = 100 * time.Millisecond
 	// probeRoundTimeout bounds the use of one copy of the voter list.
@@ -28,6 +34,17 @@ const (
 
 // KeepaliveInterval is the silence after which either side of a catalog connection pings.
 const KeepaliveInterval = 10 * time.Second
+
+// latencyPeak is the highest recent latency of successful calls and probes. Concurrent calls may lose a sample.
+type latencyPeak struct{ nanoseconds atomic.Int64 }
+
+func (p *latencyPeak) recordLatency(latency time.Duration) {
+	p.nanoseconds.Store(max(int64(min(latency, maxProbeHedgeDelay)), p.nanoseconds.Load()*3/4))
+}
+
+func (p *latencyPeak) getHedgeDelay() time.Duration {
+	return min(max(probeHedgeFactor*time.Duration(p.nanoseconds.Load()), probeHedgeDelay), maxProbeHedgeDelay)
+}
 
 func (c *Client) monitorVoters(ctx context.Context) {
 	defer c.closeConnectionsExcept(nil)
@@ -97,9 +114,9 @@ func (c *Client) findResponsiveVoter(ctx context.Context, addresses []string) (a
 			c.config.Logger.Error("invalid voter address", "address", address, "error", err)
 			continue
 		}
-		hedgeTimer, hedgeNow := context.WithTimeout(ctx, probeHedgeDelay)
+		hedgeTimer, hedgeNow := context.WithTimeout(ctx, c.recentLatency.getHedgeDelay())
 		go func() {
-			if probeUntilResponsive(ctx, connection, hedgeNow) {
+			if c.probeUntilResponsive(ctx, connection, hedgeNow) {
 				responsive <- address
 			}
 		}()
@@ -117,9 +134,11 @@ func (c *Client) findResponsiveVoter(ctx context.Context, addresses []string) (a
 	}
 }
 
-func probeUntilResponsive(ctx context.Context, connection *grpc.ClientConn, onFailure func()) bool {
+func (c *Client) probeUntilResponsive(ctx context.Context, connection *grpc.ClientConn, onFailure func()) bool {
 	for ctx.Err() == nil {
+		start := time.Now()
 		if _, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("probe")}); err == nil {
+			c.recentLatency.recordLatency(time.Since(start))
 			return true
 		}
 		onFailure()
