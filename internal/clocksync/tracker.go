@@ -134,8 +134,10 @@ func (t *Tracker) storeMedian(median estimate) {
 		close(t.synchronized)
 		return
 	}
-	step := median.interval.Midpoint().Sub(previous.extrapolateTo(median.measuredAt).Midpoint())
-	if step.Abs() >= minReportedStep {
+	expected := previous.extrapolateTo(median.measuredAt)
+	step := median.interval.Midpoint().Sub(expected.Midpoint())
+	// Slow probes move the midpoint within the error bounds, without any step.
+	if step.Abs() >= minReportedStep+expected.ErrorBound()+median.interval.ErrorBound() {
 		t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", step)
 	}
 }
