@@ -2,9 +2,7 @@ package api
 
 import (
 	"fmt"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -84,14 +82,4 @@ func formatVolumeResult(info volume.Info, err error) (*varvev1.Volume, error) {
 		return nil, err
 	}
 	return formatVolume(info), nil
-}
-
-// selectPage sorts items by key and returns the page that follows token, and the token after that page.
-func selectPage[Item any](items []Item, getKey func(Item) string, token string) (page []Item, nextToken string) {
-	items = slices.DeleteFunc(items, func(item Item) bool { return getKey(item) <= token })
-	slices.SortFunc(items, func(a, b Item) int { return strings.Compare(getKey(a), getKey(b)) })
-	if len(items) <= pageSize {
-		return items, ""
-	}
-	return items[:pageSize], getKey(items[pageSize-1])
 }

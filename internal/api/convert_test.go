@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/varve-storage/varve/internal/paging"
 )
 
 func TestPagesContainEveryItemOnce(t *testing.T) {
@@ -19,7 +21,7 @@ func TestPagesContainEveryItemOnce(t *testing.T) {
 		}
 		for token, isFirst := "", true; isFirst || token != ""; isFirst = false {
 			var page []string
-			page, token = selectPage(slices.Clone(items), func(item string) string { return item }, token)
+			page, token = paging.SelectPage(slices.Clone(items), func(item string) string { return item }, token, pageSize)
 			require.LessOrEqual(t, len(page), pageSize)
 			collected = append(collected, page...)
 		}

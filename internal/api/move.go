@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration"
 	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/paging"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -91,7 +92,7 @@ func (s *moveService) AbortMove(ctx context.Context, request *varvev1.AbortMoveR
 
 func (s *moveService) ListMoves(ctx context.Context, request *varvev1.ListMovesRequest) (*varvev1.MoveList, error) {
 	moves, err := s.selectMoves(ctx, request)
-	page, nextToken := selectPage(moves, func(move registry.Move) string { return move.StartedAt.String() + move.ID.String() }, request.PageToken)
+	page, nextToken := paging.SelectPage(moves, func(move registry.Move) string { return move.StartedAt.String() + move.ID.String() }, request.PageToken, pageSize)
 	response, err := s.formatMoves(ctx, page, err)
 	if err == nil {
 		response.NextPageToken = nextToken

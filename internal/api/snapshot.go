@@ -11,6 +11,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/paging"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -39,9 +40,9 @@ func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.Li
 	if !request.IncludeDeleted {
 		snapshots = slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool { return snapshot.DeletedAt != 0 })
 	}
-	page, nextToken := selectPage(snapshots, func(snapshot volume.Snapshot) string {
+	page, nextToken := paging.SelectPage(snapshots, func(snapshot volume.Snapshot) string {
 		return snapshot.Volume + " " + snapshot.Time.String() + " " + snapshot.Name
-	}, request.PageToken)
+	}, request.PageToken, pageSize)
 	response := &varvev1.ListSnapshotsResponse{NextPageToken: nextToken}
 	for _, snapshot := range page {
 		response.Snapshots = append(response.Snapshots, formatSnapshot(snapshot))

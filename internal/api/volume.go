@@ -11,6 +11,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/paging"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -46,7 +47,7 @@ func (s *volumeService) ListVolumes(ctx context.Context, request *varvev1.ListVo
 		return nil, err
 	}
 	volumes = slices.DeleteFunc(volumes, func(info volume.Info) bool { return !selector.Matches(info.Labels) })
-	page, nextToken := selectPage(volumes, func(info volume.Info) string { return info.Name }, request.PageToken)
+	page, nextToken := paging.SelectPage(volumes, func(info volume.Info) string { return info.Name }, request.PageToken, pageSize)
 	response := &varvev1.ListVolumesResponse{NextPageToken: nextToken}
 	for _, info := range page {
 		response.Volumes = append(response.Volumes, formatVolume(info))

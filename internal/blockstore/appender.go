@@ -13,6 +13,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -149,7 +150,7 @@ func (a *appender) createPack(target *disk) error {
 	a.engine.addPack(p)
 	a.active = p
 	a.newestPackID.Store(uint32(p.id))
-	sendSignal(a.engine.reserveSignal)
+	notify.Send(a.engine.reserveSignal)
 	a.buffer = appendFileHeader(a.buffer, *a.engine.label.Load())
 	return fileio.SyncDirectory(target.fs, target.directory)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -111,7 +112,7 @@ func (e *engine) writeCheckpoint(yield func() error) error {
 	if err := e.writeIndex(e.index.Flush, yield); err != nil {
 		return err
 	}
-	sendSignal(e.mergeSignal)
+	notify.Send(e.mergeSignal)
 	return nil
 }
 

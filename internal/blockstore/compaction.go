@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -67,7 +68,7 @@ func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64
 	if e.compactionLock.Acquire(task.ctx, 1) != nil {
 		return context.Cause(task.ctx)
 	}
-	defer sendSignal(e.reserveSignal)
+	defer notify.Send(e.reserveSignal)
 	defer e.compactionLock.Release(1)
 	return e.retryWithReserveFiles(func() error { return e.rewritePacks(task, toleratedGarbageBytes) })
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // DropIfStampAtMost deletes each block whose stamp is at most that of its
@@ -17,7 +18,7 @@ func (s *Store) DropIfStampAtMost(entries []Entry) (dropped Totals, err error) {
 		return dropped, err
 	}
 	defer e.release()
-	defer sendSignal(e.deletionSignal)
+	defer notify.Send(e.deletionSignal)
 	for batch := range slices.Chunk(entries, maxBatchCount) {
 		totals, err := e.dropBatch(batch)
 		if err != nil {

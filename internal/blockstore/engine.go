@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // engine is the open state of a Store, from one recovery to the next failure.
@@ -194,7 +195,7 @@ func (e *engine) applyChanges(changes []indexChange) {
 		encoded[i] = changes[i].encode()
 	}
 	if e.index.Apply(encoded); e.isCheckpointDue() {
-		sendSignal(e.checkpointSignal)
+		notify.Send(e.checkpointSignal)
 	}
 }
 
@@ -224,11 +225,4 @@ func (e *engine) commitChanges(records []record, changes []indexChange, keepFree
 	e.replayBytes.Add(request.size)
 	e.applyChanges(changes)
 	return nil
-}
-
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

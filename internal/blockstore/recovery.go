@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/hashindex"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // diskContents is what recovery finds on one disk.
@@ -52,7 +53,7 @@ func (e *engine) recoverState(discardIndex bool) error {
 	e.restoreStamps(metadata)
 	e.isReplayed = true
 	err = e.retryWithReserveFiles(func() error { return e.writeCheckpoint(e.lifetime.Err) })
-	sendSignal(e.reserveSignal)
+	notify.Send(e.reserveSignal)
 	if err == nil {
 		e.repairLabels(found.labels)
 	} else if errors.Is(err, ErrFull) && e.minimumStamp == metadata.MinimumStamp {

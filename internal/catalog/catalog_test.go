@@ -163,10 +163,16 @@ func TestPinsAndSnapshotsVerifyTheirSource(t *testing.T) {
 	pin, _, err := c.PinVolume(ctx, catalog.Pin{Volume: old.ID})
 	require.NoError(t, err)
 	require.Equal(t, old.Root, pin.Root)
+	requireOldRoot := catalog.RequireVolume(catalog.Volume{ID: old.ID}, func(stored catalog.Volume) error {
+		if stored.Root != old.Root {
+			return catalog.ErrRootChanged
+		}
+		return nil
+	})
 	// The requirement applies to the record as it was before the transaction's own write.
-	current, err := c.UpdateVolume(ctx, old, setRoot(block.Hash{2}), catalog.RequireVolumeRoot(old))
+	current, err := c.UpdateVolume(ctx, old, setRoot(block.Hash{2}), requireOldRoot)
 	require.NoError(t, err)
-	_, err = c.CreatePin(ctx, catalog.Pin{Root: old.Root}, catalog.RequireVolumeRoot(old))
+	_, err = c.CreatePin(ctx, catalog.Pin{Root: old.Root}, requireOldRoot)
 	require.ErrorIs(t, err, catalog.ErrRootChanged)
 
 	snapshot := catalog.Snapshot{Volume: old.ID, Name: "s", Root: pin.Root}

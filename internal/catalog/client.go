@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -92,12 +94,7 @@ func (c *Client) Close() {
 	c.monitor.Wait()
 }
 
-func (c *Client) requestProbe() {
-	select {
-	case c.probeRequests <- struct{}{}:
-	default:
-	}
-}
+func (c *Client) requestProbe() { notify.Send(c.probeRequests) }
 
 // callVoter runs one request, and requests probes while it is slow.
 func (c *Client) callVoter(ctx context.Context, operation string, call func(context.Context, *grpc.ClientConn) error) error {

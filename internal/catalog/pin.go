@@ -40,7 +40,7 @@ type Pin struct {
 }
 
 // CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that
-// pin.Root is still retained, as RequireVolumeRoot, RequireSnapshot and RequirePin do.
+// pin.Root is still retained, as RequireSnapshot and RequirePin do.
 func (c *Catalog) CreatePin(ctx context.Context, pin Pin, options ...Option) (Pin, error) {
 	if pin.ID == 0 {
 		pin.ID = id.NewRandom[id.Pin]()

@@ -125,17 +125,6 @@ func RequireVolume(volume Volume, check func(Volume) error) Option {
 	}
 }
 
-// RequireVolumeRoot fails the transaction with ErrRootChanged or ErrNotFound unless the
-// volume still has volume.Root.
-func RequireVolumeRoot(volume Volume) Option {
-	return RequireVolume(Volume{ID: volume.ID, Name: volume.Name}, func(stored Volume) error {
-		if stored.Root != volume.Root {
-			return fmt.Errorf("volume %q: %w", stored.Name, ErrRootChanged)
-		}
-		return nil
-	})
-}
-
 // ListAttachments returns the volumes that are attached to node.
 func (c *Catalog) ListAttachments(ctx context.Context, node id.Node) ([]AttachedVolume, error) {
 	records, err := c.attachments.List(ctx, string(node)+"/")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -68,12 +69,7 @@ func (t *Tracker) ReadInterval() clock.Interval {
 
 // WaitUntilSynchronized returns once a majority of the voters has answered.
 func (t *Tracker) WaitUntilSynchronized(ctx context.Context) error {
-	select {
-	case <-t.synchronized:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return notify.Wait(ctx, t.synchronized)
 }
 
 // Run probes the voters until ctx ends. Rounds start out frequent, because the

@@ -3,7 +3,6 @@ package csi
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/paging"
 )
 
 const pageTokenPrefix = "after:"
@@ -122,10 +122,8 @@ func selectPage[Item any](items []Item, getKey func(Item) string, token string, 
 	if maxEntries < 0 {
 		return nil, "", status.Errorf(codes.InvalidArgument, "max_entries %d is negative", maxEntries)
 	}
-	items = slices.DeleteFunc(items, func(item Item) bool { return getKey(item) <= lastKey })
-	slices.SortFunc(items, func(a, b Item) int { return strings.Compare(getKey(a), getKey(b)) })
-	if maxEntries == 0 || len(items) <= maxEntries {
-		return items, "", nil
+	if page, lastKey = paging.SelectPage(items, getKey, lastKey, maxEntries); lastKey == "" {
+		return page, "", nil
 	}
-	return items[:maxEntries], pageTokenPrefix + getKey(items[maxEntries-1]), nil
+	return page, pageTokenPrefix + lastKey, nil
 }

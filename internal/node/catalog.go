@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/revocation"
 	"github.com/varve-storage/varve/internal/voter"
@@ -52,14 +53,14 @@ func (p *process) openCatalog() (err error) {
 // joinCluster returns once the node is registered and knows cluster time.
 func (p *process) joinCluster(ctx context.Context) error {
 	p.startTask("catalog voter", func(ctx context.Context) error { return p.voters.Run(ctx, p.catalog, p.members) })
-	if err := waitUntilClosed(ctx, p.voters.Ready()); err != nil {
+	if err := notify.Wait(ctx, p.voters.Ready()); err != nil {
 		return err
 	}
-	if err := waitUntilClosed(ctx, p.followRevocations()); err != nil {
+	if err := notify.Wait(ctx, p.followRevocations()); err != nil {
 		return err
 	}
 	p.startTask("membership", p.members.Run)
-	if err := waitUntilClosed(ctx, p.members.Registered()); err != nil {
+	if err := notify.Wait(ctx, p.members.Registered()); err != nil {
 		return err
 	}
 	p.startTask("cluster clock", func(ctx context.Context) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -107,10 +108,7 @@ func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if self, _ := c.service.members.GetSnapshot().GetNode(c.service.self.Name); !self.Voter {
 		return
 	}
-	select {
-	case c.refreshRequests <- struct{}{}:
-	default:
-	}
+	notify.Send(c.refreshRequests)
 	if status := c.getStatus(maxStatusAge); status != nil {
 		for _, gauge := range statusGauges {
 			metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.getValue(status))

@@ -49,12 +49,3 @@ func (l *lifecycle) runCleanups() error {
 	}
 	return errors.Join(errs...)
 }
-
-func waitUntilClosed(ctx context.Context, channel <-chan struct{}) error {
-	select {
-	case <-channel:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
@@ -28,12 +29,7 @@ func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
 		}
 		return nil
 	})
-	f.index.StartMerging(func() {
-		select {
-		case ready <- struct{}{}:
-		default:
-		}
-	})
+	f.index.StartMerging(func() { notify.Send(ready) })
 	defer f.index.Close()
 
 	// The block after the written range never changes, so every concurrent lookup must find it.

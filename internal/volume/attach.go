@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
@@ -168,5 +169,5 @@ func (m *Manager) detachLocally(ctx context.Context, target writerID) error {
 		return fmt.Errorf("%w: %s", errNoWriter, err.Error())
 	}
 	m.pruneDevices()
-	return waitForClose(ctx, attachment.removed)
+	return notify.Wait(ctx, attachment.removed)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
@@ -56,7 +57,7 @@ func (a *localAttachment) setWriter(writer *datapath.Writer, err error) {
 }
 
 func (a *localAttachment) waitForWriter(ctx context.Context) (*datapath.Writer, error) {
-	if err := waitForClose(ctx, a.attempted); err != nil {
+	if err := notify.Wait(ctx, a.attempted); err != nil {
 		return nil, err
 	}
 	a.mutex.Lock()

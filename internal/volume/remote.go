@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -55,7 +56,7 @@ func (m *Manager) registerHandlers() {
 func handleQuery[Request, Response any](m *Manager, method transport.Method, handler func(context.Context, Request) (Response, error)) {
 	transport.HandleTyped(m.config.Endpoint, method, func(ctx context.Context, _ id.Node, request Request) (response Response, err error) {
 		defer translateError(&err)
-		if err := waitForClose(ctx, m.started); err != nil {
+		if err := notify.Wait(ctx, m.started); err != nil {
 			return response, err
 		}
 		return handler(ctx, request)
@@ -123,13 +124,4 @@ func (m *Manager) checkTargetNode(name id.Node) error {
 		return fmt.Errorf("%w: %s is %s; choose another node", ErrNodeUnavailable, name, node.State)
 	}
 	return nil
-}
-
-func waitForClose(ctx context.Context, channel <-chan struct{}) error {
-	select {
-	case <-channel:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

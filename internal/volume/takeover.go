@@ -6,6 +6,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
@@ -80,7 +81,7 @@ func (m *Manager) closeLog(ctx context.Context, taken takeover) (volume catalog.
 			_ = retry.Sleep(leaseContext, writelog.LeaseWait) // It fails only if the lease was surrendered.
 		}
 	}()
-	return volume, func(ctx context.Context) error { return waitForClose(ctx, leaseContext.Done()) }, nil
+	return volume, func(ctx context.Context) error { return notify.Wait(ctx, leaseContext.Done()) }, nil
 }
 
 // surrenderLease stops a fenced writer, which spares its successor the lease wait.
@@ -92,10 +93,10 @@ func (m *Manager) surrenderLease(ctx context.Context, writer writerID) error {
 	case attachment == nil:
 		return nil
 	case attachment.epoch > writer.Epoch:
-		return waitForClose(ctx, attachment.predecessorStopped)
+		return notify.Wait(ctx, attachment.predecessorStopped)
 	default:
 		attachment.cancel()
-		return waitForClose(ctx, attachment.stopped)
+		return notify.Wait(ctx, attachment.stopped)
 	}
 }
 

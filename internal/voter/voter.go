@@ -33,6 +33,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pki"
 )
 
@@ -184,10 +185,7 @@ func (s *Service) adoptConfiguration(candidate configuration) {
 		}
 		state.Configuration, state.SeedDigest = candidate, ""
 		if _, isMember := candidate.findMember(s.config.Self.Address); isMember {
-			select {
-			case s.becameMember <- struct{}{}:
-			default:
-			}
+			notify.Send(s.becameMember)
 		}
 		return !slices.Equal(candidate.Members, previous.Members)
 	})

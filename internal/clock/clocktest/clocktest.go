@@ -8,12 +8,6 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 )
 
-// Exact is a clock.Cluster that reads the system's wall clock, with no error bound.
-type Exact struct{}
-
-// ReadInterval implements clock.Cluster.
-func (Exact) ReadInterval() clock.Interval { return readExactInterval(clock.System{}) }
-
 func readExactInterval(local clock.Local) clock.Interval {
 	now := local.ReadWall()
 	return clock.Interval{Earliest: now, Latest: now}

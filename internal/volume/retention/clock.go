@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -124,10 +125,7 @@ func (c *Clock) addStep(step Step) {
 	var ambiguity Ambiguity
 	c.steps, ambiguity = applyStep(c.steps, step)
 	c.unsaved = c.unsaved.mergeWith(ambiguity)
-	select {
-	case c.saveNeeded <- struct{}{}:
-	default:
-	}
+	notify.Send(c.saveNeeded)
 }
 
 // inheritSteps adopts, once, the steps that preceded this process. It requires c.mutex.
