@@ -1,0 +1,28 @@
+# Review against NBD, CSI, etcd and the kernel
+
+The method was to read the code. Only the three faults were tested; the rest is reasoning.
+
+## Faults
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| A CSI takeover or delete could fence a healthy writer at once | A node that the cached membership view did not list counted as dead, with no delay and no ping. A view can lag behind a registration. | Absence is a refusal. A drain requires a node without attachments, and a destroyed node keeps its record. |
+| A new data, voter or configuration directory could vanish in a power loss | `MkdirAll` without a sync of the parent. The crash tests start from a directory that exists. | `fileio.CreateDirectory`, and a test that traces `fsync`. |
+| A salvaged catalog could allow `mkfs` over user data | A lagging voter's record has the formatting flag and an open segment, and that segment has the user's later writes. | A restore clears the flag. A format that was really interrupted then fails to mount, and the claim must be created again. |
+
+Pinging an unlisted writer was rejected: the address comes from the same view, so the ping would always fail.
+
+## Suspicions that were wrong
+
+- A transaction above the limit of 4,096 operations. The largest stages 256 snapshots of a move. Backups use one transaction per record.
+- A listing or a watch that outlives the 30 s of etcd history. Both start again at a new revision.
+- A format after a rollback to an empty instant. A restore keeps the root's mark that it has held data.
+- A format over writes that are only in a dead writer's log. The check recovers and publishes the log first.
+- `--takeover-delay 0` turning a guarded detach into a plain one. The driver refuses that value.
+
+## Limits that remain
+
+- Nothing disarms etcd's `NOSPACE` alarm. 10,000 volumes that each publish 1 KiB a second keep an estimated 0.6 GiB of the 8 GiB quota.
+- Between an interrupted `mkfs` and its retry, a write through that same attachment counts as part of the format. Any other attach ends that state.
+- A second `NodePublishVolume` at another path succeeds in mode `SINGLE_NODE_WRITER`, because older kubelets send that mode for `ReadWriteOnce`.
+- `NBD_CMD_FLAG_NO_HOLE` reserves nothing. Every write takes new space, so no reservation could keep a later write from failing.
