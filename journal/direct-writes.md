@@ -82,3 +82,22 @@ Not adopted:
 
 50,000 logged writes/s at depth 128 would need the disk 92% busy and a round trip of 2.6 ms at once. The logged path does reach
 49,800 at depth 512. Even 512-byte writes, with the disk at 224 MiB/s, reached only 42,500 at depth 128.
+
+## Result
+
+Three alternating runs of 6 s each, as median (range):
+
+| | `baseline` | With both changes |
+| --- | --- | --- |
+| 1 MiB at depth 8: MiB/s | 234 (233 to 247) | 319 (306 to 323) |
+| CPU ms per MiB | 37.1 (34.9 to 37.6) | 20.6 (19.5 to 21.1) |
+| 4 KiB at depth 128: writes/s | 32,500 (29,100 to 33,300) | 32,900 (30,000 to 33,500) |
+| CPU µs per write | 173 (168 to 182) | 162 (162 to 168) |
+| p99, ms | 12.0 (11.6 to 12.8) | 7.4 (7.3 to 7.9) |
+
+Single runs:
+
+- The neighbors' commit p99 was 2.8 ms alone and 5.7 ms beside the hot volume.
+- With two of five nodes killed or paused, the longest 1 MiB write at depth 8 took 70 and 78 ms. A put timeout of 50 ms had given 86 to 102.
+- From the kill of a writer whose destage was disabled, and whose 128 MiB budget was full, to the first write after a forced attach:
+  1.52 s with logged data, and 0.66 s with references.

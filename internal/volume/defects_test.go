@@ -40,7 +40,7 @@ func TestSeededDefectsLoseBlocksOfPausedCommands(t *testing.T) {
 func TestSeededDefectsIgnoreGCHolds(t *testing.T) {
 	defect.Enable(t, defect.IgnoreGCHolds)
 	f := newSerialFixture(t, newDirectOptions())
-	writer := f.createDisk("data")
+	writer := f.createStableDisk("data")
 	data := writer.writeDirectly(0, 1)
 	f.collectGarbage()
 	require.Error(t, writer.Read(f.ctx, 0, data))

@@ -51,7 +51,7 @@ func (f *fixture) waitForHoldRelease() {
 
 func TestDirectWriteSurvivesCollectionAndTakeover(t *testing.T) {
 	f := newFixture(t, newDirectOptions())
-	writer := f.createDisk("data")
+	writer := f.createStableDisk("data")
 	expected := writer.writeDirectly(0, 1)
 	copy(expected[block.Size-2:], "patch")
 	writer.writeData(block.Size-2, []byte("patch"))
@@ -69,7 +69,7 @@ func TestDirectWriteSurvivesCollectionAndTakeover(t *testing.T) {
 
 func TestPublishReleasesHoldOfIdleWriter(t *testing.T) {
 	f := newFixture(t, newDirectOptions())
-	writer := f.createDisk("data")
+	writer := f.createStableDisk("data")
 	expected := writer.writeDirectly(0, 1)
 	require.NotNil(t, f.getRecord("data").GCHold)
 	require.NoError(t, f.manager.PublishDirectWrites(f.ctx))
@@ -87,7 +87,7 @@ func TestFailedDirectPutIsLoggedInOrder(t *testing.T) {
 			options := newDirectOptions()
 			options.Limits.DirectPutTimeout = smallLimits.DirectPutTimeout
 			f := newFixture(t, options)
-			writer := f.createDisk("data")
+			writer := f.createStableDisk("data")
 			writer.writeDirectly(0, 1)
 			expected := generateData(2, directWriteBytes)
 			f.interceptPuts(expected, hook)
@@ -106,7 +106,7 @@ func TestFailedDirectPutIsLoggedInOrder(t *testing.T) {
 
 func TestLargeWritesContinueWithoutCatalog(t *testing.T) {
 	f := newFixture(t, newDirectOptions())
-	withHold, withoutHold := f.createDisk("data"), f.createDisk("other")
+	withHold, withoutHold := f.createStableDisk("data"), f.createStableDisk("other")
 	withHold.writeDirectly(0, 1)
 	f.Nodes[0].CatalogStore.SetUnavailable(true)
 	withHold.requireData(0, withHold.writeDirectly(0, 2))
@@ -118,7 +118,7 @@ func TestLargeWritesContinueWithoutCatalog(t *testing.T) {
 
 // resumeAfterCollection returns the data of an acknowledged write whose blocks were collected while its writer was cut off.
 func resumeAfterCollection(f *fixture) (writer disk, data []byte) {
-	writer = f.createDisk("data")
+	writer = f.createStableDisk("data")
 	writer.writeDirectly(0, 1)
 	f.IsolateNode(0)
 	data = generateData(2, directWriteBytes)
@@ -149,7 +149,7 @@ func TestHoldAdvancesWhileFullPoolPreventsPublish(t *testing.T) {
 			garbage, logged := generateBlock(1), generateBlock(2)
 			_, err := f.Pool.Put(f.ctx, []block.Block{block.New(garbage)})
 			require.NoError(t, err)
-			writer := f.createDisk("data")
+			writer := f.createStableDisk("data")
 			f.interceptPuts(logged, func(context.Context) error { return pool.ErrFull })
 			writer.writeData(0, logged)
 			direct := writer.writeDirectly(block.Size, 3)

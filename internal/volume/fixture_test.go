@@ -74,6 +74,18 @@ func (f *fixture) createDisk(name string) disk {
 	return f.attachVolume(name, 0)
 }
 
+// createStableDisk is createDisk for a test that needs all nodes in the log and no destage. A first
+// segment may omit a slow node, and its replacement starts a destage.
+func (f *fixture) createStableDisk(name string) disk {
+	created := f.createDisk(name)
+	f.waitUntil("all nodes are log members", func() bool {
+		segments := f.getRecord(name).Segments
+		return len(segments) == 1 && len(segments[0].Members) == len(f.Nodes)
+	})
+	f.publishVolume(name)
+	return created
+}
+
 func (f *fixture) attachVolume(name string, nodeIndex int) disk {
 	return f.openDisk(f.manager.Attach(f.ctx, volume.AttachRequest{Name: name, Node: f.Nodes[nodeIndex].Name, Force: true}))
 }

@@ -52,7 +52,7 @@ func TestLogOfADeadWriterIsPublishedWithoutACommand(t *testing.T) {
 
 func TestHealthNamesTheNodesThatARecoveryNeeds(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
-	f.createDisk("data").writeData(0, generateBlock(1))
+	f.createStableDisk("data").writeData(0, generateBlock(1))
 	f.Nodes[0].CatalogStore.SetUnavailable(true)
 	for _, index := range []int{1, 2, 0} {
 		f.CrashNode(index)
