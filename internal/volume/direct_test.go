@@ -3,7 +3,9 @@ package volume_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -166,4 +168,59 @@ func TestHoldAdvancesWhileFullPoolPreventsPublish(t *testing.T) {
 			f.attachVolume("data", 1).requireData(0, slices.Concat(logged, direct))
 		})
 	}
+}
+
+func TestHoldAdvancesWhileDirectPutsTimeOut(t *testing.T) {
+	options := newDirectOptions()
+	options.Limits.DirectPutTimeout = smallLimits.DirectPutTimeout
+	f := newFixture(t, options)
+	writer := f.createDisk("data")
+	writer.writeDirectly(0, 1)
+	f.collectGarbage()
+
+	late, resume := generateData(2, directWriteBytes), make(chan struct{})
+	var isDestaging atomic.Bool
+	f.interceptPuts(late, func(ctx context.Context) error {
+		if pool.IsBackground(ctx) {
+			isDestaging.Store(true)
+		}
+		<-resume
+		return nil
+	})
+	writer.writeData(0, late)
+	published := make(chan error, 1)
+	go func() { published <- f.manager.PublishDirectWrites(f.ctx) }()
+	f.waitUntil("the destage has begun", isDestaging.Load)
+	writer.writeData(0, late) // This write stays unpublished, so the hold does not end.
+	close(resume)
+	require.NoError(t, f.waitForResult(published))
+	roots, err := f.Catalog.ListRoots(f.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, roots.GetSweepLimit(1))
+}
+
+func TestUnacknowledgedDirectWritesCountAgainstTheBudget(t *testing.T) {
+	options := newDirectOptions()
+	options.Limits.VolumeBytes = 4 * volumeBytes
+	f := newFixture(t, options)
+	writer := f.createDisk("data")
+	writer.writeDirectly(0, 1)
+	f.IsolateNode(0) // The log stalls, and the pool does not.
+	var storedCount atomic.Int64
+	result := make(chan error, 1)
+	go func() {
+		var last <-chan error
+		for seed := range 8 {
+			data := generateData(seed, volumeBytes)
+			last = writer.startWrite(0, data)
+			for !f.hasBlock(data[:block.Size]) && len(last) == 0 && f.ctx.Err() == nil {
+				time.Sleep(pollInterval)
+			}
+			storedCount.Add(1)
+		}
+		result <- <-last
+	}()
+	require.Never(t, func() bool { return storedCount.Load() == 8 }, time.Second, pollInterval)
+	f.Heal()
+	require.NoError(t, f.waitForResult(result))
 }

@@ -175,6 +175,8 @@ func (w *Writer) storeBatch(batch *tail.Batch) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	// The hold must advance even if no direct put succeeds.
+	w.hold.generation = max(w.hold.generation, stored.GetGeneration())
 	if slices.Contains(w.image.Batches, batch) {
 		w.stored[batch] = stored
 		w.batchStored.notify()

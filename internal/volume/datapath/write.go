@@ -121,6 +121,9 @@ func (w *Writer) sequenceRequest(added request) {
 		record.SetTime(payload, added.stamp)
 	}
 	w.addUsage(added.estimateMemory())
+	if added.group != nil {
+		w.addUsage(int64(added.dataBytes)) // For dataPayloads, until the acknowledgement.
+	}
 	added.lastSequence = w.log.Append(added.payloads...)
 	w.sequenced, w.pending = added.lastSequence, append(w.pending, added)
 	if added.isBulk {
@@ -230,6 +233,7 @@ func (w *Writer) applyRequest(request *request) error {
 	w.acknowledged = request.lastSequence
 	w.queuedBytes.Add(-int64(request.dataBytes))
 	if request.group != nil {
+		w.addUsage(-int64(request.dataBytes))
 		request.group.releaseBuffers()
 	}
 	w.freezeFullBatch()

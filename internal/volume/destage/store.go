@@ -23,6 +23,14 @@ type StoredBatch struct {
 	generation id.Generation
 }
 
+// GetGeneration returns the generation of the batch's put, or zero if it needed none.
+func (b *StoredBatch) GetGeneration() id.Generation {
+	if len(b.blocks) == 0 {
+		return 0
+	}
+	return b.generation
+}
+
 // StoreBatch hashes the writes of batch and puts their blocks. base is the state before batch.
 func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image) (*StoredBatch, error) {
 	entries, blocks, err := batch.Resolve(ctx, base)
