@@ -21,7 +21,8 @@ func (p *process) openRepair() error {
 		ListAbsentAtSources: func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error) {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},
-		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
+		PublishDirectWrites: p.publishDirectWrites,
+		BytesPerSecond:      int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {
 		p.reportLoss(*loss)
@@ -39,10 +40,14 @@ func (p *process) reportLoss(loss blockstore.Loss) {
 	}
 }
 
-func (s *clusterService) Scrub(ctx context.Context, _ *varvev1.ScrubRequest) (*varvev1.ScrubResponse, error) {
-	publishContext, cancel := context.WithTimeout(ctx, scrubPublishTimeout)
+func (p *process) publishDirectWrites(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, scrubPublishTimeout)
 	defer cancel()
-	publishErr := s.volumes.PublishDirectWrites(publishContext)
+	return p.volumes.PublishDirectWrites(ctx)
+}
+
+func (s *clusterService) Scrub(ctx context.Context, _ *varvev1.ScrubRequest) (*varvev1.ScrubResponse, error) {
+	publishErr := s.publishDirectWrites(ctx)
 	result, err := s.repair.Load().ScrubCluster(ctx)
 	if err != nil {
 		return nil, err

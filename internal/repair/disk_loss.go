@@ -185,6 +185,11 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 		return nil
 	}
 	if len(record.Value) >= placement.OwnerCount {
+		if publish := s.config.PublishDirectWrites; publish != nil {
+			if err := publish(ctx); err != nil {
+				return fmt.Errorf("publish direct writes: %w", err)
+			}
+		}
 		previousDamage := s.damage.Load()
 		report, err := s.finishScrub(ctx, s.newClusterScrub(true))
 		if err != nil {

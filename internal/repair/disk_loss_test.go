@@ -126,6 +126,18 @@ func TestPoolIsNeverHealthyAfterTheLossOfAllCopies(t *testing.T) {
 	}
 }
 
+func TestWalkAfterThreeDiskLossesCoversUnpublishedDirectWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		volume, _ := f.createVolume()
+		require.NoError(t, f.setRoot(f.ctx, volume, block.Hash{}))
+		f.unpublished.Store(&volume)
+		f.wipeNodes(holders[:3]...)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+	})
+}
+
 func TestThreeDiskLossesThatLoseNoBlockEndHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)

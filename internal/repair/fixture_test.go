@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
@@ -35,6 +36,8 @@ type fixture struct {
 	// source is the pool of the cluster that all imports come from.
 	source     *pooltest.Memory
 	isLinkDown atomic.Bool
+	// unpublished is the volume record that publishDirectWrites restores the root of.
+	unpublished atomic.Pointer[catalog.Volume]
 }
 
 func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
@@ -46,6 +49,7 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
 			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.source }, ListAbsentAtSources: f.listAbsentAtSource,
+			PublishDirectWrites: f.publishDirectWrites,
 		})
 		f.services.Store(node.Name, service)
 		node.ObserveLosses(service.ReportLoss)
@@ -70,6 +74,21 @@ func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []
 		_, err := f.source.Get(ctx, hash)
 		return err == nil
 	}), nil
+}
+
+func (f *fixture) publishDirectWrites(ctx context.Context) (err error) {
+	if volume := f.unpublished.Load(); volume != nil {
+		err = f.setRoot(ctx, *volume, volume.Root)
+	}
+	return err
+}
+
+func (f *fixture) setRoot(ctx context.Context, volume catalog.Volume, root block.Hash) error {
+	_, err := f.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
+		current.Root = root
+		return nil
+	})
+	return err
 }
 
 func (f *fixture) getService(name id.Node) *Service {

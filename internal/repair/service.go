@@ -71,6 +71,9 @@ type Config struct {
 	OpenReader func(imports []id.Move) pool.Reader
 	// ListAbsentAtSources returns the hashes that no source of imports has. Only roots with imports need it and OpenReader.
 	ListAbsentAtSources func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error)
+	// PublishDirectWrites makes the roots name the blocks that only logs name. It is optional, and
+	// precedes the walk after three disk losses.
+	PublishDirectWrites func(context.Context) error
 	// IsSweeping reports whether this node has deleted garbage that other nodes
 	// still have. It is optional, and postpones periodic comparisons.
 	IsSweeping func() bool
