@@ -1,6 +1,6 @@
 # Review against NBD, CSI, etcd and the kernel
 
-The method was to read the code. Only the three faults were tested; the rest is reasoning.
+The method was to read the code. Only the four faults were tested; the rest is reasoning.
 
 ## Faults
 
@@ -9,6 +9,7 @@ The method was to read the code. Only the three faults were tested; the rest is 
 | A CSI takeover or delete could fence a healthy writer at once | A node that the cached membership view did not list counted as dead, with no delay and no ping. A view can lag behind a registration. | Absence is a refusal. A drain requires a node without attachments, and a destroyed node keeps its record. |
 | A new data, voter or configuration directory could vanish in a power loss | `MkdirAll` without a sync of the parent. The crash tests start from a directory that exists. | `fileio.CreateDirectory`, and a test that traces `fsync`. |
 | A salvaged catalog could allow `mkfs` over user data | A lagging voter's record has the formatting flag and an open segment, and that segment has the user's later writes. | A restore clears the flag. A format that was really interrupted then fails to mount, and the claim must be created again. |
+| Expanding a volume that already exceeded `limit_bytes` gave `OUT_OF_RANGE` | Both expansion calls used the range check of `CreateVolume`. | They succeed, as CSI asks. |
 
 Pinging an unlisted writer was rejected: the address comes from the same view, so the ping would always fail.
 

@@ -63,7 +63,12 @@ func (s *controllerService) ControllerExpandVolume(ctx context.Context, request 
 	if err != nil {
 		return nil, err
 	}
-	if volume, err = s.growVolume(ctx, volume, request.CapacityRange); err != nil {
+	capacity := request.CapacityRange
+	if capacity.RequiredBytes > 0 && uint64(capacity.RequiredBytes) <= volume.SizeBytes {
+		// The specification asks for success, even if the volume is larger than limit_bytes.
+		capacity = &spec.CapacityRange{RequiredBytes: capacity.RequiredBytes}
+	}
+	if volume, err = s.growVolume(ctx, volume, capacity); err != nil {
 		return nil, err
 	}
 	return &spec.ControllerExpandVolumeResponse{CapacityBytes: int64(volume.SizeBytes), NodeExpansionRequired: true}, nil

@@ -74,8 +74,8 @@ func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeEx
 	if err != nil {
 		return nil, err
 	}
-	if !isInRange(uint64(sizeBytes), request.CapacityRange) {
-		return nil, status.Errorf(codes.OutOfRange, "device %s has %d bytes, which is outside capacity_range {%v}",
+	if sizeBytes < request.CapacityRange.GetRequiredBytes() {
+		return nil, status.Errorf(codes.OutOfRange, "device %s has %d bytes, which is below capacity_range {%v}",
 			mounted.devicePath, sizeBytes, request.CapacityRange)
 	}
 	if mounted.filesystem != rawBlock {

@@ -24,6 +24,7 @@ func TestFeatures(t *testing.T) {
 		t.Run(filesystem+"/NewPodAfterForcedRestore", func(t *testing.T) { checkNewPodAfterForcedRestore(t, cluster, first, filesystem) })
 		t.Run(filesystem+"/UnevenSizes", func(t *testing.T) { checkUnevenSizes(t, first, filesystem) })
 	}
+	t.Run("ExpansionOfLargerVolume", func(t *testing.T) { checkExpansionOfLargerVolume(t, first) })
 	t.Run("ReadOnly", func(t *testing.T) { checkReadOnly(t, first) })
 	t.Run("MountCopiedToOtherNamespace", func(t *testing.T) { checkMountCopiedToOtherNamespace(t, first, second) })
 	t.Run("Parameters", func(t *testing.T) { checkParameters(t, cluster, first) })
@@ -48,6 +49,17 @@ func checkRescheduleAndExpansion(t *testing.T, first, second *driverProcess, fil
 	requireCode(t, codes.FailedPrecondition, err)
 	mount.unmountVolume()
 	second.requireVolumeData(t, volume, data)
+}
+
+func checkExpansionOfLargerVolume(t *testing.T, driver *driverProcess) {
+	mount := driver.mountVolume(t, driver.provisionVolume(t, newCreateRequest(t.Name(), rawBlock)))
+	capacity := &spec.CapacityRange{RequiredBytes: volumeSize / 2, LimitBytes: volumeSize / 2}
+	response, err := driver.ControllerExpandVolume(t.Context(), &spec.ControllerExpandVolumeRequest{VolumeId: mount.id, CapacityRange: capacity})
+	require.NoError(t, err)
+	require.EqualValues(t, volumeSize, response.CapacityBytes)
+	_, err = driver.NodeExpandVolume(t.Context(), &spec.NodeExpandVolumeRequest{VolumeId: mount.id, VolumePath: mount.targetPath, CapacityRange: capacity})
+	require.NoError(t, err)
+	mount.unmountVolume()
 }
 
 func checkSnapshotAndClone(t *testing.T, driver *driverProcess, filesystem string) {
