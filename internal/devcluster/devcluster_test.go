@@ -41,6 +41,7 @@ func TestMain(m *testing.M) {
 func prepareEnvironment(t *testing.T, options Options) (*Environment, Launcher) {
 	environment, err := Prepare(t.TempDir(), options)
 	require.NoError(t, err)
+	environment.manifest.IsPaired = true // The fake nodes serve no API. The move tests cover pairing.
 	t.Cleanup(func() { require.NoError(t, environment.KillAll(context.Background())) })
 	executable, err := os.Executable()
 	require.NoError(t, err)

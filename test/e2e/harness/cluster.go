@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 const logExcerptSize = 6000
@@ -59,7 +61,7 @@ type Status struct {
 func StartCluster(t testing.TB, upArguments ...string) *Cluster {
 	t.Helper()
 	binary := GetBinary(t)
-	directory, err := os.MkdirTemp("", "varve-test-")
+	directory, err := os.MkdirTemp(testenv.GetClusterParentDirectory(), "varve-test-")
 	require.NoError(t, err)
 	c := &Cluster{Directory: directory, ConfigPath: filepath.Join(directory, "config.yaml")}
 	c.Environment = []string{"VARVE_CONFIG=" + c.ConfigPath}

@@ -16,6 +16,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -74,7 +75,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 
 func (c *Cluster) createDirectories() {
 	var err error
-	c.directory, err = os.MkdirTemp("", "varve-faults-")
+	c.directory, err = os.MkdirTemp(testenv.GetClusterParentDirectory(), "varve-faults-")
 	require.NoError(c.t, err)
 	c.socketDirectory, err = os.MkdirTemp("/tmp", "varve-faults-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(c.t, err)
