@@ -24,6 +24,10 @@ wiped one. A flag per partition in memory would not survive a second restart. Co
 disks too, but each restart of a whole cluster would then need a walk of all roots. The catalog now keeps the set of nodes that lost
 copies since the last complete repair, and three of them start that walk. The set ignores whether they share a partition.
 
+An older disk image was not in that set. A number that changes only at each start misses an image from the same run, and one
+that changes with each put would put the catalog on the write path. An active node now raises a serial on its disks and then in
+the catalog, at up to ten catalog writes per second for the whole cluster. An image newer than the last serial is still missed.
+
 ## A running node without a store
 
 Ending the process would also end its volumes and its log replicas. The node now reports the failure in its membership record,

@@ -75,8 +75,10 @@ func (d *disk) lockDirectory() error {
 }
 
 // readLabel bypasses the page cache, so it also probes the disk.
-func (d *disk) readLabel() (fileHeader, error) {
-	file, err := d.fs.Open(d.getPath(labelName))
+func (d *disk) readLabel() (fileHeader, error) { return d.readHeaderFile(labelName) }
+
+func (d *disk) readHeaderFile(name string) (fileHeader, error) {
+	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
 		return fileHeader{}, err
 	}

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,14 +27,16 @@ const (
 // delisted while unreachable since the pool was last repaired. Three of them may have
 // had all copies of a block, which no comparison can show.
 type diskLosses struct {
-	self    id.Node
-	catalog *catalog.Catalog
-	records *catalog.Collection[[]id.Node]
+	self         id.Node
+	catalog      *catalog.Catalog
+	records      *catalog.Collection[[]id.Node]
+	serials      *catalog.Collection[uint64]
+	isStoreEmpty bool
 	// hasLocalLoss and hasNewRecord wake recordLocalLosses and resolveDiskLosses.
 	hasLocalLoss, hasNewRecord chan struct{}
 	isLoaded                   atomic.Bool
-	// isEmptyStart is set until the catalog has shown whether an empty store is new or was lost.
-	isEmptyStart    atomic.Bool
+	// isStartChecked is false until the catalog has shown whether the store is current, and any loss is recorded.
+	isStartChecked  atomic.Bool
 	unrecordedCount atomic.Int64
 
 	mutex  sync.Mutex
@@ -41,12 +44,11 @@ type diskLosses struct {
 }
 
 func newDiskLosses(self id.Node, metadata *catalog.Catalog, isStoreEmpty bool) *diskLosses {
-	d := &diskLosses{
+	return &diskLosses{
 		self: self, catalog: metadata, records: catalog.NewCollection[[]id.Node](metadata, "disk-losses"),
+		serials: catalog.NewCollection[uint64](metadata, "block-store-serials"), isStoreEmpty: isStoreEmpty,
 		hasLocalLoss: make(chan struct{}, 1), hasNewRecord: make(chan struct{}, 1),
 	}
-	d.isEmptyStart.Store(isStoreEmpty)
-	return d
 }
 
 func (d *diskLosses) getRecord() catalog.Record[[]id.Node] {
@@ -66,7 +68,7 @@ func (d *diskLosses) storeIfNewer(record catalog.Record[[]id.Node]) {
 
 // listNodes reads the three stages of a local loss in their order, so it misses none.
 func (d *diskLosses) listNodes() (names []id.Node) {
-	if d.isEmptyStart.Load() || d.unrecordedCount.Load() > 0 {
+	if !d.isStartChecked.Load() || d.unrecordedCount.Load() > 0 {
 		names = append(names, d.self)
 	}
 	return append(names, d.getRecord().Value...)
@@ -85,9 +87,6 @@ func (d *diskLosses) addLocalLoss() {
 }
 
 func (d *diskLosses) recordLocalLosses(ctx context.Context) error {
-	if err := d.recordStart(ctx); err != nil {
-		return err
-	}
 	for {
 		select {
 		case <-d.hasLocalLoss:
@@ -102,21 +101,20 @@ func (d *diskLosses) recordLocalLosses(ctx context.Context) error {
 	}
 }
 
-// recordStart counts an empty store as lost if a node of this name has run before.
-func (d *diskLosses) recordStart(ctx context.Context) error {
-	hasRunBefore := false
-	_, err := catalog.NewCollection[bool](d.catalog, "block-stores").Update(ctx, string(d.self), func(hasRun *bool, _ bool) error {
-		hasRunBefore, *hasRun = *hasRun, true
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("record the start of the block store: %w", err)
+// recordStart counts a store as lost if a node of this name has run before, and the store is
+// empty or storeSerial is outdated. It returns the highest serial so far.
+func (d *diskLosses) recordStart(ctx context.Context, storeSerial uint64) (uint64, error) {
+	recorded, err := d.serials.Get(ctx, string(d.self))
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return 0, fmt.Errorf("read the serial of the block store: %w", err)
 	}
-	if hasRunBefore && d.isEmptyStart.Load() {
-		d.addLocalLoss()
+	if storeSerial < recorded.Value || recorded.Value > 0 && d.isStoreEmpty {
+		if err := d.recordNodes(ctx, d.self); err != nil {
+			return 0, err
+		}
 	}
-	d.isEmptyStart.Store(false)
-	return nil
+	d.isStartChecked.Store(true)
+	return max(storeSerial, recorded.Value), nil
 }
 
 // recordUnreachableNodes skips the nodes that are recorded, because all their co-owners report them repeatedly.

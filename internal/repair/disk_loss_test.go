@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -134,6 +135,24 @@ func TestWalkAfterThreeDiskLossesCoversUnpublishedDirectWrites(t *testing.T) {
 		f.unpublished.Store(&volume)
 		f.wipeNodes(holders[:3]...)
 		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+	})
+}
+
+func TestOlderDiskImageCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		time.Sleep(minSerialInterval)
+		image := f.GetNode(holders[0]).Disk.CrashClone(vfs.CrashCloneCfg{})
+		f.createVolume()
+		time.Sleep(2 * minSerialInterval)
+		f.CrashNode(holders[0])
+		f.wipeNodes(holders[1:3]...)
+		f.StartNode(holders[0], image)
+		for range 100 {
+			require.False(t, f.getStatus().Healthy)
+			time.Sleep(100 * time.Millisecond)
+		}
 		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
 	})
 }
