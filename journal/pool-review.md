@@ -31,7 +31,8 @@ the catalog, at up to ten catalog writes per second for the whole cluster. An im
 ## A running node without a store
 
 Ending the process would also end its volumes and its log replicas. The node now reports the failure in its membership record,
-and only placement, repair and the pool client treat it as down.
+and only placement, repair and the pool client treat it as down. The same holds when no disk accepts writes. One failed put does
+not prove that, and a node that is down receives no put that could show a recovery, so the store writes a probe file.
 
 ## Lost or remote
 

@@ -216,6 +216,7 @@ func (e *engine) recordWriteFailure(d *disk, err error) error {
 		e.config.Logger.Error("write to disk failed", "directory", d.directory, "error", err)
 	}
 	d.recordWriteResult(err)
+	notify.Send(e.hasWriteFailure)
 	if probeError := e.probeDisk(d); probeError != nil {
 		return probeError
 	}

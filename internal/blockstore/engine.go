@@ -24,6 +24,8 @@ import (
 type engine struct {
 	config  Config
 	metrics *metrics
+	// hasWriteFailure wakes Store.probeWrites.
+	hasWriteFailure chan struct{}
 	// disks are the readable disks.
 	disks     []*disk
 	index     *hashindex.Index
@@ -74,6 +76,7 @@ func newEngine(s *Store) *engine {
 	e := &engine{
 		config:           s.config,
 		metrics:          s.metrics,
+		hasWriteFailure:  s.hasWriteFailure,
 		disks:            s.disks,
 		truncatedSizes:   map[packID]uint32{},
 		replaced:         make(chan struct{}),

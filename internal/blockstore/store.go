@@ -48,11 +48,15 @@ type Store struct {
 	stopped    chan struct{}
 	closeError error // written before stopped is closed
 
+	hasWriteFailure chan struct{}
+	probes          sync.WaitGroup
+
 	mutex   sync.RWMutex
 	engine  *engine // nil while failure is set
 	failure error
-	// engineChanged is closed and replaced by setEngine.
-	engineChanged chan struct{}
+	// isUnwritable is set while no disk accepts writes. Reads continue.
+	isUnwritable        bool
+	availabilityChanged chan struct{}
 }
 
 // Open opens or creates a store. It succeeds if at least one disk is usable.
@@ -73,7 +77,8 @@ func Open(config Config) (*Store, error) {
 	if config.OnLoss == nil {
 		config.OnLoss = func(Loss) {}
 	}
-	s := &Store{config: config, stopped: make(chan struct{}), engineChanged: make(chan struct{}), failure: ErrUnavailable}
+	s := &Store{config: config, stopped: make(chan struct{}), availabilityChanged: make(chan struct{}), failure: ErrUnavailable}
+	s.hasWriteFailure = make(chan struct{}, 1)
 	for _, directory := range config.Directories {
 		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory})
 	}
@@ -84,6 +89,7 @@ func Open(config Config) (*Store, error) {
 		s.stop(ErrClosed)
 		return nil, errors.Join(fmt.Errorf("open block store: %w", err), s.unlockDisks())
 	}
+	s.probes.Go(s.probeWrites)
 	go s.superviseEngine(opened)
 	return s, nil
 }
@@ -132,15 +138,20 @@ func (s *Store) setEngine(e *engine, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.engine, s.failure = e, failure
-	close(s.engineChanged)
-	s.engineChanged = make(chan struct{})
+	s.signalAvailabilityChange()
 }
 
-// GetAvailability reports whether the store accepts calls. changed is closed when that may have changed.
+// signalAvailabilityChange requires s.mutex.
+func (s *Store) signalAvailabilityChange() {
+	close(s.availabilityChanged)
+	s.availabilityChanged = make(chan struct{})
+}
+
+// GetAvailability reports whether the store accepts reads and writes. changed is closed when that may have changed.
 func (s *Store) GetAvailability() (isAvailable bool, changed <-chan struct{}) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.engine != nil, s.engineChanged
+	return s.engine != nil && !s.isUnwritable, s.availabilityChanged
 }
 
 func (s *Store) startEngine(discardIndex bool) (*engine, error) {
@@ -192,6 +203,7 @@ func (s *Store) superviseEngine(e *engine) {
 		}
 	}
 	s.setEngine(nil, ErrClosed)
+	s.probes.Wait()
 	s.closeError = errors.Join(s.closeError, s.unlockDisks())
 }
 

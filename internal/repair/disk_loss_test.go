@@ -186,21 +186,28 @@ func TestRestartsJoinsAndRepairedLossesNeedNoWalk(t *testing.T) {
 }
 
 func TestRunningNodeWithFailedStoreIsReplacedAndMayReturn(t *testing.T) {
+	checkReplacementAndReturn(t, func(errorfs.Op) bool { return true })
+}
+
+func TestNodeWithReadOnlyDiskIsReplacedAndMayReturn(t *testing.T) {
+	checkReplacementAndReturn(t, func(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsWrite })
+}
+
+func checkReplacementAndReturn(t *testing.T, isAffected func(errorfs.Op) bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFailing atomic.Bool
 		f := newFixture(t, pooltest.ClusterOptions{DownTimeout: time.Second, ConfigureStore: func(name id.Node, config *blockstore.Config) {
-			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(errorfs.Op) error {
-				if name == "n4" && isFailing.Load() {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if name == "n4" && isFailing.Load() && isAffected(op) {
 					return syscall.EIO
 				}
 				return nil
 			}))
 		}})
 		blocks, store := f.putBlocks(1, 100), f.GetNode("n4").Store
-		_, changed := store.GetAvailability()
 		isFailing.Store(true)
 		require.Error(t, store.Put(f.ctx, pooltest.GenerateBlocks(2, 1), 0, blockstore.PutOptions{}))
-		<-changed
+		time.Sleep(time.Second)
 		isAvailable, _ := store.GetAvailability()
 		require.False(t, isAvailable)
 		f.Members.UpdateNode("n4", func(node *membership.Node) { node.StoreFailedSince = time.Now() })
@@ -209,7 +216,12 @@ func TestRunningNodeWithFailedStoreIsReplacedAndMayReturn(t *testing.T) {
 		require.True(t, f.getStatus().Healthy)
 		f.requireOnlyOnOwners(blocks, 0)
 
+		_, changed := store.GetAvailability()
 		isFailing.Store(false)
+		<-changed
+		time.Sleep(2 * time.Second)
+		isAvailable, _ = store.GetAvailability()
+		require.True(t, isAvailable)
 		f.Members.UpdateNode("n4", func(node *membership.Node) { node.StoreFailedSince = time.Time{} })
 		f.waitUntilConverged()
 		f.requireOnlyOnOwners(blocks, 0)
