@@ -142,6 +142,7 @@ func TestWalkAfterThreeDiskLossesCoversUnpublishedDirectWrites(t *testing.T) {
 func TestOlderDiskImageCountsAsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
+		f.putBlocks(2, 1) // An empty image would count as lost anyway.
 		time.Sleep(minSerialInterval)
 		image := f.GetNode(holders[0]).Disk.CrashClone(vfs.CrashCloneCfg{})
 		f.createVolume()

@@ -174,7 +174,7 @@ func TestHoldAdvancesWhileDirectPutsTimeOut(t *testing.T) {
 	options := newDirectOptions()
 	options.Limits.DirectPutTimeout = smallLimits.DirectPutTimeout
 	f := newFixture(t, options)
-	writer := f.createDisk("data")
+	writer := f.createStableDisk("data")
 	writer.writeDirectly(0, 1)
 	f.collectGarbage()
 
@@ -203,7 +203,7 @@ func TestUnacknowledgedDirectWritesCountAgainstTheBudget(t *testing.T) {
 	options := newDirectOptions()
 	options.Limits.VolumeBytes = 4 * volumeBytes
 	f := newFixture(t, options)
-	writer := f.createDisk("data")
+	writer := f.createStableDisk("data")
 	writer.writeDirectly(0, 1)
 	f.IsolateNode(0) // The log stalls, and the pool does not.
 	var storedCount atomic.Int64
