@@ -48,8 +48,8 @@ func (s *blockService) readBlockOnNode(ctx context.Context, hash block.Hash, nod
 		return s.readBlock(ctx, hash)
 	}
 	member, exists := s.Members.GetSnapshot().GetNode(node)
-	if !exists {
-		return nil, NewUnknownNodeError(node)
+	if !exists { // NotFound would tell the caller that the pool has no such block.
+		return nil, NewUnknownNodeError(codes.FailedPrecondition, node)
 	}
 	content, err := transport.CallTyped[block.Hash, []byte](ctx, s.Endpoint, node, getBlockMethod, hash)
 	if errors.Is(err, transport.ErrUnreachable) && !member.Up {

@@ -59,6 +59,6 @@ func convertError(ctx context.Context, err error) error {
 }
 
 // NewUnknownNodeError returns the status for a request that names no member of the cluster.
-func NewUnknownNodeError(name id.Node) error {
-	return status.Errorf(codes.NotFound, "the cluster has no node %q; `varve cluster status` lists the nodes", name)
+func NewUnknownNodeError(code codes.Code, name id.Node) error {
+	return status.Errorf(code, "the cluster has no node %q; `varve cluster status` lists the nodes", name)
 }

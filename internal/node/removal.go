@@ -26,7 +26,7 @@ func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.Remove
 	}
 	err := remove(ctx, id.Node(request.Node))
 	if errors.Is(err, catalog.ErrNotFound) {
-		return nil, api.NewUnknownNodeError(id.Node(request.Node))
+		return nil, api.NewUnknownNodeError(codes.NotFound, id.Node(request.Node))
 	}
 	return &emptypb.Empty{}, err
 }

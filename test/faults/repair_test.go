@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
@@ -17,9 +18,12 @@ const copiedBytesMetric = "varve_repair_copied_bytes_total"
 func TestInterruptedRepairResumes(t *testing.T) {
 	t.Parallel()
 	cluster := testbed.StartCluster(t, testbed.Options{})
-	volume := fillVolume(t, cluster, "database", selectSize(128<<20, 1<<30))
+	sizeBytes := selectSize(128<<20, 1<<30)
+	volume := fillVolume(t, cluster, "database", sizeBytes)
 	node := cluster.Nodes[0]
-	heldBytes := node.FindStatus(cluster.WaitUntilHealthy()).PhysicalBytes
+	// The node's files can also contain copies that it took for slow or down nodes. The repair restores only its own share.
+	shareBytes := uint64(sizeBytes / len(cluster.Nodes) * placement.OwnerCount)
+	heldBytes := min(shareBytes, node.FindStatus(cluster.WaitUntilHealthy()).PhysicalBytes)
 	cluster.KillNodes(node)
 	cluster.EraseData(node)
 
