@@ -48,3 +48,38 @@ history the database stopped growing at 276 MiB, after about 70 s of a 108 s run
 Each node renews one etcd lease, which touches no disk and no log. A heartbeat key would cost 1,333 commits a second at
 1,000 nodes. A new leader extends all leases, so a catalog outage marks nobody as down. In `BenchmarkThousandLeases`,
 1,000 clients renewed for 24 s: no lease expired, and the leader used 0.52 cores. That run had no watches.
+
+## Slow disks
+
+When about 200 node processes shared one disk, catalogs had no leader or no commits for minutes. To reproduce that, a running
+five-node cluster on tmpfs got `strace -f -e inject=fdatasync,fsync:delay_exit=...` on every node. A restarted node had no delay.
+The machine was shared (load average up to 380), and each cell has one or two runs, so only the thresholds are meaningful.
+
+| Sync delay | Create (20 s timeout) | Attach (40 s) | Create after the leader is killed (25 s) |
+| --- | --- | --- | --- |
+| 1 ms | 0.1 s | 0.2 s | 0.7 s |
+| 200 ms | 1.9 s | 2.1 s | not run |
+| 400 ms | 7.3 s, 9.1 s | 2.3 s, 3.1 s | 11.1 s |
+| 700 ms | timeout, timeout | timeout, timeout | timeout; the term rose by 3 |
+| 1.2 s | 12.5 s, timeout | timeout, 13.8 s | timeout; no new term was committed |
+| 2.5 s | timeout | timeout | not run |
+
+The causes below come from the logs and the source. None is fixed.
+
+1. **Elections.** A follower syncs its vote before it replies, and a candidate discards votes after 0.5 to 1 s, so a sync above
+   1 s allows no election. etcd fixes that timeout at start, so a backoff must restart the member on its own log.
+2. **Database commits.** etcd commits bbolt every 100 ms, and blocks reads for both syncs. Probes then time out, and clients
+   fail over, which cancels their calls.
+3. **Rejoining.** The barrier has 1 s, and the first byte of the copy has 3 s, but the leader syncs at least three times first.
+4. **Liveness.** A new lease is not renewed until its record is committed, so a transaction above 3 s repeats without end.
+5. **API failover.** One ping that reports "not ready" moves a call, and all nodes report that intermittently.
+
+The supervisor was a wrong guess: it never restarts a member for being slow. Two changes were tried:
+
+| Change | Result |
+| --- | --- |
+| Backoff for 3 and 5, and renewal during the transaction for 4 | At 700 ms, 2 of 2 creates, 1 of 2 attaches and 0 of 2 leader failovers finished. At 1.2 s, a follower got its copy within 40 s in 1 of 2 runs, against 0 of 2. |
+| The same, and `BackendBatchInterval` of 5 s for 2 | At 700 ms, 2 of 2 creates (8 s), 2 of 2 attaches (7 s, 13 s) and 1 of 2 leader failovers finished. At 1.2 s, none did in one run. |
+
+Neither was adopted. The first had no clean run of the voter and node tests. The second also lets the member list that a cold
+start reads from the database be older, which needs a safety review. Neither removes the election limit.
