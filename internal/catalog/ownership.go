@@ -13,6 +13,8 @@ import (
 const (
 	// PeerCollection holds the paired clusters.
 	PeerCollection = "peer"
+	// ExpectedPeerCollection holds the names of the clusters that a restore must ask, whether or not the backup has them.
+	ExpectedPeerCollection = "restore-peer"
 	// UnconfirmedMove is the Volume.Leaving of a restored volume that may have moved to a peer after the backup.
 	UnconfirmedMove id.Move = math.MaxUint64
 	// unconfirmedKey exists while any volume may have UnconfirmedMove.

@@ -3,12 +3,30 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
+
+// AddExpectedPeers returns the content of a backup file whose volumes stay unattachable
+// after a restore until each of peerNames has listed its imports or is unpaired.
+func AddExpectedPeers(content []byte, peerNames []string) ([]byte, error) {
+	backup, err := DecodeBackup(content)
+	if err != nil {
+		return nil, fmt.Errorf("the file is not a valid catalog backup: %w", err)
+	}
+	for _, name := range slices.Sorted(slices.Values(peerNames)) {
+		added, err := newEntry(ExpectedPeerCollection+"/"+name, name)
+		if err := cmp.Or(id.ValidateName(name), err); err != nil {
+			return nil, err
+		}
+		backup.Entries = append(slices.DeleteFunc(backup.Entries, func(entry Entry) bool { return entry.Key == added.Key }), added)
+	}
+	return EncodeBackup(backup)
+}
 
 // ListRestoredEntries returns the content of a catalog restored from the backup, sorted
 // by key. The result depends only on the backup and on now.
@@ -24,7 +42,9 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 		entry, err := newEntry(key, value)
 		entries, errs = append(entries, entry), append(errs, err)
 	}
-	isPaired := slices.ContainsFunc(b.Entries, func(entry Entry) bool { return strings.HasPrefix(entry.Key, PeerCollection+"/") })
+	isPaired := slices.ContainsFunc(b.Entries, func(entry Entry) bool {
+		return strings.HasPrefix(entry.Key, PeerCollection+"/") || strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/")
+	})
 	if isPaired {
 		addRecord(unconfirmedKey, now)
 	}

@@ -106,18 +106,29 @@ func newClusterSalvageCommand(app *application) *cobra.Command {
 
 func newClusterRestoreCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore FILE --data-dir DIR",
+		Use:   "restore FILE --data-dir DIR (--peers NAMES | --no-peers)",
 		Short: "Replace a lost catalog with a backup, offline",
 		Long: `Replace a lost catalog with a backup. Stop all nodes, run this on every voter, and start
-them again. Every change after the backup is lost. To roll back a volume, use "varve volume restore".`,
-		Example: "  varve cluster restore catalog.backup --data-dir /var/lib/varve",
+them again. Every change after the backup is lost. To roll back a volume, use "varve volume restore".
+
+A backup does not record later pairings, so --peers must name every cluster to which a volume
+may have moved since. No volume attaches until each has answered or is unpaired.`,
+		Example: "  varve cluster restore catalog.backup --data-dir /var/lib/varve --peers west",
 		Args:    cobra.ExactArgs(1),
 	}
 	dataDirectory := addStoppedVoterFlag(command)
+	peerNames := command.Flags().StringSlice("peers", nil, "`NAMES` of all clusters paired since the backup")
+	hasNoPeers := command.Flags().Bool("no-peers", false, "confirm that no cluster was paired since the backup")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if *hasNoPeers == (len(*peerNames) > 0) {
+			return newUsageError("pass either --peers with all clusters paired since the backup, or --no-peers; a volume that moved to an omitted cluster would have two owners")
+		}
 		content, err := readBackupFile(arguments[0])
 		if err != nil {
 			return err
+		}
+		if content, err = catalog.AddExpectedPeers(content, *peerNames); err != nil {
+			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
 		return node.UseCatalogDirectory(*dataDirectory, func(directory string) error {
 			backup, err := voter.StageRestore(directory, content, clock.System{}.ReadWall())

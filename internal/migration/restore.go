@@ -41,6 +41,9 @@ func (s *Service) confirmOwnership(ctx context.Context) error {
 
 func (s *Service) applyImportsOfPeers(ctx context.Context) error {
 	peers, err := s.Registry.ListPeers(ctx)
+	if err == nil {
+		err = s.Registry.CheckExpectedPeers(ctx, peers)
+	}
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ func restoreLostCatalog(t *testing.T, cluster *harness.Cluster, backupPath strin
 	t.Helper()
 	for _, node := range cluster.ListNodes(t) {
 		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "catalog")))
-		cluster.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory)
+		cluster.Run(t, "cluster", "restore", "--no-peers", backupPath, "--data-dir", node.DataDirectory)
 	}
 	cluster.StartAllNodes(t)
 }
@@ -35,9 +35,9 @@ func TestCatalogBackupSurvivesGarbageCollection(t *testing.T) {
 	cluster.CreateVolume(t, "later", size)
 	cluster.Run(t, "cluster", "gc")
 	dataDirectory := cluster.ListNodes(t)[0].DataDirectory
-	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", backupPath, "--data-dir", dataDirectory), "in use")
+	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", "--no-peers", backupPath, "--data-dir", dataDirectory), "in use")
 	cluster.StopAllNodes(t)
-	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", cluster.ConfigPath, "--data-dir", dataDirectory), "not a valid catalog backup")
+	require.Contains(t, cluster.RequireFailure(t, 1, "cluster", "restore", "--no-peers", cluster.ConfigPath, "--data-dir", dataDirectory), "not a valid catalog backup")
 
 	restoreLostCatalog(t, cluster, backupPath)
 	cluster.RequireFailure(t, 1, "volume", "show", "later")

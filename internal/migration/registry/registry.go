@@ -32,10 +32,11 @@ var (
 
 // Registry is safe for concurrent use.
 type Registry struct {
-	catalog      *catalog.Catalog
-	peers        *catalog.Collection[Peer]
-	open, closed *catalog.Collection[Move]
-	progress     *catalog.Collection[Progress]
+	catalog       *catalog.Catalog
+	peers         *catalog.Collection[Peer]
+	expectedPeers *catalog.Collection[string]
+	open, closed  *catalog.Collection[Move]
+	progress      *catalog.Collection[Progress]
 
 	mutex       sync.RWMutex
 	cachedPeers map[string]catalog.Record[Peer]
@@ -46,12 +47,13 @@ type Registry struct {
 // New returns the registry in a catalog.
 func New(metadata *catalog.Catalog) *Registry {
 	return &Registry{
-		catalog:  metadata,
-		peers:    catalog.NewCollection[Peer](metadata, "peer"),
-		open:     catalog.NewCollection[Move](metadata, "move"),
-		closed:   catalog.NewCollection[Move](metadata, "move-outcome"),
-		progress: catalog.NewCollection[Progress](metadata, "move-progress"),
-		changed:  make(chan struct{}),
+		catalog:       metadata,
+		peers:         catalog.NewCollection[Peer](metadata, "peer"),
+		expectedPeers: catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
+		open:          catalog.NewCollection[Move](metadata, "move"),
+		closed:        catalog.NewCollection[Move](metadata, "move-outcome"),
+		progress:      catalog.NewCollection[Progress](metadata, "move-progress"),
+		changed:       make(chan struct{}),
 	}
 }
 
@@ -238,7 +240,21 @@ func (r *Registry) UpdatePeer(ctx context.Context, name string, mutate func(*Pee
 	return record.Value, err
 }
 
-// RemovePeer deletes a peer, if it exists.
+// CheckExpectedPeers returns ErrNotPaired if a cluster that a catalog restore named is not among peers.
+func (r *Registry) CheckExpectedPeers(ctx context.Context, peers []Peer) error {
+	records, err := r.expectedPeers.List(ctx, "")
+	for _, record := range records {
+		if !slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == record.Value }) {
+			return fmt.Errorf("%w: the backup has no peer %q; run `varve cluster pair`", ErrNotPaired, record.Value)
+		}
+	}
+	return err
+}
+
+// RemovePeer deletes a peer, if it exists, and ends the wait of a catalog restore for it.
 func (r *Registry) RemovePeer(ctx context.Context, name string) error {
+	if err := r.expectedPeers.Delete(ctx, name); err != nil {
+		return err
+	}
 	return r.peers.Delete(ctx, name)
 }

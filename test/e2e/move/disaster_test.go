@@ -35,7 +35,7 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		var sourceNodes []string
 		for _, node := range f.a.StopAllNodes(t) {
 			if node.Cluster == "a" {
-				f.a.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory)
+				f.a.Run(t, "cluster", "restore", "--no-peers", backupPath, "--data-dir", node.DataDirectory)
 				sourceNodes = append(sourceNodes, node.Name)
 			}
 		}
@@ -59,6 +59,32 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		releaseHydration()
 		waitUntilNoMoveIsOpen(t, f.a, f.b)
 		f.b.AttachVolume(t, "hydrating").RequireContent(t, 0, content)
+	})
+
+	t.Run("a restore waits for a cluster that was paired after the backup", func(t *testing.T) {
+		backupPath := filepath.Join(t.TempDir(), "backup")
+		pairArguments := []string{"cluster", "pair", "--peer-config", f.b.ConfigPath, "--peer", "b"}
+		f.a.CreateVolume(t, "moved", mebibyte)
+		f.a.CreateVolume(t, "local", mebibyte)
+		f.a.Run(t, "cluster", "unpair", "b")
+		f.a.Run(t, "cluster", "backup", "--out", backupPath)
+		f.a.Run(t, pairArguments...)
+		f.a.Run(t, "volume", "move", "moved", "--to", "b", "--wait")
+
+		for _, node := range f.a.StopAllNodes(t) {
+			if node.Cluster == "a" {
+				require.Contains(t, f.a.RequireFailure(t, 2, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory), "--peers")
+				f.a.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--peers", "b,destroyed")
+			}
+		}
+		f.a.StartAllNodes(t)
+		f.a.Run(t, "cluster", "unpair", "destroyed")
+		require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "moved"), "every paired cluster")
+
+		f.a.Run(t, pairArguments...)
+		harness.WaitUntil(t, "the peer has answered", func() bool { return f.a.Execute(t, "volume", "attach", "local").ExitStatus == 0 })
+		require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "moved"), "not found")
+		waitUntilNoMoveIsOpen(t, f.a, f.b)
 	})
 
 	t.Run("a destroyed peer leaves the state at the cut-over", func(t *testing.T) {
