@@ -58,6 +58,7 @@ every interleaving of three steps with two cycles.
   has installed the new table.
 - An index merge drops a tombstone that a concurrent flush needs. Flushes add only newer runs.
 
-## Left as it is
+## Refused moves
 
-- A paired cluster can create any number of refused moves, whose records are kept.
+A paired cluster could create any number of refused moves. Deleting their records would let a delayed prepare and import
+succeed after the source has taken the volume back, so their number per pairing is limited instead.

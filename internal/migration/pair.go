@@ -27,6 +27,9 @@ func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 	if err := s.validatePeer(peer); err != nil {
 		return registry.Peer{}, fmt.Errorf("%w: %w", volume.ErrInvalidArgument, err)
 	}
+	if err := s.Registry.ResetRefusalCounts(ctx, peer.Name); err != nil {
+		return registry.Peer{}, err
+	}
 	openErr := s.checkNoOpenMove(ctx, peer.Name)
 	return s.Registry.UpdatePeer(ctx, peer.Name, func(stored *registry.Peer) error {
 		// Another cluster of the same name does not know the outcomes, and would refuse a move that was imported.

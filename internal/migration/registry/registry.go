@@ -161,7 +161,11 @@ func (r *Registry) ChangeMove(moveID id.Move, mutate func(*Move) error) catalog.
 		if record.Value.State.IsFinal() {
 			return ErrUnchanged
 		}
-		if move.ID = moveID; !move.State.NeedsSource() {
+		move.ID = moveID
+		if err := r.enforceRefusalLimit(tx, record.Value.State, move); err != nil {
+			return err
+		}
+		if !move.State.NeedsSource() {
 			for _, pinID := range move.Pins {
 				err = errors.Join(err, catalog.DeletePin(pinID)(tx))
 			}
