@@ -97,6 +97,13 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	if err := volume.CheckMovable(record); err != nil {
 		return candidate{}, err
 	}
+	// The space estimate reads the root, so it would miss the writes that are only in the log.
+	if err := s.Volumes.PublishForMove(ctx, record); err != nil {
+		return candidate{}, err
+	}
+	if record, err = s.Catalog.GetVolume(ctx, record.ID); err != nil {
+		return candidate{}, err
+	}
 	index, err := s.openIndex(ctx, record.Root, record.Imports)
 	if errors.Is(err, pool.ErrNotFound) {
 		if current, _ := s.Catalog.GetVolume(ctx, record.ID); current.Root != record.Root {
@@ -160,9 +167,6 @@ func (s *Service) startWarming(ctx context.Context, c candidate, warmTime time.D
 
 // createMove pins the volume's root and its heat map, and stores the move.
 func (s *Service) createMove(ctx context.Context, c candidate) error {
-	if err := s.Volumes.PublishForMove(ctx, c.volume); err != nil {
-		return err
-	}
 	move := c.move
 	move.State, move.StartedAt, move.Pins = registry.Warming, s.readTime(), []id.Pin{id.NewRandom[id.Pin](), id.NewRandom[id.Pin]()}
 	move.ExpiresAt = move.StartedAt.Add(abandonTimeout)
