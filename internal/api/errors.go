@@ -31,7 +31,7 @@ var errorCodes = []struct {
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,
-		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable,
+		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},

@@ -96,3 +96,22 @@ func TestRestoreEndsAFormatThatTheLostCatalogMayHaveFinished(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, volume.Formatting)
 }
+
+func TestRestoredCatalogStartsNoCycleBeforeItsPeersAnswer(t *testing.T) {
+	ctx := t.Context()
+	backup, err := catalogtest.New(t).CreateBackup(ctx, 1)
+	require.NoError(t, err)
+	content, err := catalog.EncodeBackup(backup)
+	require.NoError(t, err)
+	content, err = catalog.AddExpectedPeers(content, []string{"west"})
+	require.NoError(t, err)
+	backup, err = catalog.DecodeBackup(content)
+	require.NoError(t, err)
+	restored := restoreBackup(t, backup, time.Now())
+
+	_, err = restored.RaiseGeneration(ctx)
+	require.ErrorIs(t, err, catalog.ErrOwnershipUnconfirmed)
+	require.NoError(t, restored.ConfirmOwnership(ctx))
+	_, err = restored.RaiseGeneration(ctx)
+	require.NoError(t, err)
+}

@@ -21,6 +21,18 @@ const (
 	unconfirmedKey = "restore/unconfirmed"
 )
 
+// ErrOwnershipUnconfirmed refuses a GC cycle on a restored catalog, which lacks the pins
+// of the moves that started after its backup.
+var ErrOwnershipUnconfirmed = errors.New("the catalog was restored, and garbage collection waits until every peer has answered or is unpaired")
+
+func requireConfirmedOwnership(tx *Transaction) error {
+	entry, err := tx.readEntry(unconfirmedKey)
+	if entry.Revision != 0 {
+		return ErrOwnershipUnconfirmed
+	}
+	return err
+}
+
 // IsOwnershipUnconfirmed reports whether the catalog was restored and needs ConfirmOwnership.
 func (c *Catalog) IsOwnershipUnconfirmed(ctx context.Context) (bool, error) {
 	entry, err := c.getEntry(ctx, unconfirmedKey)
