@@ -174,19 +174,20 @@ func (a *Agent) newNameInUseError(address string) error {
 	return fmt.Errorf("%s: %w at %s; stop that process or choose another name", a.config.Self.Name, ErrNameInUse, address)
 }
 
+// saveChanges saves once more after ctx ends, so that a restart without a quorum knows the newest nodes.
 func (a *Agent) saveChanges(ctx context.Context) error {
 	for {
-		changed := a.Changed()
+		changed, stopErr := a.Changed(), ctx.Err()
 		if err := a.saveCache(); err != nil {
 			a.config.Logger.Warn("cannot save the membership cache", "error", err)
 		}
-		if err := retry.Sleep(ctx, minSaveInterval); err != nil {
-			return err
+		if stopErr != nil {
+			return stopErr
 		}
+		_ = retry.Sleep(ctx, minSaveInterval) // The next iteration returns the error of ctx.
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
 }

@@ -160,7 +160,11 @@ func TestRemoveNodeDrainsAVoterAndStopsIt(t *testing.T) {
 
 	require.NoError(t, removeNode("a-1"))
 	cluster.Nodes[1].WaitUntilStopped(t)
-	require.True(t, waitForStates(t, cluster, "up", "up", "up", "up", "up").Nodes[4].Voter)
+	waitForStates(t, cluster, "up", "up", "up", "up", "up")
+	// The catalog leader copies the voter flag to the node's record after the promotion.
+	cluster.WaitForStatus(t, func(current *varvev1.ClusterStatus) bool {
+		return len(current.GetNodes()) == 5 && current.Nodes[4].Voter
+	})
 	requireContent(t, dialExport(t, attachment.NbdUri), content)
 	require.ErrorContains(t, removeNode("a-2"), "would leave 4 running nodes")
 }
