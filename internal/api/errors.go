@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/voter"
 )
 
 // errorCodes maps errors to status codes. The first match counts.
@@ -30,7 +31,7 @@ var errorCodes = []struct {
 	{codes.Aborted, []error{volume.ErrPreconditionFailed, catalog.ErrSuperseded}},
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
 	{codes.FailedPrecondition, []error{
-		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter,
+		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},

@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/voter"
 )
 
 func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.RemoveNodeRequest) (*emptypb.Empty, error) {
@@ -36,7 +37,7 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 	members := s.members.GetSnapshot()
 	node, isListed := members.GetNode(name)
 	if name == s.self.Name || isListed && len(s.collectReports(ctx, []membership.Node{node})) > 0 {
-		return status.Errorf(codes.FailedPrecondition, "node %s is running; stop it first, or drain it by leaving out --destroyed", name)
+		return fmt.Errorf("node %s %w", name, voter.ErrRunning)
 	}
 	if err := s.voters.DeclareDestroyed(ctx, name, members); err != nil {
 		return err

@@ -168,3 +168,10 @@ func TestCorruptReplicasCountAsEmpty(t *testing.T) {
 		c.requireVolumes("committed")
 	}
 }
+
+func TestRunningVoterIsNotDeclaredDestroyed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, 0)
+	c.waitUntilUp(c.listIndexes()...)
+	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, "n-3", c.agent.GetSnapshot()), ErrRunning)
+}

@@ -57,6 +57,9 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	return status
 }
 
+// ErrRunning reports an attempt to declare a node destroyed that still answers.
+var ErrRunning = errors.New("is running; stop it first, or drain it by leaving out --destroyed")
+
 // DeclareDestroyed records on all reachable voters that the disk of a node is lost, so
 // that a cold start no longer waits for it. It needs no quorum. The leader, once there
 // is one, sets the node's state to Destroyed. The declaration does not apply to a later
@@ -69,6 +72,9 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 	}
 	var recipients []string
 	for _, m := range result.newest.Members {
+		if reply, hasAnswered := result.reports[m.Address]; hasAnswered && reply.Process.Node == name {
+			return fmt.Errorf("node %s %w", name, ErrRunning)
+		}
 		if m.Process.Node == name {
 			processes = append(processes, m.Process)
 		} else if _, hasAnswered := result.reports[m.Address]; hasAnswered {
