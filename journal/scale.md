@@ -32,6 +32,13 @@ The limit was not enough: p99 is 8 to 9 times higher at 400 nodes than at 10. Pu
 and the generator's own p99 delay grew from 1.6 to 12 ms, so the cores were contended. The run also included first connections to
 most peers. These causes were not separated.
 
+## A restore refused without a clock step
+
+The overloaded cluster recorded 48 s as ambiguous. A node reports a step when the midpoint of its estimate moves by 2 s.
+A probe's 500 ms timeout should keep that below 250 ms, but it did not cover a process that is descheduled after the reply.
+`TestProbeThatSpansAPauseIsDiscarded` shows an error bound of 2.5 s after a pause of 5 s. Such probes are now discarded.
+This is the only cause that reading the code found; the run's logs do not prove it, and the run was not repeated.
+
 ## Open problems
 
 1. **Overload feeds itself.** When 400 generators read back and deleted their volumes at once, and during the next two minutes, the machines logged

@@ -31,6 +31,11 @@ func (t *Tracker) probeVoter(ctx context.Context, voter id.Node) (estimate, erro
 	if err != nil {
 		return estimate{}, err
 	}
+	// ctx does not limit a pause of this process after the reply. The midpoint of
+	// such a sample is late by half the pause, which would count as a step of cluster time.
+	if roundTrip := receivedAt.Sub(sentAt); roundTrip > roundTimeout {
+		return estimate{}, fmt.Errorf("clock probe of %s took %s, limit %s", voter, roundTrip, roundTimeout)
+	}
 	if len(reply) != timestampSize {
 		return estimate{}, fmt.Errorf("clock reply from %s has %d bytes, expected %d", voter, len(reply), timestampSize)
 	}

@@ -133,3 +133,34 @@ func TestCongestionWidensBoundOnlyByDrift(t *testing.T) {
 		f.requireTracking(t, 0, time.Millisecond)
 	})
 }
+
+// pausingClock pauses its process once, between a voter's reply and the next monotonic reading.
+type pausingClock struct {
+	simulatedClock
+	hasReplied, hasPaused atomic.Bool
+}
+
+func (c *pausingClock) ReadWall() clock.Timestamp {
+	c.hasReplied.Store(true)
+	return c.simulatedClock.ReadWall()
+}
+
+func (c *pausingClock) ReadMonotonic() clock.Monotonic {
+	if c.hasReplied.Load() && !c.hasPaused.Swap(true) {
+		time.Sleep(5 * time.Second)
+	}
+	return c.simulatedClock.ReadMonotonic()
+}
+
+func TestProbeThatSpansAPauseIsDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, local := transporttest.NewNetwork(t), &pausingClock{}
+		clocksync.RegisterServer(network.AddEndpoint("voter"), local)
+		tracker := clocksync.NewTracker(clocksync.Config{
+			Endpoint: network.AddEndpoint("node"), Local: local, ListVoters: func() []id.Node { return []id.Node{"voter"} },
+		})
+		go tracker.Run(t.Context())
+		require.NoError(t, tracker.WaitUntilSynchronized(t.Context()))
+		require.LessOrEqual(t, tracker.ReadInterval().ErrorBound(), narrowBound)
+	})
+}
