@@ -43,11 +43,30 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | A scrub did not notice a failed disk without packs, and each restart put the next pack on the first disk. | The failed-disk scenario | The scrub probes every disk, and recovery restores the rotation. |
 | After the loss of a log, the status said only that the writer had yet to publish. | The two-copies defect, when the nodes noticed the loss themselves | A problem in the status that names the volume and the next step. |
 | A move stayed in its hand-over for 3 minutes. The destination's import waited for index pages from its gateway, and no node logged a cause. It began just after three destination nodes had restarted. | `TestMovesUnderFaults` | The first demand read of an unused shard computed its delay from the zero time, which overflowed. `TestUnusedBudgetDelaysNothing` covers it. |
+| `GetBlock` returned `NOT_FOUND` when the node named for the lookup had just been removed. A caller cannot distinguish that from a lost block, and the checker reported a violation of `durability`. No data was lost. | `TestNodeReplacementUnderFaults` | `FAILED_PRECONDITION`, as for a node that is down. The checker is unchanged. `TestGetBlockOnUnknownNodeDoesNotReportMissingBlock` covers it. |
 
 No campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
 milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.
+
+## Campaigns before the release
+
+Two rounds with new seeds found no violation, crash or stuck cluster, and left no failure open. The campaigns of a round ran
+at once on 16 cores of a shared machine (load average up to 570), with data in memory and without `-full-size`.
+
+| Campaign | Commit `4f02e17` | Commit `35d5cba` |
+| --- | --- | --- |
+| Random faults | Seeds 7101 to 7104: 250 faults | Seeds 7201 to 7206: 526 faults |
+| Garbage collection | 7111, 7112: 115 faults, 108 collections | 7211, 7212: 207 faults, 194 collections |
+| Node replacement | 7121, 7122: 93 faults, 18 replacements | 7221, 7222: 168 faults, 32 replacements |
+| Moves between two clusters | 7131: 49 faults, 69 moves | 7231: 82 faults, 95 moves |
+| Direct writes | 7141: 48 faults | 7241: 84 faults |
+| Total | 555 faults | 1,067 faults |
+
+The first commit still had the `GetBlock` bug above, and 18 replacements did not trigger it. Later commits, which include
+small changes to node removal, the membership cache and the admission of moves, were not part of these rounds.
 
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
 - A scrub after every five faults makes one long run quadratic, because the history grows: under load a scrub of 340,000 blocks took minutes. Many clusters of 25 faults each are faster.
+- `TestInterruptedRepairResumes` waited for an erased node to regain two thirds of its former size, and timed out on an overloaded disk. The logs show that the placement table had shrunk to three nodes around the fill, and a node's size includes the copies that it took for others. With two nodes killed during the fill, the node had 138 MB before and 83 MB after a complete repair, below the threshold of 92 MB. The test now caps the former size at the node's share of the volume, which also tightens its limit on bytes copied again.
