@@ -11,7 +11,13 @@ import (
 // order, until visit returns false. It skips the subtrees that the views share.
 func Diff(ctx context.Context, a, b *View, visit func(first block.Index, count uint64) bool) error {
 	joiner := spanJoiner{visit: func(s span) bool { return visit(s.first, s.getLength()) }}
-	err := compareViews(ctx, a, b, func(dataA, dataB []extent) bool { return joiner.addExtents(findDifferences(dataA, dataB)) })
+	scan := extentScanner(func(ctx context.Context, bounds span, visit func([]extent) bool) error {
+		return compareViews(ctx, a, b, bounds, func(dataA, dataB []extent) bool { return visit(findDifferences(dataA, dataB)) })
+	})
+	if a.MayHavePatches() || b.MayHavePatches() {
+		scan = scan.includePatches()
+	}
+	err := scan(ctx, span{0, firstPatchIndex}, joiner.addExtents)
 	if err == nil {
 		joiner.flush()
 	}
@@ -19,11 +25,11 @@ func Diff(ctx context.Context, a, b *View, visit func(first block.Index, count u
 }
 
 // compareViews visits batches of the non-zero blocks of both views, in ranges
-// that include every difference, until visit returns false.
-func compareViews(ctx context.Context, a, b *View, visit func(dataA, dataB []extent) bool) error {
+// that include every difference within bounds, until visit returns false.
+func compareViews(ctx context.Context, a, b *View, bounds span, visit func(dataA, dataB []extent) bool) error {
 	leafLimit := a.pages.store.geometry.windowLeafCount
 	tailCandidates := findDifferences(overlayExtents(a.older, a.recent), overlayExtents(b.older, b.recent))
-	for window := (span{0, maxBlockIndex}); window.first < maxBlockIndex; window = (span{window.end, maxBlockIndex}) {
+	for window := bounds; window.first < bounds.end; window = (span{window.end, bounds.end}) {
 		candidates, err := findLevelDifferences(ctx, [2]*View{a, b}, leafLimit, &window)
 		if err != nil {
 			return err

@@ -63,6 +63,27 @@ func (s *Store) Open(ctx context.Context, blocks Blocks, root block.Hash) (*Inde
 	return index, nil
 }
 
+// StoreBlocks puts data and a root that maps index i to data[i]. The transaction that
+// records the root must check that the GC floor is not above generation.
+func (s *Store) StoreBlocks(ctx context.Context, blocks Blocks, data []block.Block) (root block.Hash, generation id.Generation, err error) {
+	change := Change{SizeBytes: uint64(len(data)) * block.Size}
+	for index, stored := range data {
+		change.Entries = append(change.Entries, Entry{Block: block.Index(index), Hash: stored.Hash})
+	}
+	if generation, err = blocks.Put(ctx, data); err != nil {
+		return root, 0, err
+	}
+	index, err := s.Open(ctx, blocks, block.Hash{})
+	if err != nil {
+		return root, 0, err
+	}
+	update, err := index.Prepare(ctx, change)
+	if err != nil {
+		return root, 0, err
+	}
+	return update.Root, min(generation, update.MinGeneration), nil
+}
+
 // GetRoot returns the hash of the committed root.
 func (x *Index) GetRoot() block.Hash { return x.state.Load().hash }
 

@@ -48,9 +48,12 @@ func (v *View) ReadInnerPages(ctx context.Context) error {
 	return group.Wait()
 }
 
-// ReadPublishPages is ReadInnerPages for the pages that a publish of further writes may read.
+// ReadPublishPages is ReadInnerPages for the pages and patches that a publish of further writes may read.
 func (v *View) ReadPublishPages(ctx context.Context) error {
-	return v.pages.readSubtrees(ctx, v.levels[:1], 0)
+	if err := v.pages.readSubtrees(ctx, v.levels[:1], 0); err != nil || !v.MayHavePatches() {
+		return err
+	}
+	return v.readPatches(ctx)
 }
 
 // readSubtrees reads the pages from minHeight up under refs, which have one height.

@@ -35,6 +35,9 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
+	if records, err = state.view.addPatchRemovals(ctx, records); err != nil {
+		return nil, err
+	}
 	x.sampler.markOverwrites(ctx, state.view, records)
 
 	d := &draft{x.store.newEditor(x.blocks, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}

@@ -52,7 +52,7 @@ func (s *summary) addSummary(next summary) {
 func (r *record) summarize() summary {
 	s := summary{firstTime: r.time, lastTime: r.time, recordCount: 1, checkpointCount: encodeBool(r.isCheckpoint())}
 	if r.kind == recordZero {
-		s.zeroedBlocks = r.extent.getLength()
+		s.zeroedBlocks = r.extent.getLength() * encodeBool(!r.isPatch())
 	} else if r.isEntry() {
 		s.writeCount, s.overwriteCount, s.storedBytes = 1, encodeBool(r.kind == recordOverwrite), uint64(r.storedSize)
 		s.incompressibleCount = encodeBool(r.storedSize >= block.Size)

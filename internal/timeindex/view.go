@@ -48,7 +48,11 @@ func (v *View) ListExtents(ctx context.Context, first block.Index, count uint64,
 		return (hole.getLength() == 0 || visit(hole.first, hole.getLength(), false)) &&
 			visit(allocated.first, allocated.getLength(), true)
 	}}
-	if err := v.scanData(ctx, span{first, end}, joiner.addExtents); err != nil {
+	scan := extentScanner(v.scanData)
+	if v.MayHavePatches() {
+		scan = scan.includePatches()
+	}
+	if err := scan(ctx, span{first, end}, joiner.addExtents); err != nil {
 		return err
 	}
 	if joiner.flush() && position < end {
@@ -105,7 +109,7 @@ func (v *View) removeLongZeros(ranges []extent, window span) []extent {
 	return ranges
 }
 
-// spanJoiner joins adjacent extents and visits the maximal spans, until visit returns false.
+// spanJoiner joins adjacent or overlapping extents and visits the maximal spans, until visit returns false.
 type spanJoiner struct {
 	visit     func(span) bool
 	pending   span
@@ -115,13 +119,13 @@ type spanJoiner struct {
 // addExtents returns false once visit has.
 func (j *spanJoiner) addExtents(extents []extent) bool {
 	for i := range extents {
-		if extents[i].first != j.pending.end {
+		if extents[i].first > j.pending.end {
 			if !j.flush() {
 				return false
 			}
 			j.pending.first = extents[i].first
 		}
-		j.pending.end = extents[i].end
+		j.pending.end = max(j.pending.end, extents[i].end)
 	}
 	return true
 }

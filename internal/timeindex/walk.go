@@ -156,7 +156,9 @@ func (w *Walker) walkImage(ctx context.Context, view *View) error {
 	if w.visitedImage = view; previous == nil {
 		return view.scanData(ctx, span{0, maxBlockIndex}, visitExtents)
 	}
-	return compareViews(ctx, previous, view, func(visited, data []extent) bool { return visitExtents(subtractExtents(data, visited)) })
+	return compareViews(ctx, previous, view, span{0, maxBlockIndex}, func(visited, data []extent) bool {
+		return visitExtents(subtractExtents(data, visited))
+	})
 }
 
 func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {

@@ -50,20 +50,6 @@ func (m *Manager) List(ctx context.Context, request ListRequest) ([]Info, error)
 	return infos, err
 }
 
-// Map returns the hash of the block that contained offset at an instant.
-func (m *Manager) Map(ctx context.Context, name string, offset block.Offset, at Instant) (mapping Mapping, err error) {
-	err = m.useView(ctx, name, at, catalog.PinRead, func(state pinnedState, view *timeindex.View) error {
-		if uint64(offset) >= view.SizeBytes() {
-			return fmt.Errorf("%w: offset %d is not less than the size %d of volume %q", ErrInvalidArgument, offset, view.SizeBytes(), name)
-		}
-		var hashes [1]block.Hash
-		err := view.Lookup(ctx, offset.Index(), hashes[:])
-		mapping = Mapping{Hash: hashes[0], Time: state.time}
-		return err
-	})
-	return mapping, err
-}
-
 // Diff visits the ranges from start on that differ between two instants, until visit returns false.
 func (m *Manager) Diff(ctx context.Context, name string, from, to Instant, start block.Offset, visit func(Range) bool) error {
 	return m.useView(ctx, name, from, catalog.PinRead, func(_ pinnedState, fromView *timeindex.View) error {

@@ -60,26 +60,14 @@ func (s *Store) SaveMap(ctx context.Context, volumeID id.Volume, m *Map) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	change := timeindex.Change{SizeBytes: uint64(len(blocks)) * block.Size}
-	for index, encoded := range blocks {
-		change.Entries = append(change.Entries, timeindex.Entry{Block: block.Index(index), Hash: encoded.Hash})
-	}
-	generation, err := s.config.Pool.Put(ctx, blocks)
-	if err != nil {
-		return err
-	}
-	index, err := s.config.Index.Open(ctx, s.config.Pool, block.Hash{})
-	if err != nil {
-		return err
-	}
-	update, err := index.Prepare(ctx, change)
+	root, generation, err := s.config.Index.StoreBlocks(ctx, s.config.Pool, blocks)
 	if err != nil {
 		return err
 	}
 	_, err = s.config.Catalog.Transact(ctx,
 		catalog.RequireVolume(catalog.Volume{ID: volumeID}, func(catalog.Volume) error { return nil }),
-		catalog.RequireFloorAtMost(min(generation, update.MinGeneration)),
-		catalog.SetPin(catalog.NewHeatPin(volumeID, update.Root, nil)))
+		catalog.RequireFloorAtMost(generation),
+		catalog.SetPin(catalog.NewHeatPin(volumeID, root, nil)))
 	return err
 }
 

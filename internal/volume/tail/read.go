@@ -77,7 +77,7 @@ func (r *Read) Finish(ctx context.Context, image Image) error {
 	for _, batch := range slices.Backward(image.Batches) {
 		r.AddBatch(batch)
 	}
-	if err := r.readPoolBlocks(ctx, image); err != nil {
+	if err := r.readPatchedBlocks(ctx, image); err != nil {
 		return err
 	}
 	for _, source := range slices.Backward(r.sources) {

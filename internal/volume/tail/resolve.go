@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,13 +15,22 @@ import (
 
 const (
 	baseReadConcurrency = 32
+	// remoteReadConcurrency gets the remote blocks of a full batch in a few round trips.
+	remoteReadConcurrency = 512
+	// remoteReadTimeout is how long a batch waits for blocks of another cluster before it stores patches instead.
+	remoteReadTimeout = 500 * time.Millisecond
 	// yieldInterval is the number of blocks, about 0.1 ms of hashing, after which
 	// Resolve lets foreground goroutines run.
 	yieldInterval = 32
 )
 
-// blockContents holds the current content of the blocks that have partial writes.
-type blockContents map[block.Index]*[block.Size]byte
+// blockState is the current state of a block that has partial writes. content is valid only while patch is nil.
+type blockState struct {
+	content *[block.Size]byte
+	patch   *patch
+}
+
+type blockStates map[block.Index]*blockState
 
 // Resolve returns one index entry for each write of the batch, and the blocks that
 // the entries name. base is the state before the batch; only partial writes read it.
@@ -28,7 +38,7 @@ type blockContents map[block.Index]*[block.Size]byte
 // If base.View already has writes of the batch, the entries of those writes are
 // arbitrary, and the later ones are exact.
 func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []block.Block, error) {
-	contents, referenced, err := b.readBaseContents(ctx, base)
+	states, referenced, err := b.readBaseStates(ctx, base)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -40,15 +50,19 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 		if write.IsReference() {
 			entry.Hash, entry.StoredSize = write.GetReference(payload)
 			if content := referenced[writeIndex(index+1)]; content != nil {
-				contents[write.Block] = content
+				states[write.Block] = &blockState{content: content}
 			}
 			continue
 		}
-		resolved, err := applyWrite(contents[write.Block], write, payload)
+		state := states[write.Block]
+		resolved, err := state.applyWrite(write, payload)
 		if err != nil {
 			return nil, nil, err
 		}
-		contents.clearRange(write.Block+1, write.GetEndBlock())
+		if state != nil && state.patch != nil {
+			entry.Block = timeindex.GetPatchIndex(write.Block)
+		}
+		states.clearRange(write.Block+1, write.GetEndBlock())
 		if entry.Hash, entry.StoredSize = resolved.Hash, uint32(len(resolved.Encoded)); !resolved.Hash.IsZero() {
 			blocks = append(slices.Grow(blocks, len(b.writes)-index), resolved)
 		}
@@ -59,9 +73,23 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 	return entries, blocks, nil
 }
 
-// applyWrite returns the block after write, which is the zero value for zeros. It updates
-// content, which is nil unless the block has partial writes.
-func applyWrite(content *[block.Size]byte, write write, payload []byte) (block.Block, error) {
+// applyWrite returns the block or the patch after write. s is nil unless the block has partial writes.
+func (s *blockState) applyWrite(write write, payload []byte) (block.Block, error) {
+	switch {
+	case s == nil:
+		return applyToContent(nil, write, payload)
+	case s.patch != nil && write.IsPartial():
+		if s.patch.addWrite(write.Extent, payload); !s.patch.coversBlock() {
+			return block.New(s.patch[:]), nil
+		}
+		copy(s.content[:], s.patch[patchContentField:])
+	}
+	s.patch = nil
+	return applyToContent(s.content, write, payload)
+}
+
+// applyToContent returns the block after write, which is the zero value for zeros. It updates content unless that is nil.
+func applyToContent(content *[block.Size]byte, write write, payload []byte) (block.Block, error) {
 	if write.IsPartial() {
 		write.ApplyPartial(content[:], payload)
 		if block.IsZeroContent(content[:]) {
@@ -86,12 +114,19 @@ func applyWrite(content *[block.Size]byte, write write, payload []byte) (block.B
 	return block.Block{Hash: hash, Encoded: encoded}, err
 }
 
-// readBaseContents allocates a buffer for each partly written block, and reads those that no earlier
+// readBaseStates allocates a state for each partly written block, and reads those that no earlier
 // single-block write of the batch replaces. It also reads each reference that a partial write follows.
-func (b *Batch) readBaseContents(ctx context.Context, base Image) (blockContents, map[writeIndex]*[block.Size]byte, error) {
-	contents, referenced := blockContents{}, map[writeIndex]*[block.Size]byte{}
+func (b *Batch) readBaseStates(ctx context.Context, base Image) (blockStates, map[writeIndex]*[block.Size]byte, error) {
+	states, referenced := blockStates{}, map[writeIndex]*[block.Size]byte{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(baseReadConcurrency)
+	readContext := ctx
+	if _, isRemote := base.Reader.(timeindex.RemoteReader); isRemote {
+		var cancel context.CancelFunc
+		readContext, cancel = context.WithTimeout(ctx, remoteReadTimeout)
+		defer cancel()
+		group.SetLimit(remoteReadConcurrency)
+	}
 	for _, write := range b.writes {
 		if !write.IsPartial() {
 			continue
@@ -104,30 +139,41 @@ func (b *Batch) readBaseContents(ctx context.Context, base Image) (blockContents
 				return base.Reader.GetMany(ctx, []block.Hash{hash}, func(_ int, stored []byte) { copy(content[:], stored) })
 			})
 		}
-		if target := write.Block; contents[target] == nil {
-			content := new([block.Size]byte)
-			contents[target] = content
-			if write.previous == noWrite {
-				group.Go(func() error { return NewRead(target.Offset(), content[:]).Finish(ctx, base) })
-			}
+		if states[write.Block] != nil {
+			continue
+		}
+		state := &blockState{content: new([block.Size]byte)}
+		if states[write.Block] = state; write.previous == noWrite {
+			group.Go(func() (err error) {
+				err = NewRead(write.Block.Offset(), state.content[:]).Finish(readContext, base)
+				if err != nil && readContext.Err() != nil && ctx.Err() == nil {
+					state.patch, err = base.collectPatch(ctx, write.Block)
+				}
+				return err
+			})
 		}
 	}
-	return contents, referenced, group.Wait()
+	return states, referenced, group.Wait()
 }
 
 // clearRange zeroes the blocks [first, end), iterating over the range or the map, whichever is smaller.
-func (c blockContents) clearRange(first, end block.Index) {
-	if uint64(end-first) <= uint64(len(c)) {
+func (s blockStates) clearRange(first, end block.Index) {
+	if uint64(end-first) <= uint64(len(s)) {
 		for target := first; target < end; target++ {
-			if content := c[target]; content != nil {
-				clear(content[:])
+			if state := s[target]; state != nil {
+				state.clearContent()
 			}
 		}
 		return
 	}
-	for target, content := range c {
+	for target, state := range s {
 		if first <= target && target < end {
-			clear(content[:])
+			state.clearContent()
 		}
 	}
+}
+
+func (s *blockState) clearContent() {
+	clear(s.content[:])
+	s.patch = nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -124,6 +125,48 @@ func TestLinkOutage(t *testing.T) {
 		require.Equal(t, content[8*mebibyte:][:block.Size], missing)
 		waitUntilNoMoveIsOpen(t, f.a, f.b)
 		attachment.RequireContent(t, 0, content)
+	})
+
+	t.Run("partial writes to missing blocks do not stop the destage", func(t *testing.T) {
+		const size, overwrittenSize, partialCount = 40 * mebibyte, 32 * mebibyte, 100
+		_, content := createFilledVolume(t, f.a, "patched", size)
+		releaseHydration := f.holdPoint(t, defect.PointMoveHydrating)
+		f.a.Run(t, "volume", "move", "patched", "--to", "b")
+		client := f.b.AttachVolume(t, "patched", "--node", "b-0").Dial(t)
+		heal := f.cutLink(t)
+		releaseHydration()
+		writeBytes := func(offset, length int) {
+			copy(content[offset:], harness.GenerateBytes(length))
+			require.NoError(t, client.Write(harness.NewContext(t), block.Offset(offset), content[offset:][:length]))
+		}
+		writePartialBlocks := func(start int) {
+			for index := range partialCount {
+				writeBytes(index*16*block.Size+start, 512)
+			}
+		}
+		for round := range int(datapath.DefaultLimits.VolumeBytes)/overwrittenSize + 1 {
+			writePartialBlocks(300 * round)
+			for offset := size - overwrittenSize; offset < size; offset += mebibyte / 4 { // These are too short to be direct writes.
+				writeBytes(offset, mebibyte/4)
+			}
+		}
+		instant, earlier := harness.FormatTime(time.Now()), slices.Clone(content)
+		writeBytes(16*block.Size, block.Size)
+		writePartialBlocks(3000)
+		attachment := f.b.AttachVolume(t, "patched", "--node", "b-1", "--force")
+		f.b.Run(t, "snapshot", "create", "patched", "published")
+
+		heal()
+		attachment.RequireContent(t, 0, content)
+		f.b.Run(t, "volume", "move", "patched", "--to", "a")
+		waitUntilNoMoveIsOpen(t, f.a, f.b)
+		var mapping struct{ Hash string }
+		f.a.RunJSON(t, &mapping, "volume", "map", "patched", "--offset", "0", "--at", instant)
+		f.a.Run(t, "cluster", "gc")
+		f.a.Run(t, "cluster", "scrub")
+		require.Equal(t, string(earlier[:block.Size]), f.a.Run(t, "block", "get", mapping.Hash))
+		attachClone(t, f.a, "patched", "patched-earlier", instant).RequireContent(t, 0, earlier)
+		attachClone(t, f.a, "patched", "patched-snapshot", "published").RequireContent(t, 0, content)
 	})
 
 	t.Run("abort waits for the refusal and a delayed import fails", func(t *testing.T) {

@@ -1,0 +1,67 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/tail"
+)
+
+// mappedBlockLifetime is how long GC retains the block that Map stores for a patched block.
+const mappedBlockLifetime = 10 * time.Minute
+
+// Map returns the hash of the block that contained offset at an instant.
+func (m *Manager) Map(ctx context.Context, name string, offset block.Offset, at Instant) (mapping Mapping, err error) {
+	err = m.useView(ctx, name, at, catalog.PinRead, func(state pinnedState, view *timeindex.View) (err error) {
+		if uint64(offset) >= view.SizeBytes() {
+			return fmt.Errorf("%w: offset %d is not less than the size %d of volume %q", ErrInvalidArgument, offset, view.SizeBytes(), name)
+		}
+		mapping.Time = state.time
+		mapping.Hash, err = m.findHash(ctx, state.pin, view, offset.Index())
+		return err
+	})
+	return mapping, err
+}
+
+func (m *Manager) findHash(ctx context.Context, pin catalog.Pin, view *timeindex.View, target block.Index) (block.Hash, error) {
+	var hashes [1]block.Hash
+	if err := view.Lookup(ctx, timeindex.GetPatchIndex(target), hashes[:]); err != nil {
+		return block.Hash{}, err
+	}
+	if hashes[0].IsZero() {
+		err := view.Lookup(ctx, target, hashes[:])
+		return hashes[0], err
+	}
+	content := make([]byte, block.Size)
+	err := tail.NewRead(target.Offset(), content).Finish(ctx, tail.Image{View: view, Reader: m.destage.OpenReader(pin.Imports)})
+	if err != nil || block.IsZeroContent(content) {
+		return block.Hash{}, err
+	}
+	patched := block.New(content)
+	// Volume differs for the reason given at catalog.NewHeatPin.
+	blockPin := catalog.Pin{ID: id.NewRandom[id.Pin](), Volume: ^pin.Volume, Purpose: catalog.PinRead, Owner: pin.Owner}
+	defer time.AfterFunc(mappedBlockLifetime, func() { m.releasePin(blockPin) })
+	return patched.Hash, m.storePinnedBlock(ctx, blockPin, patched)
+}
+
+// storePinnedBlock puts a block, and creates pin with a root that retains only that block.
+func (m *Manager) storePinnedBlock(ctx context.Context, pin catalog.Pin, stored block.Block) error {
+	for {
+		root, generation, err := m.config.Index.StoreBlocks(ctx, m.config.Pool, []block.Block{stored})
+		if pin.Root = root; err == nil {
+			_, err = m.config.Catalog.CreatePin(ctx, pin, catalog.RequireFloorAtMost(generation))
+		}
+		if !errors.Is(err, catalog.ErrBelowFloor) {
+			return err
+		}
+		if err := m.config.Pool.RefreshGeneration(ctx); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package tail
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+const (
+	patchVersion      = 1
+	patchMaskField    = 1
+	patchContentField = patchMaskField + block.Size/8
+	patchSize         = patchContentField + block.Size
+)
+
+// patch is the stored form of the partial writes to a block whose content is in another cluster:
+// a version, one bit for each written byte, and the bytes. It has all such writes since the
+// block's last published content, and may repeat earlier ones.
+type patch [patchSize]byte
+
+func newPatch() *patch { return &patch{patchVersion} }
+
+func (p *patch) addWrite(extent record.Extent, payload []byte) {
+	extent.ApplyPartial(p[patchContentField:], payload)
+	for position := extent.Start; position < extent.End; position++ {
+		p[patchMaskField+position/8] |= 1 << (position % 8)
+	}
+}
+
+func (p *patch) coversBlock() bool {
+	return !slices.ContainsFunc(p[patchMaskField:patchContentField], func(bits byte) bool { return bits != 0xff })
+}
+
+// visitRanges visits the maximal ranges of written bytes.
+func (p *patch) visitRanges(visit func(start int, data []byte)) {
+	start := 0
+	for end := range block.Size + 1 {
+		if end < block.Size && p[patchMaskField+end/8]&(1<<(end%8)) != 0 {
+			continue
+		}
+		if start < end {
+			visit(start, p[patchContentField+start:patchContentField+end])
+		}
+		start = end + 1
+	}
+}
+
+// readPatches returns the published patch, or nil, of each block from first on that is not covered.
+func (i Image) readPatches(ctx context.Context, first block.Index, isCovered []bool) ([]*patch, error) {
+	patches, hashes := make([]*patch, len(isCovered)), make([]block.Hash, len(isCovered))
+	if !slices.Contains(isCovered, false) {
+		return patches, nil
+	}
+	if err := i.View.Lookup(ctx, timeindex.GetPatchIndex(first), hashes); err != nil {
+		return nil, err
+	}
+	var indexes []int
+	for index, hash := range hashes {
+		if !hash.IsZero() && !isCovered[index] {
+			hashes[len(indexes)] = hash
+			indexes = append(indexes, index)
+		}
+	}
+	err := i.Reader.GetMany(ctx, hashes[:len(indexes)], func(position int, content []byte) {
+		if len(content) == patchSize && content[0] == patchVersion {
+			patches[indexes[position]] = new(patch(content))
+		}
+	})
+	for position, index := range indexes {
+		if err == nil && patches[index] == nil {
+			err = fmt.Errorf("patch %s of block %d does not have version %d and length %d", hashes[position], first+block.Index(index), patchVersion, patchSize)
+		}
+	}
+	return patches, err
+}
+
+// readPatchedBlocks is readPoolBlocks followed by the view's patches.
+func (r *Read) readPatchedBlocks(ctx context.Context, image Image) error {
+	if !image.View.MayHavePatches() {
+		return r.readPoolBlocks(ctx, image)
+	}
+	patches, err := image.readPatches(ctx, r.offset.Index(), r.isCovered)
+	if err != nil {
+		return err
+	}
+	if err := r.readPoolBlocks(ctx, image); err != nil {
+		return err
+	}
+	for index, found := range patches {
+		if offset := (r.offset.Index() + block.Index(index)).Offset(); found != nil {
+			found.visitRanges(func(start int, data []byte) { r.copyOverlap(offset+block.Offset(start), data) })
+		}
+	}
+	return nil
+}
+
+// collectPatch returns the partial writes to target since its last whole-block write or published
+// content. The result is valid whether the batches of the image publish patches or contents.
+func (i Image) collectPatch(ctx context.Context, target block.Index) (*patch, error) {
+	r := Read{offset: target.Offset(), isCovered: []bool{false}}
+	for _, batch := range slices.Backward(i.Batches) {
+		r.AddBatch(batch)
+	}
+	published, err := i.readPatches(ctx, target, r.isCovered)
+	if err != nil {
+		return nil, err
+	}
+	collected := published[0]
+	if collected == nil {
+		collected = newPatch()
+	}
+	for _, source := range slices.Backward(r.sources) {
+		if source.extent.IsPartial() {
+			collected.addWrite(source.extent, source.payload)
+		}
+	}
+	return collected, nil
+}
