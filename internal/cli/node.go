@@ -75,6 +75,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	addParsedFlag(command, parsedFlag[gateway.Optimizations]{target: &options.DisabledMoveOptimizations, parse: gateway.ParseOptimizations, typeName: "LIST"},
 		"move-without", "", "for measurements only: disable hydration, merging, prefetch or priorities of incoming moves")
 	flags.Lookup("move-without").Hidden = true
+	flags.IntVar(&options.LogSendPolicy.SmallSendCount, "log-send-count", 0,
+		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 4)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 	requireFlags(command, "join", "data-dir", "advertise")
 	return command

@@ -66,6 +66,8 @@ type Options struct {
 	DeviceHolderSocket string
 	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
 	GCInterval time.Duration
+	// LogSendPolicy selects the log members that receive each batch.
+	LogSendPolicy writelog.SendPolicy
 	// DirectQueueBytes, if set, replaces the value in datapath.DefaultLimits.
 	DirectQueueBytes *uint64
 	// DisabledMoveOptimizations is for measurements.
@@ -167,7 +169,7 @@ func (o *Options) Normalize() (err error) {
 	if o.Zone != "" {
 		err = id.ValidateName(o.Zone)
 	}
-	return errors.Join(id.ValidateName(string(o.Name)), err)
+	return errors.Join(id.ValidateName(string(o.Name)), err, o.LogSendPolicy.Validate())
 }
 
 // openComponents constructs everything from local state. It waits for no other node.

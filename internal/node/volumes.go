@@ -26,7 +26,8 @@ func (p *process) openWriteLog() error {
 		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Logger: p.logger,
 	})
 	p.log = writelog.NewClient(writelog.ClientConfig{
-		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Logger: p.logger, Registerer: p.registry,
+		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Policy: p.options.LogSendPolicy,
+		Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -2,6 +2,7 @@ package writelog
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -36,6 +37,17 @@ type SendPolicy struct {
 	// MemberTimeout is the time without a successful reply from a member after which
 	// the segment is replaced in the background. The default is 1 s.
 	MemberTimeout time.Duration
+}
+
+// Validate returns an error if a send count is out of range.
+func (p SendPolicy) Validate() error {
+	p = p.applyDefaults()
+	for _, sendCount := range []int{p.SmallSendCount, p.LargeSendCount} {
+		if sendCount < quorumSize || sendCount > maxMemberCount {
+			return fmt.Errorf("log send count is %d, expected %d to %d", sendCount, quorumSize, maxMemberCount)
+		}
+	}
+	return nil
 }
 
 func (p SendPolicy) applyDefaults() SendPolicy {
