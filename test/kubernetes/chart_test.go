@@ -14,7 +14,10 @@ import (
 	"github.com/varve-storage/varve/test/kubernetes/controlplane"
 )
 
-func TestMain(m *testing.M) { testbed.RunTests(m) }
+func TestMain(m *testing.M) {
+	_, _ = controlplane.DownloadSnapshotModule() // The tests that need the module report a failure.
+	testbed.RunTests(m)
+}
 
 // gatewayAddress is this machine's address in the network of the guests.
 const gatewayAddress = "10.97.0.1"

@@ -110,12 +110,24 @@ func (c *ControlPlane) ApplyManifest(format string, arguments ...any) {
 	c.RunKubectl("apply", "--filename", c.writeFile("manifest.yaml", fmt.Sprintf(format, arguments...)))
 }
 
+// DownloadSnapshotModule returns the directory of the snapshot API in the module cache. Only
+// its first call needs the network, so that call must precede testbed.RunTests.
+func DownloadSnapshotModule() (directory string, err error) {
+	output, err := exec.Command("go", "mod", "download", "-json", snapshotModule).Output()
+	if err != nil {
+		return "", fmt.Errorf("download %s: %w: %s", snapshotModule, err, output)
+	}
+	var module struct{ Dir string }
+	err = json.Unmarshal(output, &module)
+	return module.Dir, err
+}
+
 // InstallSnapshotCRDs applies the definitions in the Go module of the snapshot API.
 func (c *ControlPlane) InstallSnapshotCRDs() {
 	c.t.Helper()
-	var module struct{ Dir string }
-	require.NoError(c.t, json.Unmarshal([]byte(harness.RunProgram(c.t, "go", "mod", "download", "-json", snapshotModule)), &module))
-	c.RunKubectl("apply", "--kustomize", filepath.Join(module.Dir, "config", "crd"))
+	directory, err := DownloadSnapshotModule()
+	require.NoError(c.t, err)
+	c.RunKubectl("apply", "--kustomize", filepath.Join(directory, "config", "crd"))
 	harness.WaitUntil(c.t, "the snapshot API is served", func() bool {
 		output, _ := c.TryKubectl("api-resources", "--api-group=snapshot.storage.k8s.io", "--output=name")
 		return len(strings.Fields(output)) == 3
