@@ -81,8 +81,11 @@ func TestSpaceReturnsAfterRetention(t *testing.T) {
 	overwritten, content := cluster.CLI.AttachVolume(t, "overwritten"), harness.GenerateBytes(sizeBytes)
 	overwritten.WriteBytes(t, 0, content)
 
-	// Of the five images, one is live and one is history.
-	status := collectGarbageUntil(t, cluster, func(status *varvev1.ClusterStatus) bool { return status.PhysicalBytes < 2*replicatedBytes*5/4 })
+	// Of the five images, one is live and one is history. Writes expire one by one, so the
+	// physical size can reach its bound while a part of a third image is still retained.
+	status := collectGarbageUntil(t, cluster, func(status *varvev1.ClusterStatus) bool {
+		return status.PhysicalBytes < 2*replicatedBytes*5/4 && status.HistoryBytes < replicatedBytes*11/10
+	})
 	require.InEpsilon(t, replicatedBytes, status.LiveBytes, 0.1)
 	require.InEpsilon(t, replicatedBytes, status.HistoryBytes, 0.1)
 	require.Less(t, status.GarbageBytes, replicatedBytes/4)
