@@ -48,6 +48,10 @@ func newContentCache(capacityBytes int) *contentCache {
 	return cache
 }
 
+func (c *contentCache) getCapacityBytes() int {
+	return shardCount * len(c.shards[0].segments) * cacheSegmentBytes
+}
+
 // appendContent appends the content of hash to destination, if it is cached.
 func (c *contentCache) appendContent(destination []byte, hash block.Hash) (extended []byte, isCached bool) {
 	shard := &c.shards[getShardIndex(hash)]

@@ -48,7 +48,11 @@ type Client struct {
 	cache         *contentCache
 	fetches       [shardCount]fetchShard
 	prefetchCount atomic.Int64
-	putBytes      *semaphore.Weighted
+	// cacheFillCount is the number of fetches so far whose block enters the cache.
+	cacheFillCount atomic.Int64
+	// newestFanOut belongs to the last call of advanceFetches with several fetches.
+	newestFanOut atomic.Pointer[fanOut]
+	putBytes     *semaphore.Weighted
 
 	getHedging, backgroundGetHedging, putHedging hedgePolicy
 	// putSlots has one element per put message in flight.

@@ -69,6 +69,11 @@ func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, add
 func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 	now := readMonotonic()
 	requests := map[*peer]*getRequest{}
+	var fanOuts [2]*fanOut
+	if len(fetches) > 1 && !isBackground {
+		current := new(fanOut)
+		fanOuts = [2]*fanOut{current, c.newestFanOut.Swap(current)}
+	}
 	for _, pending := range fetches {
 		seed := binary.LittleEndian.Uint64(fetches[0].hash[8:])
 		shard := c.lockShard(pending.hash)
@@ -83,7 +88,7 @@ func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 		request := requests[next.peer]
 		if request == nil {
 			isLocal := next.distance == distanceLocal && c.config.Local != nil
-			request = &getRequest{client: c, peer: next.peer, isLocal: isLocal, isBackground: isBackground}
+			request = &getRequest{client: c, peer: next.peer, isLocal: isLocal, isBackground: isBackground, fanOuts: fanOuts}
 			requests[next.peer] = request
 		}
 		if request.fetches = append(request.fetches, pending); request.isFull() {

@@ -11,12 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
-const (
-	// maxFetchesPerCall bounds the blocks that one call has in flight.
-	maxFetchesPerCall = 2048
-	// maxPrefetches bounds the blocks that Prefetch has in flight.
-	maxPrefetches = 4096
-)
+// maxFetchesPerCall bounds the blocks that one call has in flight.
+const maxFetchesPerCall = 2048
 
 // deliverFunc receives a verified block. encoded is nil for a cache hit.
 type deliverFunc func(index int, encoded block.Encoded, content []byte)
@@ -50,29 +46,6 @@ func (c *Client) TryGetMany(
 	ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte),
 ) (missing []int, err error) {
 	return c.fetchBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
-}
-
-// Prefetch starts to load blocks into the cache. It does not block, and ignores
-// the blocks that exceed its limit of blocks in flight.
-func (c *Client) Prefetch(hashes []block.Hash) {
-	routing := c.router.getRouting()
-	if routing == nil {
-		return
-	}
-	var started []*fetch
-	for _, hash := range hashes {
-		if c.cache.hasContent(hash) {
-			continue
-		}
-		if c.prefetchCount.Add(1) > maxPrefetches {
-			c.prefetchCount.Add(-1)
-			break
-		}
-		if created := c.joinFetch(routing, hash, true, waiter{}); created != nil {
-			started = append(started, created)
-		}
-	}
-	c.advanceFetches(started, false)
 }
 
 // AddToCache caches content, which the caller has verified against hash.
@@ -129,6 +102,9 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 		}
 	}
 	buffer.Release()
+	if len(started) > 0 && started[0].isShared {
+		c.cacheFillCount.Add(int64(len(started)))
+	}
 	c.advanceFetches(started, isBackground)
 }
 

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -26,6 +27,12 @@ const (
 	requestAnswered
 )
 
+// fanOut is a set of requests that were sent together. Their replies queue at the
+// client's link and processor, so a late one does not indicate a slow peer.
+type fanOut struct {
+	lastReplyAt atomic.Int64 // A value of readMonotonic, or zero.
+}
+
 // getRequest is one multi-get to one peer.
 type getRequest struct {
 	client                *Client
@@ -33,6 +40,8 @@ type getRequest struct {
 	isLocal, isBackground bool
 	fetches               []*fetch
 	sentAt                time.Duration
+	// fanOuts are the request's own and the one before it. Either may be nil.
+	fanOuts [2]*fanOut
 
 	mutex sync.Mutex
 	state requestState
@@ -52,6 +61,17 @@ func (r *getRequest) getHedgePolicy() *hedgePolicy {
 	return &r.client.getHedging
 }
 
+// computeHedgeDelay returns the time until the request is overdue, which each reply to one of its fanOuts restarts.
+func (r *getRequest) computeHedgeDelay() time.Duration {
+	start := r.sentAt
+	for _, related := range r.fanOuts {
+		if related != nil {
+			start = max(start, time.Duration(related.lastReplyAt.Load()))
+		}
+	}
+	return start + r.getHedgePolicy().getDelay() + time.Duration(len(r.fetches))*hedgeDelayPerBlock - readMonotonic()
+}
+
 func (r *getRequest) send() {
 	hashes := bufferpool.Get(len(r.fetches) * block.HashSize)
 	defer hashes.Release()
@@ -61,7 +81,7 @@ func (r *getRequest) send() {
 	r.client.metrics.fetchedBlocks.Add(float64(len(r.fetches)))
 	r.sentAt = readMonotonic()
 	r.mutex.Lock()
-	r.timer = time.AfterFunc(r.getHedgePolicy().getDelay()+time.Duration(len(r.fetches))*hedgeDelayPerBlock, r.handleTimeout)
+	r.timer = time.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
 	r.mutex.Unlock()
 	if r.isLocal {
 		r.client.config.Local.selectReaders(r.isBackground).startRead(hashes.Bytes, r)
@@ -89,6 +109,11 @@ func (r *getRequest) handleTimeout() {
 	previous := r.state
 	switch previous {
 	case requestSent:
+		if delay := r.computeHedgeDelay(); delay > 0 {
+			r.timer.Reset(delay)
+			r.mutex.Unlock()
+			return
+		}
 		r.state = requestOverdue
 		r.peer.gets.overdueCount.Add(1)
 		r.timer.Reset(overdueTimeout)
@@ -134,7 +159,11 @@ func (r *getRequest) recordAnswer(err error) (wasExpired bool) {
 	r.state = requestAnswered
 	r.timer.Stop()
 	r.mutex.Unlock()
-	latency := readMonotonic() - r.sentAt
+	now := readMonotonic()
+	if own := r.fanOuts[0]; own != nil {
+		own.lastReplyAt.Store(int64(now))
+	}
+	latency := now - r.sentAt
 	if err != nil {
 		r.peer.gets.recordFailure()
 	} else {

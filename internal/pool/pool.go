@@ -41,6 +41,12 @@ type Reader interface {
 	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
 }
 
+// Prefetcher is a Reader that can fill a cache in the background. Client documents the methods.
+type Prefetcher interface {
+	Prefetch([]block.Hash)
+	SizePrefetchBatch(previous PrefetchBatch) PrefetchBatch
+}
+
 // Writer puts blocks.
 type Writer interface {
 	// Put stores three synced copies of each block and returns the GC

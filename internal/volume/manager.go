@@ -65,7 +65,7 @@ type Config struct {
 	Local    clock.Local
 	Exporter Exporter
 	// OpenReader returns the reader of a volume with imports. It defaults to Pool.
-	// A reader with a method Prefetch([]block.Hash) gets sequential readahead.
+	// A pool.Prefetcher gets sequential readahead.
 	OpenReader func(imports []id.Move) pool.Reader
 	// Limits defaults to datapath.DefaultLimits.
 	Limits datapath.Limits

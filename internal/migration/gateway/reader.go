@@ -135,6 +135,11 @@ func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.H
 	})
 }
 
+// SizePrefetchBatch is that of the pool.
+func (r Reader) SizePrefetchBatch(previous pool.PrefetchBatch) pool.PrefetchBatch {
+	return r.gateway.config.Pool.SizePrefetchBatch(previous)
+}
+
 // Prefetch starts to load blocks into the cache, behind demand reads. It does not block, and may ignore the request.
 func (r Reader) Prefetch(hashes []block.Hash) {
 	g := r.gateway

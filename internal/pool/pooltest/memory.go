@@ -65,6 +65,11 @@ func (m *Memory) RefreshGeneration(context.Context) error { return nil }
 // Prefetch does nothing: a Memory has no cache.
 func (m *Memory) Prefetch([]block.Hash) {}
 
+// SizePrefetchBatch returns a constant size.
+func (m *Memory) SizePrefetchBatch(pool.PrefetchBatch) pool.PrefetchBatch {
+	return pool.PrefetchBatch{BlockCount: 512}
+}
+
 func (m *Memory) getSettings() (Hooks, id.Generation) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()

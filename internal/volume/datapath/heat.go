@@ -32,7 +32,7 @@ func (w *Writer) loadHeat() {
 		ranges = append(ranges, hot)
 	}
 	image := w.getImage()
-	if reader, canPrefetch := image.Reader.(prefetcher); canPrefetch && len(ranges) > 0 {
+	if reader, canPrefetch := image.Reader.(pool.Prefetcher); canPrefetch && len(ranges) > 0 {
 		// A failure is left to the read that needs the blocks.
 		if hashes, err := image.View.ListHashes(w.ctx, ranges); err == nil {
 			reader.Prefetch(hashes)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -14,21 +15,27 @@ const (
 	// minSequentialReads keeps a random read that arrives in a few parts from starting readahead.
 	minSequentialReads = 4
 	minWindowBytes     = 128 << 10
-	maxWindowBytes     = 8 << 20
+	// baseWindowBytes is the full window, unless that is less than two batches or more than four.
+	baseWindowBytes = 8 << 20
 	// reorderTolerance is how many requests away from its stream's position a read may
 	// be, because concurrent reads arrive out of order.
 	reorderTolerance = 4
 )
 
-// prefetcher is a pool.Reader that can fill a cache in the background.
-type prefetcher interface {
-	Prefetch([]block.Hash)
-}
-
 // stream is a run of sequential reads.
 type stream struct {
 	start, position, prefetchedEnd block.Offset
 	readCount                      int
+	batch                          pool.PrefetchBatch
+}
+
+// computeWindow returns how far to prefetch beyond the position, and the least
+// part of that which is worth a prefetch.
+func (s *stream) computeWindow() (window, step block.Offset) {
+	batch := block.Index(s.batch.BlockCount).Offset()
+	fullWindow := min(max(baseWindowBytes, 2*batch), 4*batch)
+	window = min(max(2*(s.position-s.start), minWindowBytes), fullWindow)
+	return window, window * batch / fullWindow
 }
 
 // readahead detects sequential reads and prefetches the blocks after them. The window
@@ -41,12 +48,12 @@ type readahead struct {
 }
 
 func (r *readahead) observeRead(ctx context.Context, image tail.Image, offset block.Offset, length int) {
-	reader, canPrefetch := image.Reader.(prefetcher)
+	reader, canPrefetch := image.Reader.(pool.Prefetcher)
 	if !canPrefetch {
 		return
 	}
 	view := image.View
-	first, end := r.reserveWindow(offset, block.Offset(length), block.Offset(view.SizeBytes()))
+	first, end := r.reserveWindow(reader, offset, block.Offset(length), block.Offset(view.SizeBytes()))
 	if first == end {
 		return
 	}
@@ -62,21 +69,27 @@ func (r *readahead) observeRead(ctx context.Context, image tail.Image, offset bl
 
 // reserveWindow records a read and returns the blocks to prefetch. If the range is not
 // empty, releaseWindow must follow.
-func (r *readahead) reserveWindow(offset, length, volumeEnd block.Offset) (first, end block.Index) {
+func (r *readahead) reserveWindow(reader pool.Prefetcher, offset, length, volumeEnd block.Offset) (first, end block.Index) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	current := r.selectStream(offset, length)
 	current.position = max(current.position, offset+length)
 	current.readCount++
-	window := min(max(2*(current.position-current.start), minWindowBytes), maxWindowBytes)
-	if current.readCount < minSequentialReads || current.prefetchedEnd > current.position+window*3/4 || r.prefetchCount == streamCount {
+	if current.readCount < minSequentialReads || r.prefetchCount == streamCount {
+		return 0, 0
+	}
+	if current.batch.BlockCount == 0 {
+		current.batch = reader.SizePrefetchBatch(current.batch)
+	}
+	window, step := current.computeWindow()
+	if current.prefetchedEnd+step > current.position+window {
 		return 0, 0
 	}
 	first, end = max(current.position, current.prefetchedEnd).Index(), min(current.position+window, volumeEnd).Index()
 	if first >= end {
 		return 0, 0
 	}
-	current.prefetchedEnd = end.Offset()
+	current.prefetchedEnd, current.batch = end.Offset(), reader.SizePrefetchBatch(current.batch)
 	r.prefetchCount++
 	return first, end
 }
