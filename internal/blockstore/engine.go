@@ -56,6 +56,8 @@ type engine struct {
 
 	packsMutex sync.RWMutex
 	packs      map[packID]*pack
+	// getMissHistory allocates at its first call.
+	getMissHistory func() *missHistory
 
 	// labelMutex serializes the writers of label, the content of the disk labels.
 	labelMutex sync.Mutex
@@ -74,6 +76,7 @@ type engine struct {
 
 func newEngine(s *Store) *engine {
 	e := &engine{
+		getMissHistory:   sync.OnceValue(func() *missHistory { return new(missHistory) }),
 		config:           s.config,
 		metrics:          s.metrics,
 		hasWriteFailure:  s.hasWriteFailure,

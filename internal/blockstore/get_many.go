@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -15,14 +15,6 @@ const (
 	// maxReadGap is the distance up to which two records share a read. It spans two uncompressed blocks.
 	maxReadGap = 3 * sectorSize
 )
-
-// readSpan is one read that covers neighboring records of a pack.
-type readSpan struct {
-	pack       *pack
-	start, end uint32
-	// indexes are those of the records' entries.
-	indexes []int
-}
 
 // GetMany calls visit once per hash, in order, with what Get would return, or with
 // nil instead of ErrNotFound. The encoding is valid only during that call.
@@ -49,9 +41,10 @@ func (e *engine) readBlocks(hashes []block.Hash, visit func(block.Encoded)) erro
 		return err
 	}
 	spans, totalSize := e.planSpans(entries)
-	buffer := bufferpool.Get(totalSize)
+	buffer := fileio.GetDirectBuffer(totalSize)
 	defer buffer.Release()
-	for i, data := range readSpans(spans, entries, buffer.Bytes) {
+	e.readSpans(spans, buffer.Bytes)
+	for i, data := range extractPayloads(spans, entries) {
 		if data != nil || !e.isPresent(&entries[i]) {
 			visit(data)
 			continue
@@ -92,27 +85,24 @@ func (e *engine) planSpans(entries []indexEntry) (spans []readSpan, totalSize in
 			end = next.getRecordEnd()
 		}
 		if p := e.getPack(start.pack); p != nil {
-			spans, totalSize = append(spans, readSpan{p, start.offset, end, order[:count]}), totalSize+int(end-start.offset)
+			span := readSpan{pack: p, start: start.offset, end: end, indexes: order[:count]}
+			spans, totalSize = append(spans, span), totalSize+span.getAlignedLength()
 		}
 		order = order[count:]
 	}
 	return spans, totalSize
 }
 
-// readSpans returns the payload of each entry within buffer, or nil if it did not read an intact one.
-func readSpans(spans []readSpan, entries []indexEntry, buffer []byte) []block.Encoded {
-	for i := 1; i < len(spans); i++ {
-		spans[i].pack.startRead(spans[i].start, spans[i].end)
-	}
+// extractPayloads returns the payload of each entry, or nil if spans have no intact one.
+func extractPayloads(spans []readSpan, entries []indexEntry) []block.Encoded {
 	payloads := make([]block.Encoded, len(entries))
 	for _, span := range spans {
-		data := buffer[:span.end-span.start]
-		if buffer = buffer[len(data):]; span.pack.readAt(data, span.start) != nil {
+		if !span.isRead() {
 			continue
 		}
 		for _, i := range span.indexes {
 			entry := &entries[i]
-			payloads[i] = span.pack.extractPayload(entry, data[entry.location.offset-span.start:entry.getRecordEnd()-span.start])
+			payloads[i] = span.pack.extractPayload(entry, span.getBytes(entry.location.offset, entry.getRecordEnd()))
 		}
 	}
 	return payloads

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const (
@@ -39,6 +41,9 @@ type pack struct {
 
 	fileMutex sync.RWMutex
 	file      vfs.File
+	// directFile is opened for the first direct read. It stays nil if that fails.
+	directFile vfs.File
+	directOnce sync.Once
 }
 
 // packState is what the index stores about a pack.
@@ -77,10 +82,43 @@ func (p *pack) startRead(start, end uint32) {
 	}
 }
 
-// closeFile waits for running reads.
+func (p *pack) isUncached(start, end uint32) bool {
+	p.fileMutex.RLock()
+	defer p.fileMutex.RUnlock()
+	return p.file != nil && fileio.IsUncached(p.file, int64(start), int64(end-start))
+}
+
+func (p *pack) startDirectReads(reads []*fileio.DirectRead, done *sync.WaitGroup) {
+	p.fileMutex.RLock()
+	defer p.fileMutex.RUnlock()
+	if p.file == nil {
+		return
+	}
+	if p.directOnce.Do(p.openDirectFile); p.directFile != nil {
+		fileio.StartDirectReads(p.directFile, reads, done)
+	}
+}
+
+func (p *pack) openDirectFile() {
+	file, err := p.disk.fs.Open(p.getPath())
+	if err != nil {
+		return
+	}
+	if fileio.EnableDirectIO(file) != nil {
+		_ = file.Close() // The file is read-only.
+		return
+	}
+	p.directFile = file
+}
+
+// closeFile waits for running calls of readAt.
 func (p *pack) closeFile() error {
 	p.fileMutex.Lock()
 	defer p.fileMutex.Unlock()
+	if p.directFile != nil {
+		_ = p.directFile.Close() // The file is read-only.
+		p.directFile = nil
+	}
 	file := p.file
 	if p.file = nil; file == nil {
 		return nil

@@ -1,0 +1,89 @@
+package blockstore
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"github.com/varve-storage/varve/internal/fileio"
+)
+
+// missHistoryLength is the number of page cache misses that a store remembers: 2 GiB of single blocks, in 2 MiB.
+const missHistoryLength = 1 << 19
+
+// readSpan is one read that covers neighboring records of a pack.
+type readSpan struct {
+	pack       *pack
+	start, end uint32
+	// indexes are those of the records' entries.
+	indexes []int
+	// aligned is the range extended to whole sectors, and holds its content.
+	aligned fileio.DirectRead
+}
+
+func (s *readSpan) getAlignedLength() int {
+	return int((s.end+sectorSize-1)/sectorSize-s.start/sectorSize) * sectorSize
+}
+
+// getBytes returns the content of a range of the pack within the span.
+func (s *readSpan) getBytes(start, end uint32) []byte {
+	return s.aligned.Buffer[int64(start)-s.aligned.Offset : int64(end)-s.aligned.Offset]
+}
+
+func (s *readSpan) isRead() bool { return s.aligned.Offset+int64(s.aligned.ReadLength) >= int64(s.end) }
+
+// missHistory is a direct-mapped table of the fingerprints of spans that missed the page cache.
+type missHistory [missHistoryLength]atomic.Uint32
+
+var missSeed = maphash.MakeSeed()
+
+// recordMiss reports whether the same span has missed recently, and forgets it in that case.
+func (h *missHistory) recordMiss(span *readSpan) (isRepeated bool) {
+	hash := maphash.Comparable(missSeed, [3]uint32{uint32(span.pack.id), span.start, span.end})
+	slot, fingerprint := &h[hash%missHistoryLength], uint32(hash>>32)
+	if isRepeated = slot.CompareAndSwap(fingerprint, 0); !isRepeated {
+		slot.Store(fingerprint)
+	}
+	return isRepeated
+}
+
+// readSpans reads spans, which are ordered by pack, into an aligned buffer. It ignores failures.
+func (e *engine) readSpans(spans []readSpan, buffer []byte) {
+	for i := range spans {
+		span := &spans[i]
+		span.aligned = fileio.DirectRead{Buffer: buffer[:span.getAlignedLength()], Offset: int64(span.start - span.start%sectorSize)}
+		buffer = buffer[span.getAlignedLength():]
+	}
+	e.readFirstMisses(spans)
+	var remaining []*readSpan
+	for i := range spans {
+		if span := &spans[i]; !span.isRead() {
+			if remaining = append(remaining, span); len(remaining) > 1 {
+				span.pack.startRead(span.start, span.end)
+			}
+		}
+	}
+	for _, span := range remaining {
+		if span.pack.readAt(span.getBytes(span.start, span.end), span.start) == nil {
+			span.aligned.ReadLength = len(span.aligned.Buffer)
+		}
+	}
+}
+
+// readFirstMisses reads with direct I/O the spans that miss the page cache for the first time.
+// Data that is read only once thus displaces no index page, and blocks no thread.
+func (e *engine) readFirstMisses(spans []readSpan) {
+	var done sync.WaitGroup
+	var reads []*fileio.DirectRead
+	for i := range spans {
+		span := &spans[i]
+		if span.pack.isUncached(span.start, span.end) && !e.getMissHistory().recordMiss(span) {
+			reads = append(reads, &span.aligned)
+		}
+		if len(reads) > 0 && (i+1 == len(spans) || spans[i+1].pack != span.pack) {
+			span.pack.startDirectReads(reads, &done)
+			reads = reads[:0]
+		}
+	}
+	done.Wait()
+}
