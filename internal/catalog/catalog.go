@@ -54,21 +54,6 @@ func New(store Store) *Catalog {
 	return c
 }
 
-// GrantLease creates a lease for Collection.WriteLeased.
-func (c *Catalog) GrantLease(ctx context.Context, timeToLive time.Duration) (Lease, error) {
-	return callUntilAvailable(ctx, func() (Lease, error) { return c.store.GrantLease(ctx, timeToLive) })
-}
-
-// RenewLease restarts the time to live of lease, or returns ErrLeaseExpired.
-func (c *Catalog) RenewLease(ctx context.Context, lease Lease) error {
-	return runUntilAvailable(ctx, func() error { return c.store.RenewLease(ctx, lease) })
-}
-
-// RevokeLease ends lease and deletes its records.
-func (c *Catalog) RevokeLease(ctx context.Context, lease Lease) error {
-	return runUntilAvailable(ctx, func() error { return c.store.RevokeLease(ctx, lease) })
-}
-
 func (c *Catalog) getEntry(ctx context.Context, key string) (Entry, error) {
 	return callUntilAvailable(ctx, func() (Entry, error) { return c.store.Get(ctx, key) })
 }

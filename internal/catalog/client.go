@@ -50,7 +50,7 @@ type Client struct {
 	probeRequests chan struct{}
 	// hasRecentReply suppresses the next periodic probe.
 	hasRecentReply atomic.Bool
-	recentLatency  latencyPeak
+	recentLatency  latencyTracker
 	// connections belongs to the monitor goroutine.
 	connections map[string]*grpc.ClientConn
 
@@ -100,10 +100,11 @@ func (c *Client) requestProbe() { notify.Send(c.probeRequests) }
 func (c *Client) callVoter(ctx context.Context, operation string, call func(context.Context, *grpc.ClientConn) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	defer time.AfterFunc(slowCallThreshold, func() {
+	probeInterval := c.recentLatency.extendTimeout(slowCallThreshold)
+	defer time.AfterFunc(probeInterval, func() {
 		for ctx.Err() == nil {
 			c.requestProbe()
-			time.Sleep(slowCallThreshold)
+			time.Sleep(probeInterval)
 		}
 	}).Stop()
 	start := time.Now()
@@ -112,7 +113,9 @@ func (c *Client) callVoter(ctx context.Context, operation string, call func(cont
 	})
 	if err == nil {
 		c.hasRecentReply.Store(true)
-		c.recentLatency.recordLatency(time.Since(start))
+		if operation != heartbeatOperation { // It is fast even when the disks are slow.
+			c.recentLatency.recordLatency(time.Since(start))
+		}
 		c.callSeconds.WithLabelValues(operation).Observe(time.Since(start).Seconds())
 	}
 	return err
@@ -144,8 +147,6 @@ func convertError(err error) error {
 		return nil
 	case errors.Is(etcdErr, rpctypes.ErrCompacted):
 		return ErrCompacted
-	case errors.Is(etcdErr, rpctypes.ErrLeaseNotFound):
-		return ErrLeaseExpired
 	case status.Code(err) == codes.InvalidArgument,
 		status.Code(err) == codes.ResourceExhausted && !errors.Is(etcdErr, rpctypes.ErrTooManyRequests):
 		return fmt.Errorf("catalog refused the request: %w", etcdErr)

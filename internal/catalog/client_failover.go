@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,16 +16,9 @@ import (
 )
 
 const (
-	// probeHedgeDelay is the time that each voter gets before the next one is probed too.
-	probeHedgeDelay = 100 * time.Millisecond
-	// probeHedgeFactor times the recent latency extends probeHedgeDelay. A failover
-	// cancels all calls and watches, which only adds load if this node or all voters are slow.
-	probeHedgeFactor = 4
-	// maxProbeHedgeDelay leaves time to pass two dead voters before the liveness lease expires.
-	maxProbeHedgeDelay = 600 * time.Millisecond
 	// probeRetryDelay separates the probes of a voter that fails at once.
 	probeRetryDelay = 100 * time.Millisecond
-	// probeRoundTimeout bounds the use of one copy of the voter list.
+	// probeRoundTimeout, plus the hedge delays, bounds the use of one copy of the voter list.
 	probeRoundTimeout = 2 * time.Second
 	// idleProbeInterval bounds how long watches stay on a silent voter when no call is made.
 	idleProbeInterval = time.Second
@@ -34,17 +26,6 @@ const (
 
 // KeepaliveInterval is the silence after which either side of a catalog connection pings.
 const KeepaliveInterval = 10 * time.Second
-
-// latencyPeak is the highest recent latency of successful calls and probes. Concurrent calls may lose a sample.
-type latencyPeak struct{ nanoseconds atomic.Int64 }
-
-func (p *latencyPeak) recordLatency(latency time.Duration) {
-	p.nanoseconds.Store(max(int64(min(latency, maxProbeHedgeDelay)), p.nanoseconds.Load()*3/4))
-}
-
-func (p *latencyPeak) getHedgeDelay() time.Duration {
-	return min(max(probeHedgeFactor*time.Duration(p.nanoseconds.Load()), probeHedgeDelay), maxProbeHedgeDelay)
-}
 
 func (c *Client) monitorVoters(ctx context.Context) {
 	defer c.closeConnectionsExcept(nil)
@@ -56,7 +37,7 @@ func (c *Client) monitorVoters(ctx context.Context) {
 		case <-c.probeRequests:
 			c.selectVoter(ctx)
 		case <-ticker.C:
-			if !c.hasRecentReply.Swap(false) {
+			if !c.hasRecentReply.Swap(false) || c.recentLatency.needsSample() {
 				c.selectVoter(ctx)
 			}
 		case <-ctx.Done():
@@ -105,7 +86,7 @@ func (c *Client) listProbeOrder(current *session) []string {
 }
 
 func (c *Client) findResponsiveVoter(ctx context.Context, addresses []string) (address string, isFound bool) {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeRoundTimeout)
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeRoundTimeout+time.Duration(len(addresses))*c.recentLatency.getHedgeDelay())
 	defer cancel()
 	responsive := make(chan string, len(addresses))
 	for _, address := range addresses {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestHedgeDelayFollowsRecentLatency(t *testing.T) {
-	var peak latencyPeak
+	var peak latencyTracker
 	require.Equal(t, probeHedgeDelay, peak.getHedgeDelay())
 
 	peak.recordLatency(120 * time.Millisecond)
@@ -21,4 +21,19 @@ func TestHedgeDelayFollowsRecentLatency(t *testing.T) {
 		peak.recordLatency(time.Millisecond)
 	}
 	require.Equal(t, probeHedgeDelay, peak.getHedgeDelay())
+}
+
+func TestTimeoutsFollowSustainedLatency(t *testing.T) {
+	var tracker latencyTracker
+	for range 40 {
+		tracker.recordLatency(time.Second)
+	}
+	require.Greater(t, tracker.getHedgeDelay(), 3*time.Second)
+	require.Greater(t, tracker.extendTimeout(heartbeatTimeout), 3*time.Second)
+
+	for range 40 {
+		tracker.recordLatency(time.Millisecond)
+	}
+	require.Equal(t, probeHedgeDelay, tracker.getHedgeDelay())
+	require.Equal(t, heartbeatTimeout, tracker.extendTimeout(heartbeatTimeout))
 }

@@ -3,10 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,8 +14,8 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
-// renewTimeout is short because a voter keeps waiting for a paused former leader.
-const renewTimeout = time.Second
+// maxMergedResponses bounds the watch responses that wait for a slow observer.
+const maxMergedResponses = 128
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key string) (Entry, error) {
@@ -97,7 +94,7 @@ func buildTxnRequest(conditions []Condition, writes []Write) *pb.TxnRequest {
 		if key := []byte(write.Key); write.Value == nil {
 			operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key}}
 		} else {
-			operation.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: write.Value, Lease: int64(write.Lease)}}
+			operation.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: write.Value}}
 		}
 		request.Success = append(request.Success, operation)
 		keys[write.Key] = struct{}{}
@@ -109,7 +106,7 @@ func buildTxnRequest(conditions []Condition, writes []Write) *pb.TxnRequest {
 	return request
 }
 
-// Watch implements Store.
+// Watch implements Store. The changes that arrive during one call of deliver share the next.
 func (c *Client) Watch(ctx context.Context, prefix string, after id.Revision, deliver func([]Entry) error) error {
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 		Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), StartRevision: int64(after) + 1,
@@ -122,19 +119,39 @@ func (c *Client) Watch(ctx context.Context, prefix string, after id.Revision, de
 		if err != nil {
 			return convertError(err)
 		}
-		for {
-			changes, err := receiveChanges(stream)
-			if err != nil {
-				return convertError(err)
-			}
-			if len(changes) == 0 {
-				continue
+		var receiveErr error
+		responses := make(chan []Entry, maxMergedResponses)
+		go func() {
+			defer close(responses)
+			receiveErr = forwardChanges(stream, responses)
+		}()
+		for changes := range responses {
+			for range len(responses) {
+				changes = append(changes, <-responses...)
 			}
 			if err := deliver(changes); err != nil {
 				return err
 			}
 		}
+		return convertError(receiveErr)
 	})
+}
+
+func forwardChanges(stream pb.Watch_WatchClient, responses chan<- []Entry) error {
+	for {
+		changes, err := receiveChanges(stream)
+		if err != nil {
+			return err
+		}
+		if len(changes) == 0 {
+			continue
+		}
+		select {
+		case responses <- changes:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
 }
 
 func receiveChanges(stream pb.Watch_WatchClient) ([]Entry, error) {
@@ -158,50 +175,8 @@ func receiveChanges(stream pb.Watch_WatchClient) ([]Entry, error) {
 	return changes, nil
 }
 
-// GrantLease implements Store. It rounds timeToLive up to whole seconds.
-func (c *Client) GrantLease(ctx context.Context, timeToLive time.Duration) (lease Lease, err error) {
-	err = c.callVoter(ctx, "grant_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
-		response, err := pb.NewLeaseClient(connection).LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(math.Ceil(timeToLive.Seconds()))})
-		lease = Lease(response.GetID())
-		return err
-	})
-	return lease, err
-}
-
-// RenewLease implements Store.
-func (c *Client) RenewLease(ctx context.Context, lease Lease) error {
-	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
-	defer cancel()
-	return c.callVoter(ctx, "renew_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
-		stream, err := pb.NewLeaseClient(connection).LeaseKeepAlive(ctx)
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease)}); err != nil {
-			return err
-		}
-		response, err := stream.Recv()
-		if err == nil && response.TTL <= 0 {
-			return rpctypes.ErrGRPCLeaseNotFound
-		}
-		return err
-	})
-}
-
-// RevokeLease implements Store.
-func (c *Client) RevokeLease(ctx context.Context, lease Lease) error {
-	err := c.callVoter(ctx, "revoke_lease", func(ctx context.Context, connection *grpc.ClientConn) error {
-		_, err := pb.NewLeaseClient(connection).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease)})
-		return err
-	})
-	if errors.Is(err, ErrLeaseExpired) {
-		return nil
-	}
-	return err
-}
-
 // ConvertKeyValue converts an etcd key-value pair and verifies its checksum.
 func ConvertKeyValue(pair *mvccpb.KeyValue) (Entry, error) {
-	entry := Entry{Key: string(pair.Key), Value: pair.Value, Revision: id.Revision(pair.ModRevision), Lease: Lease(pair.Lease)}
+	entry := Entry{Key: string(pair.Key), Value: pair.Value, Revision: id.Revision(pair.ModRevision)}
 	return entry, entry.VerifyChecksum()
 }

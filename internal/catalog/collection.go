@@ -111,15 +111,10 @@ func (c *Collection[T]) Read(tx *Transaction, key string) (record Record[T], exi
 
 // Write stores value when tx commits.
 func (c *Collection[T]) Write(tx *Transaction, key string, value T) error {
-	return c.WriteLeased(tx, key, value, 0)
-}
-
-// WriteLeased is Write for a record that is deleted when lease ends.
-func (c *Collection[T]) WriteLeased(tx *Transaction, key string, value T, lease Lease) error {
 	if _, err := tx.readEntry(c.prefix + key); err != nil {
 		return err
 	}
-	return tx.putValue(c.prefix+key, value, lease)
+	return tx.putValue(c.prefix+key, value)
 }
 
 // Remove deletes the record of key, if it exists, when tx commits.

@@ -19,8 +19,6 @@ var (
 	ErrUnavailable = errors.New("catalog is unavailable")
 	// ErrCompacted means that the requested revision is no longer stored.
 	ErrCompacted = errors.New("catalog revision is compacted")
-	// ErrLeaseExpired means that a lease has expired or was revoked.
-	ErrLeaseExpired = errors.New("catalog lease has expired")
 	// ErrCorrupt means that stored data does not match its checksum.
 	ErrCorrupt = errors.New("checksum mismatch")
 	// ErrUnknownFormat means that stored data has a format version that this release cannot read.

@@ -51,8 +51,9 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 	var gcState GCState
 	for _, entry := range b.Entries {
 		switch {
-		case entry.Lease != 0, isPaired && entry.Key == unconfirmedKey, layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
-			// Leases are gone, and the indexes are rebuilt from the volumes.
+		case strings.HasPrefix(entry.Key, LivenessKeyPrefix), isPaired && entry.Key == unconfirmedKey,
+			layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
+			// No process is up, and the indexes are rebuilt from the volumes.
 		case layout.gcState.containsKey(entry.Key):
 			errs = append(errs, decodeValue(entry, &gcState))
 		case layout.volumes.containsKey(entry.Key):

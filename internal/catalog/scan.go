@@ -19,15 +19,19 @@ func (c *Collection[T]) List(ctx context.Context, keyPrefix string) ([]Record[T]
 // after changes, until ctx ends or a record cannot be decoded. It waits out catalog
 // outages, and may merge consecutive changes. The map is read-only, and valid only
 // during the call.
+//
+// An interrupted watch starts with a new listing. To resume at an old revision, etcd
+// would decode every later change of any key, and block commits meanwhile.
 func (c *Collection[T]) Watch(ctx context.Context, keyPrefix string, observe func(map[string]Record[T])) error {
 	for {
-		if err := c.watchUntilCompacted(ctx, keyPrefix, observe); !errors.Is(err, ErrCompacted) {
+		err := runUntilAvailable(ctx, func() error { return c.watchUntilInterrupted(ctx, keyPrefix, observe) })
+		if !errors.Is(err, ErrCompacted) {
 			return err
 		}
 	}
 }
 
-func (c *Collection[T]) watchUntilCompacted(ctx context.Context, keyPrefix string, observe func(map[string]Record[T])) error {
+func (c *Collection[T]) watchUntilInterrupted(ctx context.Context, keyPrefix string, observe func(map[string]Record[T])) error {
 	initial, revision, err := c.listAtRevision(ctx, keyPrefix, 0)
 	if err != nil {
 		return err
@@ -37,7 +41,7 @@ func (c *Collection[T]) watchUntilCompacted(ctx context.Context, keyPrefix strin
 		records[record.Key] = record
 	}
 	observe(records)
-	applyChanges := func(changes []Entry) error {
+	return c.catalog.store.Watch(ctx, c.prefix+keyPrefix, revision, func(changes []Entry) error {
 		for _, change := range changes {
 			switch record, err := c.decodeRecord(change); {
 			case err == nil:
@@ -47,13 +51,9 @@ func (c *Collection[T]) watchUntilCompacted(ctx context.Context, keyPrefix strin
 			default:
 				return err
 			}
-			revision = change.Revision
 		}
 		observe(records)
 		return nil
-	}
-	return runUntilAvailable(ctx, func() error {
-		return c.catalog.store.Watch(ctx, c.prefix+keyPrefix, revision, applyChanges)
 	})
 }
 

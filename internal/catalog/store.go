@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"time"
 
 	"github.com/varve-storage/varve/internal/id"
 )
@@ -20,23 +19,15 @@ type Store interface {
 	// Watch delivers, in commit order, the changes under prefix after a revision.
 	// A deletion has a nil Value. Watch always returns an error.
 	Watch(ctx context.Context, prefix string, after id.Revision, deliver func([]Entry) error) error
-	// GrantLease creates a lease that expires unless it is renewed within timeToLive.
-	GrantLease(ctx context.Context, timeToLive time.Duration) (Lease, error)
-	// RenewLease restarts the time to live of lease, or returns ErrLeaseExpired.
-	RenewLease(ctx context.Context, lease Lease) error
-	// RevokeLease ends lease and deletes its keys. An expired lease is not an error.
-	RevokeLease(ctx context.Context, lease Lease) error
+	// SendHeartbeat returns once the leader has noted, in memory, that a process is alive.
+	SendHeartbeat(ctx context.Context, boot id.Boot) error
 }
-
-// Lease identifies a group of keys that are deleted when their owner stops renewing them.
-type Lease int64
 
 // Entry is a key with its value and the revision of its last change.
 type Entry struct {
 	Key      string
 	Value    []byte
 	Revision id.Revision
-	Lease    Lease
 }
 
 // ListRequest selects at most Limit keys that start with Prefix and sort after After.
@@ -67,7 +58,6 @@ type Condition struct {
 type Write struct {
 	Key   string
 	Value []byte
-	Lease Lease
 }
 
 // Outcome is the result of Store.Commit.

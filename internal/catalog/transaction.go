@@ -108,16 +108,16 @@ func (tx *Transaction) readEntry(key string) (Entry, error) {
 	return entry, nil
 }
 
-func (tx *Transaction) putValue(key string, value any, lease Lease) error {
+func (tx *Transaction) putValue(key string, value any) error {
 	encoded, err := encodeValue(key, tx.nonce, value)
 	if err != nil {
 		return err
 	}
-	tx.writes[key] = Write{Key: key, Value: encoded, Lease: lease}
+	tx.writes[key] = Write{Key: key, Value: encoded}
 	return nil
 }
 
 func (tx *Transaction) deleteKey(key string) error {
 	tx.writes[key] = Write{Key: key}
-	return tx.putValue(getDeletionMarker(key), nil, 0)
+	return tx.putValue(getDeletionMarker(key), nil)
 }

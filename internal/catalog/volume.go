@@ -170,7 +170,7 @@ func (c *Catalog) updateIndexes(tx *Transaction, previous, next Volume) error {
 	if nextKey == "" || nextEntry == previousEntry {
 		return nil
 	}
-	return tx.putValue(nextKey, nextEntry, 0)
+	return tx.putValue(nextKey, nextEntry)
 }
 
 func (c *Catalog) updateNameIndex(tx *Transaction, previous, next Volume) error {

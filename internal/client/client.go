@@ -105,9 +105,10 @@ func (c *Client) Close() error {
 // Invoke implements grpc.ClientConnInterface.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var lastFailure error
+	start := time.Now()
 	for requestID, attempt := rand.Text(), 0; ; attempt++ {
 		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", requestID, attempt))
-		err := c.invokeOnce(attemptCtx, method, request, response, options)
+		err := c.invokeOnce(attemptCtx, start, method, request, response, options)
 		switch status.Code(err) {
 		case codes.Unavailable:
 			lastFailure = err
@@ -135,14 +136,14 @@ func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	return selected.endpoint.NewStream(ctx, description, method, options...)
 }
 
-func (c *Client) invokeOnce(ctx context.Context, method string, request, response any, options []grpc.CallOption) error {
+func (c *Client) invokeOnce(ctx context.Context, requestStart time.Time, method string, request, response any, options []grpc.CallOption) error {
 	selected, err := c.selectEndpoint(ctx)
 	if err != nil {
 		return err
 	}
 	callCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(c.waitForFailover(callCtx, selected)) }()
+	go func() { cancel(c.waitForFailover(callCtx, selected, requestStart)) }()
 
 	err = selected.endpoint.Invoke(callCtx, method, request, response, options...)
 	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {

@@ -156,3 +156,18 @@ func TestUnavailableClusterIsReportedAndRetriedUntilTheContextEnds(t *testing.T)
 	require.Equal(t, codes.Canceled, status.Code(err))
 	require.ErrorContains(t, err, `cluster "test" is unavailable`)
 }
+
+func TestSlowRequestFinishesWhenEveryNodeIsIntermittentlyUnready(t *testing.T) {
+	cluster := startFakeCluster(t)
+	var stallNode func(*fakeNode)
+	stallNode = func(node *fakeNode) {
+		cluster.beforeAttach.Store(&stallNode)
+		node.isUnready.Store(true)
+		time.Sleep(3 * pingInterval)
+		node.isUnready.Store(false)
+		cluster.epoch.Store(0) // A real node applies no canceled attempt.
+	}
+	cluster.beforeAttach.Store(&stallNode)
+	_, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Force: true})
+	require.NoError(t, err)
+}

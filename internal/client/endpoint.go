@@ -18,8 +18,12 @@ const (
 	hedgeDelay = 25 * time.Millisecond
 	// pingInterval is how long a ping vouches for its endpoint.
 	pingInterval = 250 * time.Millisecond
+	// maxPingInterval is the time between the pings of a long call.
+	maxPingInterval = 2 * time.Second
 	// failoverTimeout is how long a ping is unanswered before a call in progress may move.
 	failoverTimeout = 2 * time.Second
+	// maxUnreadyTimeout bounds how long a slow call stays on a node that is silent or not ready.
+	maxUnreadyTimeout = 10 * time.Second
 	// readyTimeout is how long a search for a ready node goes on once any node has answered.
 	readyTimeout = 500 * time.Millisecond
 	// searchTimeout bounds one search through all endpoints.
@@ -106,12 +110,25 @@ func (c *Client) orderEndpoints(preferred *grpc.ClientConn) []*grpc.ClientConn {
 
 // waitForFailover returns an Unavailable error once the selected node is not
 // ready and another node is a better choice. It returns nil when ctx ends.
-func (c *Client) waitForFailover(ctx context.Context, selected *pingResult) error {
-	for retry.Sleep(ctx, pingInterval) == nil {
-		pingCtx, cancel := context.WithTimeout(ctx, failoverTimeout)
+//
+// Overload and slow catalog disks make all nodes late or unready intermittently. Each failover
+// discards the call's progress and each ping adds load, so the timeouts and the ping interval
+// grow with the time since requestStart.
+func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, requestStart time.Time) error {
+	var lastReadyAt time.Time
+	if selected.response.GetReady() {
+		lastReadyAt = selected.receivedAt
+	}
+	for retry.Sleep(ctx, min(pingInterval+time.Since(requestStart)/8, maxPingInterval)) == nil {
+		unreadyTimeout := min(lastReadyAt.Sub(requestStart), maxUnreadyTimeout)
+		pingCtx, cancel := context.WithTimeout(ctx, max(failoverTimeout, unreadyTimeout))
 		current := pingEndpoint(pingCtx, selected.endpoint)
 		cancel()
-		if current.response.GetReady() || ctx.Err() != nil {
+		if current.response.GetReady() {
+			lastReadyAt = current.receivedAt
+			continue
+		}
+		if ctx.Err() != nil || current.err == nil && time.Since(lastReadyAt) < unreadyTimeout {
 			continue
 		}
 		other, err := c.searchEndpoints(ctx, nil)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,11 +16,15 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
-	defaultLivenessTimeout = 3 * time.Second
+	// publishIntervalPerNode times the node count, in whole steps of publishIntervalStep, is the least
+	// time between two snapshots, because each costs every user of the view a pass over the nodes.
+	publishIntervalPerNode = 250 * time.Microsecond
+	publishIntervalStep    = 10 * time.Millisecond
 	// minSaveInterval limits the rewrites of the cache file while many nodes change.
 	minSaveInterval = time.Second
 	cacheFileName   = "members"
@@ -42,9 +47,7 @@ type AgentConfig struct {
 	Catalog *catalog.Catalog
 	// Directory holds the last known membership.
 	Directory string
-	// LivenessTimeout is the silence after which this node counts as down. The default is 3 s.
-	LivenessTimeout time.Duration
-	Logger          *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Agent keeps one node registered and up, and is that node's View.
@@ -66,7 +69,6 @@ type cacheFile struct {
 // NewAgent returns an agent whose view has the last known nodes, all of them down.
 func NewAgent(config AgentConfig) (*Agent, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.LivenessTimeout = cmp.Or(config.LivenessTimeout, defaultLivenessTimeout)
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -101,32 +103,38 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	if err := a.verifyCatalogID(ctx); err != nil {
 		return err
 	}
-	lease, err := a.registerNode(ctx)
-	if err != nil {
+	if err := a.registerNode(ctx); err != nil {
 		return err
 	}
+	isLivenessMissing := make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.maintainLease(ctx, lease) })
-	group.Go(func() error { return a.watchNodes(ctx) })
+	group.Go(func() error { return a.sendHeartbeats(ctx) })
+	group.Go(func() error { return a.maintainLivenessRecord(ctx, isLivenessMissing) })
+	group.Go(func() error { return a.watchNodes(ctx, isLivenessMissing) })
 	group.Go(func() error { return a.saveChanges(ctx) })
 	return group.Wait()
 }
 
-func (a *Agent) watchNodes(ctx context.Context) error {
+func (a *Agent) watchNodes(ctx context.Context, isLivenessMissing chan<- struct{}) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Downtime is not counted from the cached view, which may precede a long catalog outage.
 	snapshot, isRegistered := NewSnapshot(nil), false
 	err := a.records.Watch(ctx, "", func(records map[string]catalog.Record[nodeRecord]) {
 		snapshot = buildSnapshot(records, snapshot)
-		a.publisher.PublishSnapshot(snapshot)
+		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) {
+			a.publisher.PublishSnapshot(snapshot)
+		}
 		record, exists := records[nodeKeyPrefix+string(a.config.Self.Name)]
 		if err := a.checkOwnRecord(&record.Value, exists); err != nil {
 			cancel(err)
-		} else if self, _ := snapshot.GetNode(a.config.Self.Name); self.Up && !isRegistered {
+		} else if self, _ := snapshot.GetNode(a.config.Self.Name); !self.Up {
+			notify.Send(isLivenessMissing)
+		} else if !isRegistered {
 			isRegistered = true
 			close(a.registered)
 		}
+		_ = retry.Sleep(ctx, (time.Duration(snapshot.CountNodes()) * publishIntervalPerNode).Truncate(publishIntervalStep)) // Watch checks ctx.
 	})
 	return cmp.Or(context.Cause(ctx), err)
 }

@@ -45,8 +45,17 @@ func startAgent(t *testing.T, store *catalogtest.Store, name id.Node, address, d
 	return a
 }
 
+func startMonitoredStore(t *testing.T) *catalogtest.Store {
+	store := catalogtest.NewStore()
+	monitor, result := membership.NewMonitor(catalog.New(store.NewClient())), make(chan error, 1)
+	store.SetHeartbeatHandler(monitor.RecordHeartbeat)
+	go func() { result <- monitor.Run(t.Context()) }()
+	t.Cleanup(func() { require.ErrorIs(t, <-result, context.Canceled) })
+	return store
+}
+
 func startPair(t *testing.T) (observer, subject *testAgent) {
-	observer = startAgent(t, catalogtest.NewStore(), "observer", "host-0", t.TempDir())
+	observer = startAgent(t, startMonitoredStore(t), "observer", "host-0", t.TempDir())
 	return observer, startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
 }
 
@@ -111,7 +120,7 @@ func TestRestartAtSameAddressRegistersAtOnceAndKeepsDraining(t *testing.T) {
 		expected := membership.Node{Name: "subject", Address: "host-1", Boot: successor.boot, Up: true, State: membership.Draining}
 		require.Equal(t, expected, observer.getSubject())
 		require.NoError(t, observer.MarkDestroyed(t.Context(), catalog.Member{Node: "subject", Boot: subject.boot}))
-		time.Sleep(time.Minute) // The predecessor's lease expires.
+		time.Sleep(time.Minute) // The predecessor's timeout passes.
 		require.Equal(t, expected, observer.getSubject())
 	})
 }
@@ -195,5 +204,30 @@ func TestStoreFailureIsVisibleUntilRecoveryOrRestart(t *testing.T) {
 		synctest.Wait()
 		startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
 		require.True(t, observer.getSubject().IsStoreUp())
+	})
+}
+
+// slowCommitStore delays each commit beyond the liveness timeout.
+type slowCommitStore struct{ *catalogtest.Store }
+
+func (s slowCommitStore) Commit(ctx context.Context, conditions []catalog.Condition, writes []catalog.Write) (catalog.Outcome, error) {
+	time.Sleep(4 * time.Second)
+	return s.Store.Commit(ctx, conditions, writes)
+}
+
+func TestNodeRegistersWhenCommitsExceedTheLivenessTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observer := startAgent(t, startMonitoredStore(t), "observer", "host-0", t.TempDir())
+		subject, err := membership.NewAgent(membership.AgentConfig{
+			Self:      membership.Node{Name: "subject", Address: "host-1", Boot: id.NewRandom[id.Boot]()},
+			Catalog:   catalog.New(slowCommitStore{observer.store.NewClient()}),
+			Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() { result <- subject.Run(t.Context()) }()
+		t.Cleanup(func() { require.NoError(t, <-result) })
+		time.Sleep(time.Minute)
+		require.True(t, observer.getSubject().Up)
 	})
 }

@@ -11,15 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-const (
-	// renewalsPerTimeout lets three consecutive renewals fail before the node counts as down.
-	renewalsPerTimeout = 4
-	// nameConflictTimeouts is how many liveness timeouts a new process waits for the
-	// lease of a predecessor at another address to expire.
-	nameConflictTimeouts = 3
-	// revokeTimeout bounds the delay of a graceful stop when the catalog is down.
-	revokeTimeout = 500 * time.Millisecond
-)
+// nameConflictTimeout is how long a new process waits for a predecessor at another address to count as down.
+const nameConflictTimeout = 3 * livenessTimeout
 
 // verifyCatalogID keeps a node that holds blocks out of a new, empty catalog, whose
 // garbage collector would delete them all.
@@ -48,14 +41,13 @@ func (a *Agent) verifyCatalogID(ctx context.Context) error {
 }
 
 // registerNode makes this process the owner of the node's name.
-func (a *Agent) registerNode(ctx context.Context) (catalog.Lease, error) {
-	for attempt := 0; ; attempt++ {
-		lease, err := a.acquireLease(ctx, a.claimName)
-		if !errors.Is(err, ErrNameInUse) || attempt == nameConflictTimeouts*renewalsPerTimeout {
-			return lease, err
+func (a *Agent) registerNode(ctx context.Context) error {
+	for waited := time.Duration(0); ; waited += heartbeatInterval {
+		if err := a.markUp(ctx, a.claimName); !errors.Is(err, ErrNameInUse) || waited >= nameConflictTimeout {
+			return err
 		}
-		if err := retry.Sleep(ctx, a.config.LivenessTimeout/renewalsPerTimeout); err != nil {
-			return 0, err
+		if err := retry.Sleep(ctx, heartbeatInterval); err != nil {
+			return err
 		}
 	}
 }
@@ -111,39 +103,4 @@ func (a *Agent) requireOwnRecord(tx *catalog.Transaction) error {
 		return err
 	}
 	return a.checkOwnRecord(&record.Value, exists)
-}
-
-// acquireLease runs step and writes the liveness record under a new lease, atomically.
-func (a *Agent) acquireLease(ctx context.Context, step catalog.Option) (catalog.Lease, error) {
-	for {
-		lease, err := a.catalog.GrantLease(ctx, a.config.LivenessTimeout)
-		if err != nil {
-			return 0, err
-		}
-		_, err = a.catalog.Transact(ctx, step, func(tx *catalog.Transaction) error {
-			return a.records.WriteLeased(tx, livenessKeyPrefix+string(a.config.Self.Name), nodeRecord{Boot: a.config.Self.Boot}, lease)
-		})
-		if !errors.Is(err, catalog.ErrLeaseExpired) {
-			return lease, err
-		}
-	}
-}
-
-// maintainLease renews lease, replaces it after it has expired, and revokes it on return.
-func (a *Agent) maintainLease(ctx context.Context, lease catalog.Lease) (err error) {
-	for err == nil {
-		if err = retry.Sleep(ctx, a.config.LivenessTimeout/renewalsPerTimeout); err == nil {
-			err = a.catalog.RenewLease(ctx, lease)
-		}
-		if errors.Is(err, catalog.ErrLeaseExpired) {
-			a.config.Logger.Warn("liveness lease expired; other nodes saw this node as down")
-			lease, err = a.acquireLease(ctx, a.requireOwnRecord)
-		}
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), revokeTimeout)
-	defer cancel()
-	if revokeErr := a.catalog.RevokeLease(ctx, lease); revokeErr != nil {
-		a.config.Logger.Debug("liveness lease is left to expire", "error", revokeErr)
-	}
-	return err
 }

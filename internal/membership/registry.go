@@ -19,7 +19,7 @@ const (
 )
 
 // nodeRecord is the stored form of a Node. A liveness record, which exists only while
-// the process renews its lease, has only Boot.
+// the process sends heartbeats, has only Boot.
 type nodeRecord struct {
 	Boot          id.Boot
 	Address       string `cbor:",omitempty"`
@@ -87,6 +87,19 @@ func (r *Registry) updateNode(ctx context.Context, name id.Node, mutate func(*no
 		}
 		mutate(record)
 		return nil
+	})
+	return err
+}
+
+// markDown deletes the liveness record of member, if it exists and isConfirmed then returns true.
+func (r *Registry) markDown(ctx context.Context, member catalog.Member, isConfirmed func() bool) error {
+	key := livenessKeyPrefix + string(member.Node)
+	_, err := r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		record, _, err := r.records.Read(tx, key)
+		if err != nil || record.Value.Boot != member.Boot || !isConfirmed() {
+			return err
+		}
+		return r.records.Remove(tx, key)
 	})
 	return err
 }

@@ -13,7 +13,10 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 )
 
-const poolDirectoryName = "pool"
+const (
+	poolDirectoryName  = "pool"
+	joinTimeoutPerNode = 50 * time.Millisecond
+)
 
 func (p *process) openBlockStore() (err error) {
 	directories := []string{p.getDataPath(poolDirectoryName)}
@@ -65,7 +68,7 @@ func (p *process) startPool(ctx context.Context) error {
 	p.startTask("placement cache", p.tables.Run)
 	p.startTask("placement controller", placement.NewController(placement.ControllerConfig{
 		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,
-		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), Logger: p.logger,
+		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), JoinTimeoutPerNode: joinTimeoutPerNode, Logger: p.logger,
 		GetDownTimeout: func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
 	}).Run)
 	p.startTask("pool client", p.pool.Run)

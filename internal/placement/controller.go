@@ -22,6 +22,10 @@ const (
 	// initialNodeTimeout is how long the first table waits for InitialNodeCount
 	// nodes once three are up.
 	initialNodeTimeout = 10 * time.Second
+	// maxJoinTimeout exceeds the 2 s in which a waiting node notices a new catalog.
+	maxJoinTimeout = 3 * time.Second
+	// maxFirstTableDelay bounds the wait for the first table while nodes keep joining.
+	maxFirstTableDelay = 30 * time.Second
 	// batchDelayPerNode times the node count is how long changes accumulate
 	// before a new table, since every node receives each table.
 	batchDelayPerNode = 10 * time.Millisecond
@@ -40,6 +44,8 @@ type ControllerConfig struct {
 	// PartitionCount and InitialNodeCount apply to the first table only.
 	PartitionCount   int
 	InitialNodeCount int
+	// JoinTimeoutPerNode times the node count is how long the first table waits for one more node.
+	JoinTimeoutPerNode time.Duration
 	// GetDownTimeout returns how long a node may be down and remain an owner.
 	GetDownTimeout func() time.Duration
 	Logger         *slog.Logger
@@ -52,6 +58,9 @@ type Controller struct {
 	config ControllerConfig
 	// Each of these is the time since which that change is due, or zero.
 	reassignSince, delistSince time.Time
+	// registeredCount is the number of nodes since lastRegistration, before the first table.
+	registeredCount  int
+	lastRegistration time.Time
 }
 
 // NewController returns a controller that does nothing until Run.
@@ -170,10 +179,23 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	return nil, getEarliest(deadline, delistAt), nil
 }
 
+// planFirstTable waits until nodes have stopped joining, because a second table would
+// reassign nearly every partition of a first one that has only a few of them.
 func (c *Controller) planFirstTable(now time.Time) (*Table, time.Time, error) {
-	nodes := selectNodes(nil, c.config.Members.GetSnapshot(), 0, now).nodes
+	members := c.config.Members.GetSnapshot()
+	if members.CountNodes() != c.registeredCount {
+		c.registeredCount, c.lastRegistration = members.CountNodes(), now
+	}
+	nodes := selectNodes(nil, members, 0, now).nodes
 	deadline := trackDeadline(&c.reassignSince, len(nodes) >= OwnerCount, now, initialNodeTimeout)
-	if len(nodes) < OwnerCount || (len(nodes) < c.config.InitialNodeCount && now.Before(deadline)) {
+	if len(nodes) < OwnerCount {
+		return nil, deadline, nil
+	}
+	if len(nodes) >= c.config.InitialNodeCount {
+		joinTimeout := min(time.Duration(len(nodes))*c.config.JoinTimeoutPerNode, maxJoinTimeout)
+		deadline = getEarliest(c.lastRegistration.Add(joinTimeout), c.reassignSince.Add(maxFirstTableDelay))
+	}
+	if now.Before(deadline) {
 		return nil, deadline, nil
 	}
 	table, err := NewTable(c.config.PartitionCount, nodes)

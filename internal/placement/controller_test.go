@@ -146,3 +146,19 @@ func TestCacheAdoptsOnlyNewerTablesAfterItsFirst(t *testing.T) {
 	cache.AdoptTable(first)
 	require.Same(t, second, cache.GetTable())
 }
+
+func TestFirstTableWaitsWhileNodesKeepJoining(t *testing.T) {
+	members := membershiptest.NewView()
+	controller := NewController(ControllerConfig{Members: members, PartitionCount: 16, InitialNodeCount: 5, JoinTimeoutPerNode: 50 * time.Millisecond})
+	now, deadline := time.Now(), time.Time{}
+	for _, node := range makeNodes(40, 1, 1) {
+		members.SetNode(membershiptest.NewNode(node.Name))
+		table, due, err := controller.planFirstTable(now)
+		require.NoError(t, err)
+		require.Nil(t, table)
+		now, deadline = now.Add(200*time.Millisecond), due
+	}
+	table, _, err := controller.planFirstTable(deadline)
+	require.NoError(t, err)
+	require.Len(t, table.GetNodes(), 40)
+}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 )
 
 // BenchmarkRecovery measures the time from a fault to the next commit.
@@ -97,10 +98,9 @@ func BenchmarkPublish(b *testing.B) {
 	b.ReportMetric(float64(time.Since(start).Milliseconds()), "rejoin-ms")
 }
 
-// BenchmarkThousandLeases renews 1,000 liveness leases over 1,000 clients. One operation
-// is one renewal period. It fails if a lease expires.
-func BenchmarkThousandLeases(b *testing.B) {
-	const renewalPeriod = 750 * time.Millisecond
+// BenchmarkThousandHeartbeats sends heartbeats over 1,000 clients. One operation is one heartbeat interval.
+func BenchmarkThousandHeartbeats(b *testing.B) {
+	const interval = 750 * time.Millisecond
 	c := startCluster(b, 5, 5, 0)
 	var group errgroup.Group
 	for range 1000 {
@@ -109,11 +109,11 @@ func BenchmarkThousandLeases(b *testing.B) {
 		group.Go(func() error {
 			defer client.Close()
 			metadata := catalog.New(client)
-			time.Sleep(rand.N(renewalPeriod))
-			lease, err := metadata.GrantLease(b.Context(), 4*renewalPeriod)
+			time.Sleep(rand.N(interval))
+			boot := id.NewRandom[id.Boot]()
 			for count := 0; err == nil && count < b.N; count++ {
-				time.Sleep(renewalPeriod)
-				err = metadata.RenewLease(b.Context(), lease)
+				time.Sleep(interval)
+				err = metadata.SendHeartbeat(b.Context(), boot)
 			}
 			return err
 		})

@@ -69,6 +69,7 @@ type nodeSettings struct {
 	InitialVoters      []string
 	Credential         pki.Credential
 	ReplacementDelay   time.Duration
+	QuotaBytes         int64
 }
 
 type testNode struct {
@@ -101,7 +102,7 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 	node.service, err = Open(Config{
 		Self: self, InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential,
 		PeerListener: node.mux.Listen(pki.ServiceCatalogPeer), ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
-		ReplacementDelay: settings.ReplacementDelay, Logger: logger,
+		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

@@ -53,6 +53,8 @@ func (c configuration) listVoters() []member {
 	return slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return m.IsLearner })
 }
 
+func hasSameRole(a, b member) bool { return a.ID == b.ID && a.IsLearner == b.IsLearner }
+
 func computeQuorum(voterCount int) int { return voterCount/2 + 1 }
 
 func listAddresses(members []member) []string {
@@ -66,11 +68,15 @@ func listAddresses(members []member) []string {
 // getLabel returns the member's node name or, if that is unknown, its address.
 func (m member) getLabel() string { return cmp.Or(string(m.Process.Node), m.Address) }
 
+func getMemberAddress(m *etcdmembership.Member) string {
+	return strings.TrimPrefix(m.PeerURLs[0], "https://")
+}
+
 func convertMembers(etcdMembers []*etcdmembership.Member) []member {
 	members := make([]member, len(etcdMembers))
 	for index, m := range etcdMembers {
 		members[index] = member{
-			ID: m.ID, Address: strings.TrimPrefix(m.PeerURLs[0], "https://"), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
+			ID: m.ID, Address: getMemberAddress(m), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
 		}
 	}
 	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.Address, b.Address) })

@@ -38,13 +38,21 @@ type report struct {
 	Process catalog.Member
 	Phase   Phase
 	State   storedState
-	// Log is the end of the stopped member's log, or nil if it has no valid replica.
+	// Log is the end of the member's log when it last waited, or nil if it had no valid replica.
 	Log *logPosition
+	// StartFailure is the error of the member's last start, or empty.
+	StartFailure string
 }
 
 type logPosition struct {
 	ClusterID, MemberID types.ID
 	Term, Index         uint64
+	// CurrentTerm is the last term that the member entered, with or without an entry.
+	CurrentTerm uint64
+}
+
+func compareLogs(a, b *logPosition) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
 // survey is the result of polling the voters. It includes the polling node's own report.
@@ -103,14 +111,18 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 	}
 	voters := s.newest.listVoters()
 	missingCount := computeQuorum(len(voters))
-	var candidates []member
+	var candidates []report
 	var lost []string
+	var startedLogs []*logPosition
 	for _, voter := range voters {
-		switch r, hasAnswered := s.reports[voter.Address]; {
+		r, hasAnswered := s.reports[voter.Address]
+		switch hasLog := r.Log != nil && r.Log.ClusterID == s.newest.ClusterID && r.Log.MemberID == voter.ID; {
 		case hasAnswered && r.Phase != PhaseWaiting:
-			missingCount--
-		case r.Log != nil && r.Log.ClusterID == s.newest.ClusterID && r.Log.MemberID == voter.ID:
-			candidates = append(candidates, voter)
+			if missingCount--; hasLog {
+				startedLogs = append(startedLogs, r.Log)
+			}
+		case hasLog:
+			candidates = append(candidates, r)
 		default:
 			lost = append(lost, voter.getLabel())
 		}
@@ -121,11 +133,46 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 			"the catalog cannot form a quorum because %s lost their replicas; bring back their disks, or run `varve cluster restore`",
 			strings.Join(lost, ", "))}
 	}
-	slices.SortStableFunc(candidates, func(a, b member) int {
-		first, second := s.reports[a.Address].Log, s.reports[b.Address].Log
-		return cmp.Or(cmp.Compare(second.Term, first.Term), cmp.Compare(second.Index, first.Index))
+	rankCandidates(candidates, startedLogs)
+	plan := coldStart{message: "the voters are electing a leader"}
+	for _, starter := range candidates[:max(0, missingCount)] {
+		plan.starters = append(plan.starters, starter.Address)
+		if name := string(starter.Process.Node); starter.StartFailure != "" {
+			plan.waitingFor = append(plan.waitingFor, name)
+			plan.message = fmt.Sprintf("the catalog needs the log of %s, which cannot start: %s; repair that disk, "+
+				"or stop the node and run `varve node remove %s --destroyed`", name, starter.StartFailure, name)
+		}
+	}
+	return plan
+}
+
+// rankCandidates orders waiting voters from the most to the least complete log, with those
+// whose start has failed last. The first one, or one of startedLogs, is the most complete of all.
+func rankCandidates(candidates []report, startedLogs []*logPosition) {
+	slices.SortStableFunc(candidates, func(a, b report) int {
+		if (a.StartFailure == "") != (b.StartFailure == "") {
+			return cmp.Compare(a.StartFailure, b.StartFailure)
+		}
+		return compareLogs(b.Log, a.Log)
 	})
-	return coldStart{starters: listAddresses(candidates[:max(0, missingCount)]), message: "the voters are electing a leader"}
+	for index, candidate := range candidates {
+		isCovered := slices.ContainsFunc(startedLogs, func(started *logPosition) bool { return compareLogs(started, candidate.Log) >= 0 })
+		if !isCovered && compareLogs(candidate.Log, candidates[0].Log) > 0 {
+			copy(candidates[1:], candidates[:index])
+			candidates[0] = candidate
+		}
+	}
+}
+
+// findUnusedTerm returns a term after those of all waiting voters. Two older disks may have
+// forgotten an election whose third voter does not start, and no term may have two leaders.
+func (s *survey) findUnusedTerm() (term uint64) {
+	for _, r := range s.reports {
+		if r.Log != nil && r.Log.ClusterID == s.newest.ClusterID {
+			term = max(term, r.Log.CurrentTerm+1)
+		}
+	}
+	return term
 }
 
 // listSilentMembers includes learners, because one may have been promoted in a commit

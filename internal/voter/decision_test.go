@@ -79,3 +79,35 @@ func TestMemberNameRoundTrip(t *testing.T) {
 	require.Equal(t, process, parseMemberName(formatMemberName(process)))
 	require.Zero(t, parseMemberName("no-boot-id"))
 }
+
+func TestColdStartReplacesFailedStarterUnlessItsLogIsNeeded(t *testing.T) {
+	state := storedState{Configuration: configuration{Index: 1}}
+	for index := range 5 {
+		state.Configuration.Members = append(state.Configuration.Members, member{ID: types.ID(index), Address: fmt.Sprint(index)})
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		reports, runningCount := make([]report, 5), rapid.IntRange(0, 2).Draw(t, "running_count")
+		failed := rapid.IntRange(runningCount, 4).Draw(t, "failed")
+		var highestOther, highestInQuorum uint64
+		for index := range reports {
+			reports[index] = report{Phase: PhaseWaiting, State: state, Log: &logPosition{MemberID: types.ID(index), Index: rapid.Uint64Max(3).Draw(t, "index")}}
+			if index < runningCount {
+				reports[index].Phase, highestInQuorum = PhaseRunning, max(highestInQuorum, reports[index].Log.Index)
+			}
+			if index != failed {
+				highestOther = max(highestOther, reports[index].Log.Index)
+			}
+		}
+		reports[failed].StartFailure = "read-only file system"
+		result := newSurvey(reports...)
+		plan := result.planColdStart(nil)
+		require.Len(t, plan.starters, 3-runningCount)
+		for _, starter := range plan.starters {
+			highestInQuorum = max(highestInQuorum, result.reports[starter].Log.Index)
+		}
+		require.Equal(t, max(highestOther, reports[failed].Log.Index), highestInQuorum)
+		isNeeded := reports[failed].Log.Index > highestOther
+		require.Equal(t, isNeeded, slices.Contains(plan.starters, fmt.Sprint(failed)))
+		require.Equal(t, isNeeded, len(plan.waitingFor) == 1)
+	})
+}

@@ -75,7 +75,7 @@ func readLogPosition(directory string, appliedIndex uint64) (*logPosition, error
 	if err != nil {
 		return nil, err
 	}
-	encodedMetadata, _, entries, err := log.ReadAll()
+	encodedMetadata, hardState, entries, err := log.ReadAll()
 	_ = log.Close() // Closing a read-only log always fails, after it has closed the files.
 	var metadata etcdserverpb.Metadata
 	if err := errors.Join(err, proto.Unmarshal(encodedMetadata, &metadata)); err != nil {
@@ -83,7 +83,7 @@ func readLogPosition(directory string, appliedIndex uint64) (*logPosition, error
 	}
 	position := &logPosition{
 		ClusterID: types.ID(metadata.GetClusterID()), MemberID: types.ID(metadata.GetNodeID()),
-		Term: snapshot.GetTerm(), Index: snapshot.GetIndex(),
+		Term: snapshot.GetTerm(), Index: snapshot.GetIndex(), CurrentTerm: hardState.GetTerm(),
 	}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]

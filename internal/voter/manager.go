@@ -17,13 +17,14 @@ import (
 const (
 	// manageInterval paces a check that reads only memory unless something has changed.
 	manageInterval = 250 * time.Millisecond
-	manageTimeout  = 5 * time.Second
+	manageTimeout  = 15 * time.Second
 )
 
 // manager does the leader's work: it replaces voters, and keeps the catalog's records
 // of the voters and of destroyed nodes current.
 type manager struct {
 	service        *Service
+	catalog        *catalog.Catalog
 	members        membership.View
 	registry       *membership.Registry
 	configurations *catalog.Collection[configuration]
@@ -32,16 +33,23 @@ type manager struct {
 	leaderSince time.Time
 }
 
-// manageUntilStopped returns when ctx ends or the member stops, as a removed one does.
-func (m *manager) manageUntilStopped(ctx context.Context, running *server) {
+// manageVoters returns when ctx ends.
+func (m *manager) manageVoters(ctx context.Context, running *server) {
 	m.published, m.leaderSince = nil, time.Now()
+	var committedMembers []member
 	for isReady := false; ; {
 		membersChanged := m.members.Changed()
 		interval := manageInterval
 		if isReady = isReady || m.confirmReady(ctx, running); !isReady {
 			interval = minPollInterval
 		}
-		m.service.adoptConfiguration(running.getConfiguration())
+		current := running.getConfiguration()
+		m.service.adoptConfiguration(current)
+		// A cold start reads the members from the database, and only a commit updates its size in use.
+		if !slices.EqualFunc(current.Members, committedMembers, hasSameRole) || running.isOverQuota() {
+			running.etcd.Backend().ForceCommit()
+			committedMembers = current.Members
+		}
 		if !isReady || !running.isLeader() {
 			m.published, m.leaderSince = nil, time.Now()
 		} else if err := m.reconcileVoters(ctx, running); err != nil && ctx.Err() == nil && running.isLeader() {
@@ -50,8 +58,6 @@ func (m *manager) manageUntilStopped(ctx context.Context, running *server) {
 		select {
 		case <-time.After(interval):
 		case <-membersChanged:
-		case <-running.etcd.StoppingNotify():
-			return
 		case <-ctx.Done():
 			return
 		}
@@ -95,11 +101,13 @@ func (m *manager) publishConfiguration(ctx context.Context, current configuratio
 	if slices.Equal(m.published, current.Members) {
 		return nil
 	}
-	_, err := m.configurations.Update(ctx, configurationKey, func(stored *configuration, _ bool) error {
-		if current.isNewerThan(*stored) {
-			*stored = current
+	_, err := m.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		// Every node watches the record, so an election alone does not rewrite it.
+		stored, _, err := m.configurations.Read(tx, configurationKey)
+		if err != nil || !current.isNewerThan(stored.Value) || slices.Equal(current.Members, stored.Value.Members) {
+			return err
 		}
-		return nil
+		return m.configurations.Write(tx, configurationKey, current)
 	})
 	if err == nil {
 		m.published = current.Members

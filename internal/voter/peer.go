@@ -19,20 +19,22 @@ import (
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
-	reportPath    = "/varve/v1/report"
-	databasePath  = "/varve/v1/database"
-	destroyedPath = "/varve/v1/destroyed"
+	reportPath     = "/varve/v1/report"
+	databasePath   = "/varve/v1/database"
+	heartbeatsPath = "/varve/v1/heartbeats"
+	destroyedPath  = "/varve/v1/destroyed"
 
 	credentialFileName = "credential.pem"
 	authorityFileName  = "authority.pem"
 
-	// barrierTimeout is the time after which a leader without a quorum has resigned.
-	barrierTimeout  = 2 * electionTimeout
-	pollTimeout     = time.Second
-	maxMessageBytes = 1 << 20
+	// resignationTimeout is the time after which a leader without a quorum has resigned.
+	resignationTimeout = 2 * electionTimeout
+	pollTimeout        = time.Second
+	maxMessageBytes    = 1 << 20
 )
 
 // SetCredential replaces the certificate for new connections to other voters.
@@ -80,6 +82,8 @@ func (s *Service) newPeerHandler() http.Handler {
 			http.Error(writer, "no catalog member is running", http.StatusServiceUnavailable)
 		case request.URL.Path == databasePath:
 			running.serveDatabase(writer, request)
+		case request.URL.Path == heartbeatsPath:
+			running.serveHeartbeats(writer, request)
 		default:
 			running.peerHandler.ServeHTTP(writer, request)
 		}
@@ -87,10 +91,23 @@ func (s *Service) newPeerHandler() http.Handler {
 	return mux
 }
 
+// limitToOwnLeadership returns a context that ends within resignationTimeout once this member is not the leader.
+func (s *server) limitToOwnLeadership(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for retry.Sleep(ctx, resignationTimeout) == nil {
+			if !s.isLeader() {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
 // serveDatabase commits a barrier and sends a database that includes it. The requester
 // runs no member, so the barrier follows everything that it ever acknowledged.
 func (s *server) serveDatabase(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), barrierTimeout)
+	ctx, cancel := s.limitToOwnLeadership(request.Context())
 	defer cancel()
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := s.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
@@ -111,9 +128,9 @@ func (s *Service) buildReport() report {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	result := report{Address: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state, Log: s.log}
+	result := report{Address: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state, Log: s.log, StartFailure: s.startFailure}
 	if running != nil {
-		result.Phase, result.Log = PhaseRunning, nil
+		result.Phase = PhaseRunning
 		if running.isLeader() {
 			result.Phase = PhaseLeader
 		}

@@ -39,7 +39,9 @@ const (
 
 	// copyStallTimeout abandons a copy that has not received copyChunkBytes in this time.
 	copyStallTimeout = 3 * time.Second
-	copyChunkBytes   = 64 << 10
+	// maxReplyTimeoutExtension bounds the backoff of the wait for the start of a copy.
+	maxReplyTimeoutExtension = 7 * copyStallTimeout
+	copyChunkBytes           = 64 << 10
 )
 
 // replaceReplica atomically replaces the replica with the one that build writes.
@@ -105,7 +107,7 @@ func (s *Service) downloadDatabase(ctx context.Context, address, path string) er
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stallTimer := time.AfterFunc(copyStallTimeout, func() { cancel(os.ErrDeadlineExceeded) })
+	stallTimer := time.AfterFunc(copyStallTimeout+s.replyTimeoutExtension, func() { cancel(os.ErrDeadlineExceeded) })
 	defer stallTimer.Stop()
 	err = s.callPeer(ctx, http.MethodPost, address, databasePath, nil, func(body io.Reader) error {
 		for {
@@ -115,6 +117,11 @@ func (s *Service) downloadDatabase(ctx context.Context, address, path string) er
 			}
 		}
 	})
+	if errors.Is(context.Cause(ctx), os.ErrDeadlineExceeded) {
+		s.replyTimeoutExtension = min(2*s.replyTimeoutExtension+copyStallTimeout, maxReplyTimeoutExtension)
+	} else if err == nil {
+		s.replyTimeoutExtension = 0
+	}
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

@@ -3,13 +3,19 @@ package voter
 import (
 	"bytes"
 	"context"
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/membership"
@@ -174,4 +180,48 @@ func TestRunningVoterIsNotDeclaredDestroyed(t *testing.T) {
 	c := startCluster(t, 5, 5, 0)
 	c.waitUntilUp(c.listIndexes()...)
 	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, "n-3", c.agent.GetSnapshot()), ErrRunning)
+}
+
+func TestColdStartProceedsWithoutVotersThatCannotStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, 0)
+	c.killNodes(3, 4)
+	c.createVolume("committed")
+	c.killNodes(0, 1, 2)
+	failing := slices.MinFunc([]int{0, 1, 2}, func(a, b int) int { return compareLogs(c.readLogPosition(a), c.readLogPosition(b)) })
+	// etcd writes a file of this name to test its directory.
+	require.NoError(t, os.Mkdir(filepath.Join(c.settings[failing].Directory, replicaDirectoryName, ".touch"), 0o700))
+	c.startNodes(c.listIndexes()...)
+	c.waitUntilUp(c.listIndexes()...)
+	c.requireVolumes("committed")
+}
+
+func TestColdStartSkipsTermsThatOnlyAStoppedVoterKnows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, 0)
+	c.killNodes(4)
+	c.createVolume("committed")
+	c.killNodes(0, 1, 2, 3)
+	usedTerm := c.readLogPosition(4).CurrentTerm + 100
+	directory := datadir.ToWALDir(filepath.Join(c.settings[4].Directory, replicaDirectoryName))
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
+	require.NoError(t, err)
+	log, err := wal.Open(zap.NewNop(), directory, snapshots[len(snapshots)-1])
+	require.NoError(t, err)
+	_, hardState, _, err := log.ReadAll()
+	require.NoError(t, err)
+	hardState.Term = &usedTerm
+	require.NoError(t, errors.Join(log.Save(hardState, nil), log.Close()))
+
+	c.startNodes(c.listIndexes()...)
+	c.createVolume("after")
+	leader := c.findLeader()
+	c.killNodes(leader)
+	require.Greater(t, c.readLogPosition(leader).Term, usedTerm)
+}
+
+func (c *testCluster) readLogPosition(index int) *logPosition {
+	position, _, err := inspectReplica(filepath.Join(c.settings[index].Directory, replicaDirectoryName), slog.Default())
+	require.NoError(c.t, err)
+	return position
 }

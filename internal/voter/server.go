@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
 	"net/http"
 	"runtime/debug"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -32,12 +33,15 @@ import (
 const (
 	heartbeatInterval = 50 * time.Millisecond
 	// electionTimeout is the shortest silence of a leader that starts an election. Raft
-	// randomizes it up to twice this value.
+	// randomizes it up to twice this value, and electionBackoff extends it.
 	electionTimeout = 500 * time.Millisecond
 	// historyRetention is how long old revisions are kept. The database holds up to twice
 	// this much, and reuses the freed pages, so its size depends on the commit rate only.
 	historyRetention = 30 * time.Second
-	databaseQuota    = 8 << 30
+	// The log makes entries durable, so databaseCommitInterval and databaseCommitOperations only
+	// bound its replay. A database commit takes two syncs, and blocks reads and writes during both.
+	databaseCommitInterval   = historyRetention
+	databaseCommitOperations = 1000
 	// maxRequestBytes admits a whole placement table in one record.
 	maxRequestBytes  = 8 << 20
 	maxTxnOperations = 4096
@@ -51,10 +55,14 @@ func init() {
 // server is one run of this node's etcd member.
 type server struct {
 	etcd        *etcdserver.EtcdServer
+	raftNode    raft.Node
+	raftTicker  *time.Ticker
 	incarnation clock.Timestamp
+	quotaBytes  int64
 	peerHandler http.Handler
 	grpcServer  *grpc.Server
 	clients     *handoffListener
+	heartbeats  heartbeatRelay
 }
 
 func (s *Service) buildEtcdConfig() config.ServerConfig {
@@ -74,7 +82,9 @@ func (s *Service) buildEtcdConfig() config.ServerConfig {
 		PreVote:                     true,
 		AutoCompactionMode:          v3compactor.ModePeriodic,
 		AutoCompactionRetention:     historyRetention,
-		QuotaBackendBytes:           databaseQuota,
+		QuotaBackendBytes:           -1, // See enforceQuota.
+		BackendBatchInterval:        databaseCommitInterval,
+		BackendBatchLimit:           databaseCommitOperations,
 		BackendFreelistType:         bolt.FreelistMapType,
 		MaxSnapFiles:                2,
 		MaxWALFiles:                 2,
@@ -96,21 +106,30 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(output), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
 }
 
-func startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, address net.Addr) (running *server, err error) {
+// startServer starts the member in minTerm, or in the term of its log if that is later.
+func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, minTerm uint64) (running *server, err error) {
 	defer convertPanic(&err)
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
 		return nil, err
 	}
+	if err := raiseTerm(etcd, minTerm); err != nil {
+		etcd.Cleanup()
+		return nil, err
+	}
 	etcd.Start()
 	running = &server{
-		etcd: etcd, incarnation: incarnation,
-		peerHandler: etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd), clients: newHandoffListener(address),
+		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes,
+		peerHandler: etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd), clients: newHandoffListener(s.config.ClientListener.Addr()),
 	}
+	running.raftNode, running.raftTicker = getRaftInternals(etcd)
+	running.heartbeats.monitor, running.heartbeats.hasPending = s.monitor, make(chan struct{}, 1)
 	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
+		grpc.ChainUnaryInterceptor(running.enforceQuota),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: catalog.KeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: catalog.KeepaliveInterval / 2, PermitWithoutStream: true}))
+	catalog.RegisterHeartbeatHandler(running.grpcServer, running.relayHeartbeat)
 	go func() { _ = running.grpcServer.Serve(running.clients) }() // The listener fails only after stop.
 	return running, nil
 }
@@ -161,7 +180,10 @@ func (s *server) limitToCurrentLeader(ctx context.Context) (context.Context, con
 	return ctx, cancel
 }
 
-func (s *server) isLeader() bool { return s.etcd.Leader() == s.etcd.MemberID() }
+// getLeader asks Raft, because etcd's own value does not change while a sync hangs.
+func (s *server) getLeader() types.ID { return types.ID(s.raftNode.Status().Lead) }
+
+func (s *server) isLeader() bool { return s.getLeader() == s.etcd.MemberID() }
 
 func (s *server) getConfiguration() configuration {
 	if s.etcd.Term() < firstElectedTerm {

@@ -29,7 +29,7 @@ func TestStoresBehaveAlike(t *testing.T) {
 	for name, store := range map[string]catalog.Store{"etcd": c.client, "memory": catalogtest.NewStore()} {
 		t.Run(name+"/list", func(t *testing.T) { checkPagedList(c.ctx, t, store) })
 		t.Run(name+"/conditions", func(t *testing.T) { checkConditions(c.ctx, t, store) })
-		t.Run(name+"/leases", func(t *testing.T) { checkLeasesAndWatch(c.ctx, t, store) })
+		t.Run(name+"/watch", func(t *testing.T) { checkWatch(c.ctx, t, store) })
 	}
 }
 
@@ -77,24 +77,15 @@ func checkConditions(ctx context.Context, t *testing.T, store catalog.Store) {
 	}
 }
 
-func checkLeasesAndWatch(ctx context.Context, t *testing.T, store catalog.Store) {
-	metadata := catalog.New(store)
-	leased := catalog.NewCollection[int](metadata, "leased")
-	lease, err := metadata.GrantLease(ctx, time.Minute)
+func checkWatch(ctx context.Context, t *testing.T, store catalog.Store) {
+	watched := catalog.NewCollection[int](catalog.New(store), "watched")
+	revision, err := watched.CompareAndSwap(ctx, "key", 0, 1)
 	require.NoError(t, err)
-	write := func(tx *catalog.Transaction) error { return leased.WriteLeased(tx, "key", 1, lease) }
-	revision, err := metadata.Transact(ctx, write)
-	require.NoError(t, err)
-	require.NoError(t, metadata.RenewLease(ctx, lease))
-	require.NoError(t, metadata.RevokeLease(ctx, lease))
-	require.NoError(t, metadata.RevokeLease(ctx, lease))
-	require.ErrorIs(t, metadata.RenewLease(ctx, lease), catalog.ErrLeaseExpired)
-	_, err = metadata.Transact(ctx, write)
-	require.ErrorIs(t, err, catalog.ErrLeaseExpired)
+	require.NoError(t, watched.Delete(ctx, "key"))
 
-	require.ErrorIs(t, store.Watch(ctx, "leased/", revision, func(changes []catalog.Entry) error {
+	require.ErrorIs(t, store.Watch(ctx, "watched/", revision, func(changes []catalog.Entry) error {
 		require.Len(t, changes, 1)
-		require.Equal(t, "leased/key", changes[0].Key)
+		require.Equal(t, "watched/key", changes[0].Key)
 		require.Nil(t, changes[0].Value)
 		return io.EOF
 	}), io.EOF)
@@ -116,4 +107,29 @@ func TestClientReportsCompactionAndOversizedRecords(t *testing.T) {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, catalog.ErrUnavailable)
 	}
+}
+
+func TestCommitsWaitAboveTheQuotaAndResumeAfterCompaction(t *testing.T) {
+	t.Parallel()
+	c := startSingleVoter(t)
+	c.stopObserver()
+	c.settings[0].QuotaBytes = 4 << 20
+	c.startObserver()
+	blobs := catalog.NewCollection[[]byte](c.catalog, "blob")
+	_, err := c.catalog.Transact(c.ctx, blobs.PutRecord("large", make([]byte, 5<<20)))
+	require.NoError(t, err)
+	c.stopObserver()
+	c.startObserver()
+	c.waitUntilUp(0)
+
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	_, err = c.catalog.Transact(ctx, blobs.PutRecord("small", nil))
+	require.ErrorIs(t, err, catalog.ErrUnavailable)
+
+	revision, err := c.catalog.Transact(c.ctx, blobs.DeleteRecord("large"))
+	require.NoError(t, err)
+	_, err = c.service.running.Load().etcd.Compact(c.ctx, &etcdserverpb.CompactionRequest{Revision: int64(revision)})
+	require.NoError(t, err)
+	c.createVolume("after")
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/retry"
@@ -35,11 +36,27 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 			return err
 		}
 		s.running.Store(running)
-		manager.manageUntilStopped(ctx, running)
+		s.runMemberTasks(ctx, running, manager)
 		running.stop()
 		s.running.Store(nil)
 	}
 	return ctx.Err()
+}
+
+// runMemberTasks returns when ctx ends or the member stops, as a removed one does.
+func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *manager) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { manager.manageVoters(ctx, running) })
+	tasks.Go(func() { s.forwardHeartbeats(ctx, running) })
+	tasks.Go(func() { s.monitorWhileLeader(ctx, running) })
+	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
+	select {
+	case <-running.etcd.StoppingNotify():
+	case <-ctx.Done():
+	}
 }
 
 func (s *Service) inspectOwnReplica() error {
@@ -124,21 +141,42 @@ func (s *Service) tryStartMember(ctx context.Context, result *survey, self membe
 	s.setPhase(PhaseJoining)
 	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
 	var err error
+	var minTerm uint64
 	switch {
 	case hasLeader:
 		err = s.copyReplica(ctx, leader.Address, result.newest, self)
 	case !result.newest.isEstablished():
 		incarnation, err = s.prepareCreation(result, &etcdConfig)
+	case !s.confirmColdStart(ctx, result.reports[s.config.Self.Address]):
+		s.setPhase(PhaseWaiting)
+		return nil, errors.New("another voter has changed its phase during the cold start")
+	default:
+		minTerm = result.findUnusedTerm()
 	}
 	if err != nil {
 		s.setPhase(PhaseStarting)
 		return nil, fmt.Errorf("prepare the catalog replica: %w", err)
 	}
-	running, err := startServer(etcdConfig, incarnation, s.config.ClientListener.Addr())
-	if err != nil {
-		s.setPhase(PhaseStarting)
+	running, err := s.startServer(etcdConfig, incarnation, minTerm)
+	if s.recordStartResult(err); err != nil {
 		return nil, fmt.Errorf("start the catalog member: %w", err)
 	}
 	s.config.Logger.Info("catalog member started", "copied_from_leader", hasLeader)
 	return running, nil
+}
+
+// confirmColdStart repeats the survey once this node reports PhaseJoining. Of any members that
+// start, the last to do so then counts all the others, however the first surveys interleaved.
+func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report) bool {
+	result := s.pollVoters(ctx, true)
+	result.addReport(ownWaiting)
+	return slices.Contains(result.planColdStart(s.config.InitialVoters).starters, ownWaiting.Address)
+}
+
+func (s *Service) recordStartResult(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startFailure = ""; err != nil {
+		s.phase, s.startFailure = PhaseStarting, err.Error()
+	}
 }

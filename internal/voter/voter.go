@@ -58,8 +58,10 @@ type Config struct {
 	PeerListener, ClientListener net.Listener
 	// ReplacementDelay is the downtime after which a voter is replaced. The default is 2 minutes.
 	ReplacementDelay time.Duration
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	// QuotaBytes limits the pages in use in the database. The default is 8 GiB.
+	QuotaBytes int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Service follows the set of voters, and runs an etcd member while this node is one.
@@ -72,6 +74,11 @@ type Service struct {
 	markReady func()
 	// becameMember wakes an idle non-voter. It holds one pending signal.
 	becameMember chan struct{}
+	// monitor is set by Run.
+	monitor *membership.Monitor
+	// replyTimeoutExtension doubles the wait for a database after each timeout, because the
+	// leader syncs several times before it replies. It belongs to the supervisor goroutine.
+	replyTimeoutExtension time.Duration
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
 	saveMutex sync.Mutex
@@ -79,6 +86,8 @@ type Service struct {
 	state     storedState
 	phase     Phase
 	log       *logPosition
+	// startFailure is the error of the last start of the member, or empty.
+	startFailure string
 }
 
 // storedState is the content of the state file.
@@ -97,6 +106,7 @@ func Open(config Config) (*Service, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, defaultReplacementDelay)
+	config.QuotaBytes = cmp.Or(config.QuotaBytes, defaultQuotaBytes)
 	s := &Service{config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), phase: PhaseStarting}
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := fileio.CreateDirectory(vfs.Default, config.Directory); err != nil {
@@ -115,9 +125,10 @@ func Open(config Config) (*Service, error) {
 // Run serves until ctx ends, then hands over leadership and returns nil. metadata is a
 // catalog whose client uses ListAddresses.
 func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members membership.View) error {
+	s.monitor = membership.NewMonitor(metadata)
 	defer s.serveListeners()()
 	manager := &manager{
-		service: s, members: members, registry: membership.NewRegistry(metadata),
+		service: s, catalog: metadata, members: members, registry: membership.NewRegistry(metadata),
 		configurations: catalog.NewCollection[configuration](metadata, "voter"),
 	}
 	group, groupContext := errgroup.WithContext(ctx)
@@ -218,8 +229,14 @@ func (s *Service) registerMetrics() {
 		})
 	}
 	addGauge("varve_voter_running", "Whether this node runs a catalog member.", func(*server) float64 { return 1 })
+	addGauge("varve_voter_leader", "Whether this voter is the catalog's leader.", func(running *server) float64 {
+		if running.isLeader() {
+			return 1
+		}
+		return 0
+	})
 	addGauge("varve_voter_term", "Raft term of the catalog. It increases with each election.",
 		func(running *server) float64 { return float64(running.etcd.Term()) })
-	addGauge("varve_voter_database_bytes", "Size of this voter's catalog database.",
+	addGauge("varve_voter_database_bytes", "Size of this voter's catalog database, free pages included.",
 		func(running *server) float64 { return float64(running.etcd.Backend().Size()) })
 }

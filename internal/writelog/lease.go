@@ -32,13 +32,12 @@ func (w *Writer) AcquireLease(ctx context.Context) error {
 		return nil
 	}
 	start := w.client.clock.ReadMonotonic()
-	for now, suspectAt := start, start.Add(w.client.policy.MemberTimeout); ; now = w.client.clock.ReadMonotonic() {
-		if now >= suspectAt {
-			suspectAt = now.Add(w.client.policy.MemberTimeout)
-			w.mutex.Lock()
-			w.requestReplacementLocked(w.segment)
-			w.mutex.Unlock()
+	for now, waitingSince := start, start; ; now = w.client.clock.ReadMonotonic() {
+		w.mutex.Lock()
+		if w.checkMemberTimeoutLocked(now, now.Sub(waitingSince)) {
+			waitingSince = now
 		}
+		w.mutex.Unlock()
 		w.requestLease(now)
 		err := w.waitForProgress(ctx, time.After(leaseRetryInterval), func() bool { return w.getLeaseExpiry() > start })
 		if !errors.Is(err, errNoProgress) {

@@ -214,9 +214,7 @@ func (w *Writer) hedgeLateBatches() {
 		w.scheduleHedgeLocked(now, late.hedgeAt)
 	}
 	for _, current := range w.segment.members {
-		if current.getWaitingTime(now) >= policy.MemberTimeout {
-			w.requestReplacementLocked(w.segment)
-		}
+		w.checkMemberTimeoutLocked(now, current.getWaitingTime(now))
 	}
 	w.mutex.Unlock()
 	w.sendCalls(calls)

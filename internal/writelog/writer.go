@@ -62,7 +62,8 @@ type Writer struct {
 	isShortOfSpace bool
 	hedgeTimer     *time.Timer
 	// hedgeDeadline is the expiry of hedgeTimer, or zero if it is not running.
-	hedgeDeadline clock.Monotonic
+	hedgeDeadline  clock.Monotonic
+	timeoutBackoff timeoutBackoff
 	// progress, if not nil, is closed at the next change of the lease, reported or stopErr.
 	progress chan struct{}
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -25,29 +24,23 @@ type Store struct {
 
 // database keeps every version of every key.
 type database struct {
-	mutex     sync.Mutex
-	revision  id.Revision
-	versions  map[string][]catalog.Entry
-	changes   []catalog.Entry
-	changed   chan struct{}
-	lastLease catalog.Lease
-	leases    map[catalog.Lease]leaseTimer
-	keyLeases map[string]catalog.Lease
-}
+	mutex    sync.Mutex
+	revision id.Revision
+	versions map[string][]catalog.Entry
+	changes  []catalog.Entry
+	changed  chan struct{}
 
-type leaseTimer struct {
-	timer      *time.Timer
-	timeToLive time.Duration
+	handleHeartbeat func(id.Boot)
 }
 
 // NewStore returns a client of a new, empty database.
 func NewStore() *Store {
 	return &Store{database: &database{
-		revision:  1,
-		versions:  map[string][]catalog.Entry{},
-		changed:   make(chan struct{}),
-		leases:    map[catalog.Lease]leaseTimer{},
-		keyLeases: map[string]catalog.Lease{},
+		revision: 1,
+		versions: map[string][]catalog.Entry{},
+		changed:  make(chan struct{}),
+
+		handleHeartbeat: func(id.Boot) {},
 	}}
 }
 
@@ -123,11 +116,6 @@ func (s *Store) Commit(ctx context.Context, conditions []catalog.Condition, writ
 			outcome = catalog.Outcome{Revision: s.revision, Current: s.getCurrentEntries(conditions, writes)}
 			return nil
 		}
-		for _, write := range writes {
-			if _, exists := s.leases[write.Lease]; write.Lease != 0 && !exists {
-				return catalog.ErrLeaseExpired
-			}
-		}
 		s.applyWrites(writes)
 		if s.lostReplyCount > 0 && len(writes) > 0 {
 			s.lostReplyCount--
@@ -166,56 +154,19 @@ func (s *Store) Watch(ctx context.Context, prefix string, after id.Revision, del
 	}
 }
 
-// GrantLease implements catalog.Store.
-func (s *Store) GrantLease(ctx context.Context, timeToLive time.Duration) (granted catalog.Lease, err error) {
-	err = s.runLocked(ctx, func() error {
-		s.lastLease++
-		lease := s.lastLease
-		s.leases[lease] = leaseTimer{timeToLive: timeToLive, timer: time.AfterFunc(timeToLive, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.deleteLease(lease)
-		})}
-		granted = lease
-		return nil
-	})
-	return granted, err
+// SetHeartbeatHandler sets the receiver of the heartbeats of all clients. It must not block.
+func (s *Store) SetHeartbeatHandler(handle func(id.Boot)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.handleHeartbeat = handle
 }
 
-// RenewLease implements catalog.Store.
-func (s *Store) RenewLease(ctx context.Context, lease catalog.Lease) error {
+// SendHeartbeat implements catalog.Store.
+func (s *Store) SendHeartbeat(ctx context.Context, boot id.Boot) error {
 	return s.runLocked(ctx, func() error {
-		state, exists := s.leases[lease]
-		if !exists {
-			return catalog.ErrLeaseExpired
-		}
-		state.timer.Reset(state.timeToLive)
+		s.handleHeartbeat(boot)
 		return nil
 	})
-}
-
-// RevokeLease implements catalog.Store.
-func (s *Store) RevokeLease(ctx context.Context, lease catalog.Lease) error {
-	return s.runLocked(ctx, func() error {
-		s.deleteLease(lease)
-		return nil
-	})
-}
-
-func (d *database) deleteLease(lease catalog.Lease) {
-	state, exists := d.leases[lease]
-	if !exists {
-		return
-	}
-	state.timer.Stop()
-	delete(d.leases, lease)
-	var deletions []catalog.Write
-	for key, keyLease := range d.keyLeases {
-		if keyLease == lease {
-			deletions = append(deletions, catalog.Write{Key: key})
-		}
-	}
-	d.applyWrites(deletions)
 }
 
 func (d *database) applyWrites(writes []catalog.Write) {
@@ -224,10 +175,9 @@ func (d *database) applyWrites(writes []catalog.Write) {
 	}
 	d.revision++
 	for _, write := range writes {
-		entry := catalog.Entry{Key: write.Key, Value: write.Value, Revision: d.revision, Lease: write.Lease}
+		entry := catalog.Entry{Key: write.Key, Value: write.Value, Revision: d.revision}
 		d.versions[write.Key] = append(d.versions[write.Key], entry)
 		d.changes = append(d.changes, entry)
-		d.keyLeases[write.Key] = write.Lease
 	}
 	close(d.changed)
 	d.changed = make(chan struct{})

@@ -1,0 +1,93 @@
+package voter
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	// promptElectionCount is the number of recent elections that leave the election timeout
+	// unchanged: one for a failed leader, and one after a split vote.
+	promptElectionCount = 2
+	// maxTimeoutDoublings bounds the election timeout at 8 s.
+	maxTimeoutDoublings = 4
+	// stableTimeoutCount election timeouts under one leader cancel one election.
+	stableTimeoutCount = 8
+	// maxLeaderTickInterval keeps heartbeats frequent enough for a follower that has no backoff.
+	maxLeaderTickInterval = electionTimeout / 2
+)
+
+// electionBackoff doubles the election timeout while terms follow each other quickly. No election
+// can succeed if the timeout is shorter than a sync, or than the voters' wait for a processor.
+// A voter without a quorum fails its pre-votes, so an outage starts no term and causes no backoff.
+type electionBackoff struct {
+	electionCount int
+	previous      raftObservation
+	stableSince   time.Time
+}
+
+type raftObservation struct {
+	term      uint64
+	hasLeader bool
+	members   []member
+}
+
+func (b *electionBackoff) extendDuration(base time.Duration) time.Duration {
+	return base << max(0, b.electionCount-promptElectionCount)
+}
+
+func (b *electionBackoff) addObservation(current raftObservation, now time.Time) {
+	switch {
+	case current.term != b.previous.term:
+		b.electionCount = min(b.electionCount+1, promptElectionCount+maxTimeoutDoublings)
+		b.stableSince = now
+	case !current.hasLeader:
+		b.stableSince = now
+	// The restart of a member explains one election.
+	case !slices.Equal(current.members, b.previous.members), now.Sub(b.stableSince) >= stableTimeoutCount*b.extendDuration(electionTimeout):
+		b.electionCount, b.stableSince = max(0, b.electionCount-1), now
+	}
+	b.previous = current
+}
+
+// getRaftInternals returns two private fields of etcd, which has no API to read the Raft term or
+// to change the tick interval of a running member. It panics if an upgrade has renamed them.
+func getRaftInternals(etcd *etcdserver.EtcdServer) (raft.Node, *time.Ticker) {
+	getField := func(name string) any {
+		field := reflect.ValueOf(etcd).Elem().FieldByName("r").FieldByName(name)
+		return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
+	}
+	return getField("Node").(raft.Node), getField("ticker").(*time.Ticker)
+}
+
+// adaptElectionTimeout applies an electionBackoff until ctx ends. Raft's safety does not depend on ticks.
+func (s *server) adaptElectionTimeout(ctx context.Context) {
+	var backoff electionBackoff
+	for current := heartbeatInterval; retry.Sleep(ctx, electionTimeout) == nil; {
+		status := s.raftNode.Status()
+		backoff.addObservation(raftObservation{term: status.GetTerm(), hasLeader: status.Lead != raft.None, members: s.getConfiguration().Members}, time.Now())
+		next := backoff.extendDuration(heartbeatInterval)
+		if status.RaftState == raft.StateLeader {
+			next = min(next, maxLeaderTickInterval)
+		}
+		if next != current {
+			current = next
+			s.raftTicker.Reset(next)
+		}
+	}
+}
+
+// raiseTerm makes a member that has not started yet enter term, unless it is in a later one.
+// Raft adopts the term of any message, and this type has no other effect without a leader.
+func raiseTerm(etcd *etcdserver.EtcdServer, term uint64) error {
+	self := uint64(etcd.MemberID())
+	return etcd.Process(context.Background(), &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &self, To: &self, Term: &term})
+}

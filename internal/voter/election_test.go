@@ -1,0 +1,36 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+func TestElectionTimeoutGrowsOnlyWhileTermsRepeat(t *testing.T) {
+	var backoff electionBackoff
+	now := time.Now()
+	observeFor := func(observation raftObservation, duration time.Duration) int {
+		for end := now.Add(duration); now.Before(end); now = now.Add(electionTimeout) {
+			backoff.addObservation(observation, now)
+		}
+		return int(backoff.extendDuration(1))
+	}
+	require.Equal(t, 1, observeFor(raftObservation{term: 2}, time.Hour), "no quorum")
+
+	current := raftObservation{term: 2, hasLeader: true}
+	for boot := range id.Boot(10) {
+		current.term++
+		require.Equal(t, 1, observeFor(current, electionTimeout), "restarts of the leader")
+		current.members = []member{{Process: catalog.Member{Boot: boot}}}
+		observeFor(current, electionTimeout)
+	}
+	for _, expected := range []int{1, 2, 4, 8, 16, 16} {
+		current.term++
+		require.Equal(t, expected, observeFor(current, time.Second))
+	}
+	require.Equal(t, 1, observeFor(current, 3*time.Minute))
+}

@@ -1,0 +1,62 @@
+package voter
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/testenv"
+)
+
+// delaySyncs adds delay to every sync of the running processes of some nodes.
+func (c *testCluster) delaySyncs(delay time.Duration, indexes ...int) {
+	testenv.RequireRoot(c.t)
+	for _, index := range indexes {
+		pid := c.processes[index].Process.Pid
+		tracer := exec.CommandContext(c.ctx, testenv.RequireProgram(c.t, "strace"), "--follow-forks", "--attach", fmt.Sprint(pid),
+			"--trace", "fsync,fdatasync", "--inject", fmt.Sprintf("fsync,fdatasync:delay_exit=%dms", delay.Milliseconds()))
+		require.NoError(c.t, tracer.Start())
+		c.t.Cleanup(func() { _ = tracer.Wait() }) // The end of the test kills the tracer.
+		c.waitUntil("the tracer is attached", func() bool {
+			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+			return err == nil && !strings.Contains(string(status), "TracerPid:\t0\n")
+		})
+	}
+}
+
+func TestLeaderIsReplacedAndRejoinsWhenSyncsExceedTheElectionTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, 0)
+	leader := c.findLeader()
+	c.delaySyncs(2*electionTimeout+2*heartbeatInterval, c.listIndexes(leader)...)
+	c.killNodes(leader)
+	c.createVolume("committed")
+	c.startNodes(leader)
+	for node := c.getNode(leader); !node.Up || node.Boot == c.staleBoots[leader]; node = c.getNode(leader) {
+		require.NoError(t, c.ctx.Err())
+		time.Sleep(heartbeatInterval)
+	}
+}
+
+func TestLeaderWithHangingDiskMarksNoNodeDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 0)
+	leader := c.findLeader()
+	c.delaySyncs(time.Hour, leader)
+	c.createVolume("committed")
+	c.waitUntil("another voter leads", func() bool { return c.findLeader() != leader })
+	records := catalog.NewCollection[any](c.catalog, catalog.LivenessKeyPrefix)
+	c.waitUntil("the liveness records are stable", func() bool {
+		before, beforeErr := records.List(c.ctx, "")
+		time.Sleep(10 * time.Second)
+		after, afterErr := records.List(c.ctx, "")
+		return beforeErr == nil && afterErr == nil && len(after) == len(c.settings) && reflect.DeepEqual(before, after)
+	})
+}
