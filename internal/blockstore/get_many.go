@@ -86,6 +86,7 @@ func (e *engine) planSpans(entries []indexEntry) (spans []readSpan, totalSize in
 		}
 		if p := e.getPack(start.pack); p != nil {
 			span := readSpan{pack: p, start: start.offset, end: end, indexes: order[:count]}
+			span.aligned.Offset = int64(span.start - span.start%sectorSize)
 			spans, totalSize = append(spans, span), totalSize+span.getAlignedLength()
 		}
 		order = order[count:]

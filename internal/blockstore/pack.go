@@ -73,6 +73,15 @@ func (p *pack) readAt(buffer []byte, offset uint32) error {
 	return err
 }
 
+func (p *pack) readCached(buffer []byte, offset uint32) error {
+	p.fileMutex.RLock()
+	defer p.fileMutex.RUnlock()
+	if p.file == nil {
+		return errPackRemoved
+	}
+	return fileio.ReadCached(p.file, buffer, int64(offset))
+}
+
 // startRead starts to load a range into the page cache, and does not wait for it.
 func (p *pack) startRead(start, end uint32) {
 	p.fileMutex.RLock()
@@ -88,14 +97,18 @@ func (p *pack) isUncached(start, end uint32) bool {
 	return p.file != nil && fileio.IsUncached(p.file, int64(start), int64(end-start))
 }
 
-func (p *pack) startDirectReads(reads []*fileio.DirectRead, done *sync.WaitGroup) {
+func (p *pack) startDirectReads(reads []*fileio.DirectRead, done func()) {
 	p.fileMutex.RLock()
 	defer p.fileMutex.RUnlock()
-	if p.file == nil {
+	if p.file != nil {
+		p.directOnce.Do(p.openDirectFile)
+	}
+	if p.directFile != nil {
+		fileio.StartDirectReads(p.directFile, reads, done)
 		return
 	}
-	if p.directOnce.Do(p.openDirectFile); p.directFile != nil {
-		fileio.StartDirectReads(p.directFile, reads, done)
+	for range reads {
+		done()
 	}
 }
 

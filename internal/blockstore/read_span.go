@@ -32,27 +32,32 @@ func (s *readSpan) getBytes(start, end uint32) []byte {
 
 func (s *readSpan) isRead() bool { return s.aligned.Offset+int64(s.aligned.ReadLength) >= int64(s.end) }
 
+func (s *readSpan) readBuffered(read func(buffer []byte, offset uint32) error) {
+	if read(s.getBytes(s.start, s.end), s.start) == nil {
+		s.aligned.ReadLength = len(s.aligned.Buffer)
+	}
+}
+
 // missHistory is a direct-mapped table of the fingerprints of spans that missed the page cache.
 type missHistory [missHistoryLength]atomic.Uint32
 
 var missSeed = maphash.MakeSeed()
 
-// recordMiss reports whether the same span has missed recently, and forgets it in that case.
-func (h *missHistory) recordMiss(span *readSpan) (isRepeated bool) {
-	hash := maphash.Comparable(missSeed, [3]uint32{uint32(span.pack.id), span.start, span.end})
-	slot, fingerprint := &h[hash%missHistoryLength], uint32(hash>>32)
-	if isRepeated = slot.CompareAndSwap(fingerprint, 0); !isRepeated {
-		slot.Store(fingerprint)
+// isFirstMiss reports whether span misses the page cache and has not done so recently. It records the miss.
+func (e *engine) isFirstMiss(span *readSpan) bool {
+	if !span.pack.isUncached(span.start, span.end) {
+		return false
 	}
-	return isRepeated
+	hash := maphash.Comparable(missSeed, [3]uint32{uint32(span.pack.id), span.start, span.end})
+	fingerprint := uint32(hash >> 32)
+	return e.getMissHistory()[hash%missHistoryLength].Swap(fingerprint) != fingerprint
 }
 
 // readSpans reads spans, which are ordered by pack, into an aligned buffer. It ignores failures.
 func (e *engine) readSpans(spans []readSpan, buffer []byte) {
 	for i := range spans {
-		span := &spans[i]
-		span.aligned = fileio.DirectRead{Buffer: buffer[:span.getAlignedLength()], Offset: int64(span.start - span.start%sectorSize)}
-		buffer = buffer[span.getAlignedLength():]
+		length := spans[i].getAlignedLength()
+		spans[i].aligned.Buffer, buffer = buffer[:length], buffer[length:]
 	}
 	e.readFirstMisses(spans)
 	var remaining []*readSpan
@@ -64,9 +69,7 @@ func (e *engine) readSpans(spans []readSpan, buffer []byte) {
 		}
 	}
 	for _, span := range remaining {
-		if span.pack.readAt(span.getBytes(span.start, span.end), span.start) == nil {
-			span.aligned.ReadLength = len(span.aligned.Buffer)
-		}
+		span.readBuffered(span.pack.readAt)
 	}
 }
 
@@ -77,11 +80,12 @@ func (e *engine) readFirstMisses(spans []readSpan) {
 	var reads []*fileio.DirectRead
 	for i := range spans {
 		span := &spans[i]
-		if span.pack.isUncached(span.start, span.end) && !e.getMissHistory().recordMiss(span) {
+		if e.isFirstMiss(span) {
 			reads = append(reads, &span.aligned)
 		}
 		if len(reads) > 0 && (i+1 == len(spans) || spans[i+1].pack != span.pack) {
-			span.pack.startDirectReads(reads, &done)
+			done.Add(len(reads))
+			span.pack.startDirectReads(reads, done.Done)
 			reads = reads[:0]
 		}
 	}

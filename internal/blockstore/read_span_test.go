@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,11 +12,54 @@ import (
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
-func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
+func openStoreOnDisk(t *testing.T) *Store {
 	directory, err := os.MkdirTemp("/var/tmp", "varve-test-") // TMPDIR may be in memory.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
-	store, blocks := openStore(t, Config{Directories: []string{directory}}), makeBlocks(0, maxReadCount)
+	return openStore(t, Config{Directories: []string{directory}})
+}
+
+func evictPack(t *testing.T, p *pack) {
+	if fileio.EvictRange(p.file, 0, 0); !p.isUncached(0, p.size.Load()) {
+		t.Skip("the kernel lacks cachestat, or the file system is in memory")
+	}
+}
+
+func TestTryGetReturnsTheBlockOrNothing(t *testing.T) {
+	store, blocks := openStoreOnDisk(t), makeBlocks(0, 100)
+	putBlocks(t, store, blocks[1:], 1)
+	require.NoError(t, store.RebuildIndex(t.Context()))
+	entry, err := store.engine.findEntry(blocks[1].Hash)
+	require.NoError(t, err)
+	p := store.engine.getPack(entry.location.pack)
+	file, err := os.OpenFile(p.getPath(), os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("corrupt"), int64(entry.location.offset)+recordHeaderSize)
+	require.NoError(t, errors.Join(err, file.Close()))
+	countResults := func() (count int) {
+		for index, expected := range blocks {
+			result := make(chan block.Encoded, 1)
+			store.TryGet(expected.Hash, func(encoded block.Encoded) { result <- slices.Clone(encoded) })
+			if actual := <-result; actual != nil {
+				require.Greater(t, index, 1, "the block is absent or corrupt")
+				require.Equal(t, expected.Encoded, actual)
+				count++
+			}
+		}
+		return count
+	}
+	require.NoError(t, checkBlocks(store, blocks[2:], 1))
+	if p.readCached(make([]byte, 1), 0) != nil {
+		t.Skip("the kernel lacks cachestat, or the file system lacks RWF_NOWAIT")
+	}
+	require.Positive(t, countResults(), "cached")
+	evictPack(t, p)
+	require.Positive(t, countResults(), "first miss")
+	require.Less(t, countResults(), len(blocks)/2, "repeated miss") // Entries of the miss history can collide.
+}
+
+func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
+	store, blocks := openStoreOnDisk(t), makeBlocks(0, maxReadCount)
 	putBlocks(t, store, blocks, 1)
 	entry, err := store.engine.findEntry(blocks[0].Hash)
 	require.NoError(t, err)
@@ -29,9 +74,7 @@ func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
 	}
 	// A busy disk refuses direct reads, so each attempt uses another span.
 	for count := len(blocks); count > 0; count-- {
-		if fileio.EvictRange(p.file, 0, 0); !isUncached() {
-			t.Skip("the kernel lacks cachestat, or the file system is in memory")
-		}
+		evictPack(t, p)
 		if requireContent(blocks[:count]); isUncached() {
 			requireContent(blocks[:count])
 			require.False(t, isUncached())

@@ -24,15 +24,18 @@ type DirectRead struct {
 	// ReadLength is the number of bytes that were read, which is zero after any failure.
 	ReadLength int
 
-	done *sync.WaitGroup
+	done func()
 }
 
-// StartDirectReads starts reads of a file in direct mode, without blocking a thread on the disk.
-// They have ended when done.Wait returns, and file may be closed before that. The caller repeats
-// a short read with ReadAt, because the kernel also refuses one when a queue is full or a lock is held.
-func StartDirectReads(file vfs.File, reads []*DirectRead, done *sync.WaitGroup) {
+// StartDirectReads starts reads of a file in direct mode. It waits only for room in the disk's queue and for extent metadata.
+// done runs at the end of each read and must not block; file may be closed before that. The caller repeats
+// a short read with ReadAt, because a read also fails beyond maxDirectReads and while the file is locked.
+func StartDirectReads(file vfs.File, reads []*DirectRead, done func()) {
 	if queue, err := getReadQueue(); err == nil {
-		queue.submitReads(file.Fd(), reads, done)
+		reads = queue.submitReads(file.Fd(), reads, done)
+	}
+	for range reads {
+		done()
 	}
 }
 
@@ -87,7 +90,8 @@ var getReadQueue = sync.OnceValues(func() (*readQueue, error) {
 	return q, nil
 })
 
-func (q *readQueue) submitReads(descriptor uintptr, reads []*DirectRead, done *sync.WaitGroup) {
+// submitReads returns the reads for which it has no slot.
+func (q *readQueue) submitReads(descriptor uintptr, reads []*DirectRead, done func()) (refused []*DirectRead) {
 	controls := make([]*controlBlock, 0, len(reads))
 	q.mutex.Lock()
 	for _, read := range reads[:min(len(reads), len(q.freeSlots))] {
@@ -101,8 +105,8 @@ func (q *readQueue) submitReads(descriptor uintptr, reads []*DirectRead, done *s
 		}
 		controls = append(controls, &q.controls[slot])
 	}
-	done.Add(len(controls))
 	q.mutex.Unlock()
+	refused = reads[len(controls):]
 	for len(controls) > 0 {
 		count, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.contextID, uintptr(len(controls)), uintptr(unsafe.Pointer(&controls[0])))
 		if errno != 0 { // The error concerns the first control block.
@@ -111,6 +115,7 @@ func (q *readQueue) submitReads(descriptor uintptr, reads []*DirectRead, done *s
 		}
 		controls = controls[count:]
 	}
+	return refused
 }
 
 // collectCompletions does not block. It returns false, which makes the poller wait for the next edge.
@@ -138,6 +143,6 @@ func (q *readQueue) finishReads(completions []completion) {
 		q.reads[completed.slot], q.freeSlots = nil, append(q.freeSlots, completed.slot)
 		q.mutex.Unlock()
 		read.ReadLength = int(max(completed.result, 0))
-		read.done.Done()
+		read.done()
 	}
 }

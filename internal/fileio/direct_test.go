@@ -47,7 +47,8 @@ func TestDirectReadsReportOnlyTheBytesThatTheyRead(t *testing.T) {
 				reads = append(reads, &DirectRead{Buffer: AllocateAligned(Alignment), Offset: int64(index) * Alignment})
 			}
 			var done sync.WaitGroup
-			StartDirectReads(file, reads, &done)
+			done.Add(len(reads))
+			StartDirectReads(file, reads, done.Done)
 			assert.NoError(t, file.Close())
 			done.Wait()
 			for _, read := range reads {
@@ -63,7 +64,8 @@ func TestRefusedDirectReadsFreeTheirSlots(t *testing.T) {
 	require.NoError(t, err)
 	var done sync.WaitGroup
 	reads := []*DirectRead{{Buffer: AllocateAligned(Alignment)}, {Buffer: AllocateAligned(Alignment)}}
-	StartDirectReads(directory, reads, &done)
+	done.Add(len(reads))
+	StartDirectReads(directory, reads, done.Done)
 	done.Wait()
 	require.NoError(t, directory.Close())
 	require.Zero(t, reads[0].ReadLength+reads[1].ReadLength)

@@ -5,7 +5,6 @@ package fileio
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -75,18 +74,6 @@ func AlignBuffer(buffer []byte) []byte {
 	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % Alignment)
 	end := start + len(buffer) - Alignment
 	return buffer[start:end:end]
-}
-
-// IsUncached reports whether a part of a non-empty range is known to be absent from
-// the page cache. It is always false before Linux 6.5.
-func IsUncached(file vfs.File, offset, length int64) bool {
-	var status unix.Cachestat_t
-	bounds := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
-	if file.Fd() == vfs.InvalidFd || unix.Cachestat(uint(file.Fd()), &bounds, &status, 0) != nil {
-		return false
-	}
-	pageSize := int64(os.Getpagesize())
-	return int64(status.Cache) < (offset+length+pageSize-1)/pageSize-offset/pageSize
 }
 
 // DisableReadahead keeps a read from loading pages outside its range.

@@ -130,8 +130,18 @@ func (x *Index) Close() { x.current.release() }
 // Get returns the entry of hash, or one that does not exist.
 func (x *Index) Get(hash block.Hash) (Entry, error) {
 	var entries [1]Entry
-	err := x.findEntries([]block.Hash{hash}, entries[:], []int{0})
+	err := x.findEntries([]block.Hash{hash}, entries[:], []int{0}, (*segment).readAt)
 	return entries[0], err
+}
+
+// GetCached is a Get that does not wait for the disk. A result that does not exist says nothing about the hash.
+func (x *Index) GetCached(hash block.Hash) Entry {
+	var entries [1]Entry
+	readCached := func(s *segment, buffer []byte, offset int64) error { return fileio.ReadCached(s.file, buffer, offset) }
+	if x.findEntries([]block.Hash{hash}, entries[:], []int{0}, readCached) != nil {
+		return Entry{}
+	}
+	return entries[0]
 }
 
 // GetMany is Get for each of hashes.
@@ -140,10 +150,10 @@ func (x *Index) GetMany(hashes []block.Hash) ([]Entry, error) {
 	for i := range pending {
 		pending[i] = i
 	}
-	return entries, x.findEntries(hashes, entries, pending)
+	return entries, x.findEntries(hashes, entries, pending, (*segment).readAt)
 }
 
-func (x *Index) findEntries(hashes []block.Hash, entries []Entry, pending []int) (err error) {
+func (x *Index) findEntries(hashes []block.Hash, entries []Entry, pending []int, read readFunc) (err error) {
 	v := x.acquireVersion()
 	defer v.release()
 	for _, m := range v.memtables {
@@ -151,7 +161,7 @@ func (x *Index) findEntries(hashes []block.Hash, entries []Entry, pending []int)
 	}
 	probes := make([]probe, 0, len(pending))
 	for i := 0; i < len(v.runs) && len(pending) > 0; i++ {
-		if pending, err = v.runs[i].findEntries(hashes, entries, pending, probes); err != nil {
+		if pending, err = v.runs[i].findEntries(hashes, entries, pending, probes, read); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ type probe struct {
 
 // findEntries sets entries[i] for each i of pending whose hash it has, and returns the other
 // indexes. It starts all page reads before it waits for the first. probes is empty scratch space.
-func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int, probes []probe) ([]int, error) {
+func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int, probes []probe, read readFunc) ([]int, error) {
 	const resolved = -1
 	for position, i := range pending {
 		prefix := getPrefix(&hashes[i])
@@ -33,7 +33,7 @@ func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int, p
 		_ = probes[i].segment.file.Prefetch(int64(probes[i].pageIndex)*pageSize, pageSize) // The read that follows reports a failure.
 	}
 	for _, p := range probes {
-		if found, err := p.segment.findEntry(p.hash, p.pageIndex, &entries[pending[p.position]]); err != nil {
+		if found, err := p.segment.findEntry(p.hash, p.pageIndex, &entries[pending[p.position]], read); err != nil {
 			return nil, err
 		} else if found {
 			pending[p.position] = resolved

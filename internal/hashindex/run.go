@@ -77,7 +77,7 @@ func (it *runIterator) readPages() error {
 	pageCount := min(it.readPageCount, s.getPageCount()-it.nextPage)
 	it.close()
 	it.buffer = bufferpool.Get(pageCount * pageSize)
-	if err := s.readPages(it.buffer.Bytes, it.nextPage); err != nil {
+	if err := s.readPages(it.buffer.Bytes, it.nextPage, (*segment).readAt); err != nil {
 		return err
 	}
 	it.unread, it.readPageCount = it.buffer.Bytes, min(2*it.readPageCount, maxReadPageCount)

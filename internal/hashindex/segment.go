@@ -86,6 +86,9 @@ func (s *segment) close() {
 	}
 }
 
+// readFunc is segment.readAt, or a variant of it.
+type readFunc func(s *segment, buffer []byte, offset int64) error
+
 func (s *segment) readAt(buffer []byte, offset int64) error {
 	_, err := s.file.ReadAt(buffer, offset)
 	if errors.Is(err, io.EOF) {
@@ -95,8 +98,8 @@ func (s *segment) readAt(buffer []byte, offset int64) error {
 }
 
 // readPages fills buffer with verified pages.
-func (s *segment) readPages(buffer []byte, firstPage int) error {
-	if err := s.readAt(buffer, int64(firstPage)*pageSize); err != nil {
+func (s *segment) readPages(buffer []byte, firstPage int, read readFunc) error {
+	if err := read(s, buffer, int64(firstPage)*pageSize); err != nil {
 		return err
 	}
 	for i := range len(buffer) / pageSize {
@@ -122,19 +125,19 @@ func (s *segment) findAcceptingPage(hash *block.Hash, firstPage int) (pageIndex 
 }
 
 // findEntry sets entry if the segment has hash. pageIndex is the first page that accepts it.
-func (s *segment) findEntry(hash *block.Hash, pageIndex int, entry *Entry) (found bool, err error) {
+func (s *segment) findEntry(hash *block.Hash, pageIndex int, entry *Entry, read readFunc) (found bool, err error) {
 	for isAccepted := true; isAccepted; pageIndex, isAccepted = s.findAcceptingPage(hash, pageIndex+1) {
-		if found, err := s.searchPage(pageIndex, hash, entry); found || err != nil {
+		if found, err := s.searchPage(pageIndex, hash, entry, read); found || err != nil {
 			return found, err
 		}
 	}
 	return false, nil
 }
 
-func (s *segment) searchPage(pageIndex int, hash *block.Hash, entry *Entry) (found bool, err error) {
+func (s *segment) searchPage(pageIndex int, hash *block.Hash, entry *Entry, read readFunc) (found bool, err error) {
 	buffer := bufferpool.Get(pageSize)
 	defer buffer.Release()
-	if err := s.readPages(buffer.Bytes, pageIndex); err != nil {
+	if err := s.readPages(buffer.Bytes, pageIndex, read); err != nil {
 		return false, err
 	}
 	p := (*page)(buffer.Bytes)

@@ -53,6 +53,9 @@ func (s hookedStore) GetMany(hashes []block.Hash, visit func(block.Encoded)) err
 	return s.Store.GetMany(hashes, visit)
 }
 
+// TryGet declines, because the hooks may block.
+func (hookedStore) TryGet(_ block.Hash, done func(block.Encoded)) { done(nil) }
+
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
 	if hook := s.fixture.hooks.Load().beforePut; hook != nil && options.Reserve == blockstore.NoReserve {
 		if err := hook(s.name); err != nil {

@@ -17,6 +17,8 @@ const (
 	maxQueuedReadTasks   = 8192
 	// hashesPerReadTask is the number of blocks that the store coalesces and reads at once.
 	hashesPerReadTask = 48
+	// maxInlineReads bounds the reads without a reader, because one goroutine sends all their replies.
+	maxInlineReads = 8
 )
 
 var errReadRefused = errors.New("read queue is full or closed")
@@ -36,6 +38,7 @@ type readerPool struct {
 	readers    sync.WaitGroup
 	// taskCount is the number of queued and running tasks.
 	taskCount, readerCount atomic.Int32
+	inlineCount            atomic.Int32
 
 	closeMutex sync.RWMutex
 	isClosed   bool
@@ -57,6 +60,30 @@ type readTask struct {
 
 func newReaderPool(store Store, maxReaders int32) *readerPool {
 	return &readerPool{store: store, maxReaders: maxReaders, tasks: make(chan *readTask, maxQueuedReadTasks)}
+}
+
+// startInlineRead is startRead, but first tries to read a single block without the two hand-offs to and from a reader.
+func (p *readerPool) startInlineRead(hashes hashList, responder readResponder) {
+	if len(hashes) != block.HashSize || p.inlineCount.Load() >= maxInlineReads {
+		p.startRead(hashes, responder)
+		return
+	}
+	hash := block.Hash(hashes)
+	p.inlineCount.Add(1)
+	p.store.TryGet(hash, func(encoded block.Encoded) {
+		defer p.inlineCount.Add(-1)
+		if encoded == nil {
+			p.startRead(hash[:], responder)
+			return
+		}
+		length := encodeLength(encoded)
+		responder.Reply(length[:], encoded)
+	})
+}
+
+func encodeLength(encoded block.Encoded) (length [lengthSize]byte) {
+	binary.LittleEndian.PutUint32(length[:], uint32(len(encoded)))
+	return length
 }
 
 // startRead does not block or retain hashes. It replies with one part per hashesPerReadTask hashes.
@@ -142,8 +169,7 @@ func readBlocks(store Store, list hashList) (*bufferpool.Buffer, error) {
 	reply := bufferpool.Get(len(hashes) * (lengthSize + block.Size + block.EncodingOverhead))
 	reply.Bytes = reply.Bytes[:0]
 	return reply, store.GetMany(hashes, func(encoded block.Encoded) {
-		var length [lengthSize]byte
-		binary.LittleEndian.PutUint32(length[:], uint32(len(encoded)))
+		length := encodeLength(encoded)
 		reply.Append(length[:], encoded)
 	})
 }

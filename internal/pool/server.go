@@ -21,6 +21,7 @@ type Store interface {
 	Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error
 	RaiseStamps(context.Context, []blockstore.Entry) (missing []block.Hash, err error)
 	GetMany(hashes []block.Hash, visit func(block.Encoded)) error
+	TryGet(hash block.Hash, done func(block.Encoded))
 	Verify(block.Hash) error
 }
 
@@ -55,7 +56,7 @@ func NewServer(config ServerConfig) *Server {
 		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
 	}
 	config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
-		s.selectReaders(false).startRead(body, responder)
+		s.selectReaders(false).startInlineRead(body, responder)
 	})
 	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {
 		s.selectReaders(true).startRead(body, responder)
@@ -68,7 +69,7 @@ func NewServer(config ServerConfig) *Server {
 	return s
 }
 
-// Close stops the server's goroutines. Later gets fail.
+// Close stops the server's goroutines. Later gets that need one fail.
 func (s *Server) Close() {
 	s.foregroundReaders.close()
 	s.backgroundReaders.close()
