@@ -27,7 +27,8 @@ const (
 	arrivalPollInterval = 10 * time.Millisecond
 	probeInterval       = 10 * time.Millisecond
 	sampleInterval      = time.Second
-	minSampleCount      = 5
+	// hydratedObserveTime shows the throughput of the destination without a move.
+	hydratedObserveTime = 6 * time.Second
 )
 
 // sample is a counter at one time.
@@ -37,10 +38,10 @@ type sample struct {
 }
 
 type destinationResult struct {
-	FirstWriteAt, HydratedAt, ScannedAt time.Time
-	Reads, LinkBytes                    []sample
-	SlowHotReadCount                    uint64
-	Misses                              bench.Percentiles
+	FirstWriteAt, HydratedAt, ScannedAt       time.Time
+	Reads, LinkBytes                          []sample
+	SlowHotReadCount                          uint64
+	Misses, HydratingCommits, HydratedCommits bench.Percentiles
 }
 
 func runDestination(ctx context.Context, o options) (result destinationResult, err error) {
@@ -74,7 +75,15 @@ func runDestination(ctx context.Context, o options) (result destinationResult, e
 		}
 		group.Go(func() error { return w.runReaders(loadContext) })
 		group.Go(func() error {
-			_, err := w.runLogWriter(loadContext)
+			var hydrating, hydrated bench.Histogram
+			_, err := w.runLogWriter(loadContext, func(latency time.Duration) {
+				if w.isHydrated.Load() {
+					hydrated.RecordLatency(latency)
+				} else {
+					hydrating.RecordLatency(latency)
+				}
+			})
+			result.HydratingCommits, result.HydratedCommits = hydrating.ComputePercentiles(), hydrated.ComputePercentiles()
 			return err
 		})
 		group.Go(func() (err error) {
@@ -102,7 +111,7 @@ func attachOnArrival(ctx context.Context, o options, cluster *client.Client) (*w
 }
 
 func (r *destinationResult) observeHydration(ctx context.Context, w *workload, cluster *client.Client) error {
-	for time.Since(r.FirstWriteAt) < w.observeTime && (r.HydratedAt.IsZero() || len(r.Reads) < minSampleCount) {
+	for time.Since(r.FirstWriteAt) < w.observeTime && (r.HydratedAt.IsZero() || time.Since(r.HydratedAt) < hydratedObserveTime) {
 		r.Reads = append(r.Reads, sample{time.Now(), float64(w.readCount.Load())})
 		moves, err := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{})
 		if err := errors.Join(err, retry.Sleep(ctx, sampleInterval)); err != nil {
@@ -110,6 +119,7 @@ func (r *destinationResult) observeHydration(ctx context.Context, w *workload, c
 		}
 		if r.HydratedAt.IsZero() && !slices.ContainsFunc(moves, func(move *varvev1.Move) bool { return !client.IsHydrated(move) }) {
 			r.HydratedAt = r.Reads[len(r.Reads)-1].Time
+			w.isHydrated.Store(true)
 		}
 	}
 	r.SlowHotReadCount = w.slowHotReadCount.Load()

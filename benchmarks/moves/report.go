@@ -11,8 +11,10 @@ const (
 	recoveredShare = 0.9
 	// recoveredSampleCount consecutive intervals must reach recoveredShare.
 	recoveredSampleCount = 3
-	// idleLinkShare is the use of the link below which an interval at the start or the end is ignored.
+	// idleLinkShare is the use of the link below which an interval at the start is ignored.
 	idleLinkShare = 0.01
+	// The use of the link is measured until transferShare of the bytes have arrived. The rest are the history's index pages.
+	transferShare = 0.98
 )
 
 // report omits what did not happen during the observation.
@@ -28,6 +30,8 @@ type report struct {
 	ThroughputShares []float64         `json:"throughput_shares,omitempty"`
 	SlowHotReadCount uint64            `json:"slow_hot_reads"`
 	Misses           bench.Percentiles `json:"cold_miss"`
+	HydratingCommits bench.Percentiles `json:"commit_while_hydrating"`
+	HydratedCommits  bench.Percentiles `json:"commit_when_hydrated"`
 
 	LinkBytes     float64   `json:"link_bytes"`
 	LinkShares    []float64 `json:"link_shares,omitempty"`
@@ -45,6 +49,7 @@ func buildReport(o options, source sourceResult, destination destinationResult) 
 		HydratedSeconds:      roundValue(max(destination.HydratedAt.Sub(source.CommandAt), 0).Seconds()),
 		ScanSeconds:          roundValue(max(destination.ScannedAt.Sub(destination.FirstWriteAt), 0).Seconds()),
 		SourceReadsPerSecond: math.Round(source.ReadsPerSecond), ThroughputShares: computeShares(destination.Reads, source.ReadsPerSecond),
+		HydratingCommits: destination.HydratingCommits, HydratedCommits: destination.HydratedCommits,
 		SlowHotReadCount: destination.SlowHotReadCount, Misses: destination.Misses, NeighborsBefore: source.NeighborsBefore, NeighborsDuring: source.NeighborsDuring,
 	}
 	for index := len(r.ThroughputShares) - recoveredSampleCount; index >= 0; index-- {
@@ -53,12 +58,10 @@ func buildReport(o options, source sourceResult, destination destinationResult) 
 		}
 	}
 	r.LinkBytes = destination.LinkBytes[len(destination.LinkBytes)-1].Count - destination.LinkBytes[0].Count
-	shares := computeShares(destination.LinkBytes[:len(destination.LinkBytes)-1], float64(o.bitsPerSecond)/8)
+	last := slices.IndexFunc(destination.LinkBytes, func(s sample) bool { return s.Count-destination.LinkBytes[0].Count >= transferShare*r.LinkBytes })
+	shares := computeShares(destination.LinkBytes[:min(last+1, len(destination.LinkBytes)-1)], float64(o.bitsPerSecond)/8)
 	for len(shares) > 0 && shares[0] < idleLinkShare {
 		shares = shares[1:]
-	}
-	for len(shares) > 0 && shares[len(shares)-1] < idleLinkShare {
-		shares = shares[:len(shares)-1]
 	}
 	if len(shares) > 2 {
 		r.LinkShares, r.PeakLinkShare = shares, slices.Max(shares)

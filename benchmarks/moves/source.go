@@ -65,7 +65,7 @@ func runSource(ctx context.Context, o options) (result sourceResult, err error) 
 	slog.Info("the workload has started")
 	var lastWriteAt time.Time
 	load.Go(func() (err error) {
-		lastWriteAt, err = w.runLogWriter(ctx)
+		lastWriteAt, err = w.runLogWriter(ctx, func(time.Duration) {})
 		return ignoreFence(err)
 	})
 

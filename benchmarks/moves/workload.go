@@ -39,6 +39,7 @@ type workload struct {
 	volumeName string
 	export     *nbd.Client
 	readCount  atomic.Uint64
+	isHydrated atomic.Bool
 	// slowHotReadCount counts the reads of the working set that took a round trip or more.
 	slowHotReadCount atomic.Uint64
 }
@@ -124,12 +125,14 @@ func (w *workload) writeLogBlock(ctx context.Context, position uint64) error {
 }
 
 // runLogWriter returns the time of its last acknowledged write.
-func (w *workload) runLogWriter(ctx context.Context) (lastWrite time.Time, err error) {
+func (w *workload) runLogWriter(ctx context.Context, recordLatency func(time.Duration)) (lastWrite time.Time, err error) {
 	for position := uint64(0); retry.Sleep(ctx, thinkTime) == nil; position++ {
+		start := time.Now()
 		if err := w.writeLogBlock(ctx, position); err != nil {
 			return lastWrite, err
 		}
 		lastWrite = time.Now()
+		recordLatency(lastWrite.Sub(start))
 	}
 	return lastWrite, nil
 }

@@ -19,6 +19,8 @@ type fetch struct {
 	routing *routing
 	// isShared means that concurrent misses join the fetch and that it fills the cache.
 	isShared bool
+	// isProbe ends the fetch at the first holder that lacks the block.
+	isProbe bool
 
 	// The mutex of the hash's fetchShard guards the remaining fields.
 	isFinished       bool
@@ -106,6 +108,9 @@ func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, isExhausted bool) {
 	if f.isFinished {
 		return nil, false
+	}
+	if f.isProbe && f.absentCount > 0 {
+		return nil, true
 	}
 	holders := f.routing.table.GetHolders(f.routing.table.GetPartition(f.hash))
 	if f.absentCount > 1 && len(holders)-int(f.absentCount) < placement.OwnerCount {

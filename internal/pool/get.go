@@ -39,20 +39,25 @@ func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, delive
 	return c.getBlocks(ctx, hashes, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })
 }
 
+// ProbeMany is TryGetMany in one round trip: a block is missing as soon as one holder lacks it.
+func (c *Client) ProbeMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) (missing []int, err error) {
+	return c.fetchBlocks(ctx, hashes, true, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+}
+
 // TryGetMany is GetMany for a caller that has another source. It returns, in
 // ascending order, the indexes of the blocks that the responsive holders lack,
 // without waiting for the others. That is no proof of absence.
 func (c *Client) TryGetMany(
 	ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte),
 ) (missing []int, err error) {
-	return c.fetchBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+	return c.fetchBlocks(ctx, hashes, true, false, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
 // AddToCache caches content, which the caller has verified against hash.
 func (c *Client) AddToCache(hash block.Hash, content []byte) { c.cache.addContent(hash, content) }
 
 func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) error {
-	missing, err := c.fetchBlocks(ctx, hashes, useCache, deliver)
+	missing, err := c.fetchBlocks(ctx, hashes, useCache, false, deliver)
 	if err != nil {
 		return err
 	}
@@ -65,8 +70,8 @@ func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bo
 }
 
 // fetchBlocks is the fast path. It returns the indexes that it did not deliver.
-func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) ([]int, error) {
-	call := &getCall{deliver: deliver, done: make(chan struct{}, 1)}
+func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache, isProbe bool, deliver deliverFunc) ([]int, error) {
+	call := &getCall{deliver: deliver, isProbe: isProbe, done: make(chan struct{}, 1)}
 	for first := 0; first < len(hashes); first += maxFetchesPerCall {
 		routing, err := c.waitForRouting(ctx)
 		if err != nil {
@@ -98,6 +103,7 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 			}
 		}
 		if created := c.joinFetch(routing, hashes[index], useCache && !isBackground, waiter{call, index}); created != nil {
+			created.isProbe = call.isProbe
 			started = append(started, created)
 		}
 	}
@@ -112,6 +118,7 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 type getCall struct {
 	remainingCount atomic.Int32
 	done           chan struct{}
+	isProbe        bool
 
 	mutex   sync.RWMutex // Held for reading during deliver.
 	deliver deliverFunc  // Nil after the caller has returned.

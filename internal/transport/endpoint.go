@@ -121,7 +121,7 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		return
 	}
 	e.goroutines.Go(func() {
-		ctx, cancel := context.WithCancel(e.lifetime)
+		ctx, cancel := context.WithCancel(context.WithValue(e.lifetime, connectionKey{}, conn))
 		defer cancel()
 		stream := newStream()
 		defer e.attachStream(stream, conn)()

@@ -16,22 +16,33 @@ const (
 	// payloadShare is the part of a budget that carries blocks. The rest covers headers,
 	// and keeps the queue short on a link that is no faster than its budget.
 	payloadShare = 0.94
+	// pacingShare is the rate at which a source sends background replies. Its excess over payloadShare clears a backlog.
+	pacingShare = 0.97
 	// blockOverheadBytes is the framing of one block in a reply.
 	blockOverheadBytes = 16
 	// pageSizeEstimate is the nominal size of a pull with PriorityIndex.
 	pageSizeEstimate = 16 << 10
 
 	// batchDuration is the budget of one background request. Its reply delays a demand read by at most half of it.
-	batchDuration = 6 * time.Millisecond
+	batchDuration = 3 * time.Millisecond
 	minBatchCount = 4
 	// burstDuration is how much unused budget is kept, and how far demand reads may run ahead of it.
 	burstDuration = 5 * time.Millisecond
 	// windowMargin is the time that a background pull may spend at the source without slowing the link.
-	windowMargin = 20 * time.Millisecond
+	windowMargin = 50 * time.Millisecond
+
+	// Stamping a block that is present reads its three copies. The link does not limit that, so
+	// it may run at stampRateFactor times the budget, or at minStampBytesPerSecond.
+	stampRateFactor        = 3
+	minStampBytesPerSecond = 64 << 20
 )
 
 func countShards(bitsPerSecond uint64) int {
 	return int(min(max((bitsPerSecond-1)/maxShardBitsPerSecond+1, minShardCount), maxShardCount))
+}
+
+func getShardBytesPerSecond(bitsPerSecond uint64) float64 {
+	return float64(bitsPerSecond) / 8 / float64(countShards(bitsPerSecond))
 }
 
 // budget paces the requests of one shard. A request is charged an estimate of its
@@ -44,10 +55,12 @@ type budget struct {
 	minRoundTrip time.Duration
 	// pendingBytes is the estimate of the replies that have not arrived.
 	pendingBytes int
+	// stampedUntil is paidUntil for blocks that were present.
+	stampedUntil time.Time
 }
 
 func (b *budget) setLinkRate(bitsPerSecond uint64) {
-	b.bytesPerSecond = payloadShare * float64(bitsPerSecond) / 8 / float64(countShards(bitsPerSecond))
+	b.bytesPerSecond = payloadShare * getShardBytesPerSecond(bitsPerSecond)
 }
 
 func (b *budget) countBytes(duration time.Duration) int {
@@ -87,6 +100,17 @@ func (b *budget) isWindowFull() bool {
 
 func (b *budget) getDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / b.bytesPerSecond * float64(time.Second))
+}
+
+// chargeStamps returns how long the request that stamped blockCount present blocks must delay its reply.
+func (b *budget) chargeStamps(blockCount uint64, now time.Time) time.Duration {
+	if blockCount == 0 {
+		return 0
+	}
+	seconds := float64(blockCount*block.Size) / max(stampRateFactor*b.bytesPerSecond, minStampBytesPerSecond)
+	delay := max(b.stampedUntil.Sub(now), 0)
+	b.stampedUntil = now.Add(delay + time.Duration(seconds*float64(time.Second)))
+	return delay
 }
 
 // charge is a request that is not settled.

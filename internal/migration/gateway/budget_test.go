@@ -18,6 +18,15 @@ func TestUnusedBudgetDelaysNothing(t *testing.T) {
 	}
 }
 
+func TestStampsOfPresentBlocksAreLimited(t *testing.T) {
+	var b budget
+	b.setLinkRate(1e6)
+	now := time.Now()
+	require.Zero(t, b.chargeStamps(minStampBytesPerSecond/block.Size, now))
+	require.Zero(t, b.chargeStamps(0, now))
+	require.Equal(t, time.Second, b.chargeStamps(1, now))
+}
+
 // TestBudgetFillsLinkWithoutExceedingIt simulates ten seconds of one shard, so it does not depend on the machine's speed.
 func TestBudgetFillsLinkWithoutExceedingIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

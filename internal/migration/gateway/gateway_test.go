@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/link"
 	"github.com/varve-storage/varve/internal/migration/registry"
@@ -131,6 +133,20 @@ func TestDemandReadOvertakesQueuedHydration(t *testing.T) {
 	require.Eventually(t, func() bool { return source.countServedBytes() > 0 }, time.Minute, time.Millisecond)
 	require.NoError(t, pooltest.CheckReadable(t.Context(), destination.OpenReader([]id.Move{testMove}, PriorityDemand), hashes[len(hashes)-2:]))
 	require.Less(t, source.countServedBytes(), len(hashes)/2*encodedSize)
+}
+
+func TestLocalBlocksAreReadDuringOutageAlthoughOneOwnerLacksThem(t *testing.T) {
+	source, destination := newMovePair(t, 1e9)
+	destination.addPeer(t, source, destination.port.Authority, pki.RolePeer, 1e9) // The source refuses this credential.
+	hashes := destination.putBlocks(t, 1, 50)
+	for _, hash := range hashes {
+		_, err := destination.pool.ListNodes()[0].Store.DropIfStampAtMost([]blockstore.Entry{{Hash: hash, Stamp: math.MaxUint32}})
+		require.NoError(t, err)
+	}
+	missing, err := destination.config.Pool.ProbeMany(t.Context(), hashes, func(int, []byte) {})
+	require.NoError(t, err)
+	require.NotEmpty(t, missing)
+	require.NoError(t, pooltest.CheckReadable(t.Context(), destination.OpenReader([]id.Move{testMove}, PriorityDemand), hashes))
 }
 
 func TestLookupBringsPagesAndDataTogether(t *testing.T) {

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// firstPullTimeout is how long a read waits for the link after it has asked only one holder.
+	firstPullTimeout = 300 * time.Millisecond
 	// localRetryInterval is how often a read that waits for the link asks the pool again.
 	// The first answer may have lacked a block only because its holders were slow.
 	localRetryInterval = 2 * time.Second
@@ -82,12 +84,12 @@ func (c *readCall) selectRemaining() ([]block.Hash, func(int, []byte)) {
 func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
 	local := r.gateway.config.Pool
 	call := &readCall{hashes: hashes, isDelivered: make([]bool, len(hashes)), deliver: deliver}
-	for {
+	for readLocally, timeout := local.ProbeMany, firstPullTimeout; ; readLocally, timeout = local.TryGetMany, localRetryInterval {
 		remaining, deliver := call.selectRemaining()
-		if missing, err := local.TryGetMany(ctx, remaining, deliver); err != nil || len(missing) == 0 {
+		if missing, err := readLocally(ctx, remaining, deliver); err != nil || len(missing) == 0 {
 			return err
 		}
-		switch err := r.pullRemaining(ctx, call); {
+		switch err := r.pullRemaining(ctx, call, timeout); {
 		case err == nil:
 			// No source has the remaining blocks, so only this cluster can have them.
 			remaining, deliver = call.selectRemaining()
@@ -98,8 +100,8 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 	}
 }
 
-func (r Reader) pullRemaining(ctx context.Context, call *readCall) error {
-	ctx, cancel := context.WithTimeout(ctx, localRetryInterval)
+func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, moveID := range r.listImports() {
 		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // handleRead returns blocks as soon as they arrive. Without hashes, it only opens the connection to the source.
@@ -110,6 +112,12 @@ func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullReques
 		return result, err
 	}
 	if result.SkippedCount, err = s.raiseStampsOrEnqueue(created, request.Generation); err != nil {
+		return result, err
+	}
+	s.mutex.Lock()
+	delay := s.budget.chargeStamps(result.SkippedCount, time.Now())
+	s.mutex.Unlock()
+	if err := retry.Sleep(ctx, delay); err != nil {
 		return result, err
 	}
 	var unstamped []block.Hash

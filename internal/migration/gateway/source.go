@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 const (
@@ -34,6 +35,13 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 	}
 	if len(request.Hashes) > pool.MaxHashesPerGet {
 		return nil, fmt.Errorf("pull of %d blocks exceeds the limit of %d", len(request.Hashes), pool.MaxHashesPerGet)
+	}
+	if request.Priority != PriorityDemand {
+		settings, err := g.config.Registry.GetPeer(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		transport.PaceReplies(ctx, pacingShare*getShardBytesPerSecond(settings.BitsPerSecond))
 	}
 	return g.readForPeer(withPriority(ctx, request.Priority), move, request.Hashes)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *shard) runPendingPut() {
 	s.nextPut = nil
 	s.mutex.Unlock()
 
-	generation, err := s.config.Pool.Put(s.lifetime, put.blocks)
+	generation, err := s.config.Pool.Put(pool.WithBackground(s.lifetime), put.blocks)
 	for _, pending := range put.fetches {
 		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
 	}

@@ -60,11 +60,17 @@ type Status struct {
 // the cluster is removed, and the test fails if a node's log shows a crash or a data race.
 func StartCluster(t testing.TB, upArguments ...string) *Cluster {
 	t.Helper()
+	return StartClusterWithEnvironment(t, nil, upArguments...)
+}
+
+// StartClusterWithEnvironment is StartCluster with additional variables for all commands and nodes.
+func StartClusterWithEnvironment(t testing.TB, environment []string, upArguments ...string) *Cluster {
+	t.Helper()
 	binary := GetBinary(t)
 	directory, err := os.MkdirTemp(testenv.GetClusterParentDirectory(), "varve-test-")
 	require.NoError(t, err)
 	c := &Cluster{Directory: directory, ConfigPath: filepath.Join(directory, "config.yaml")}
-	c.Environment = []string{"VARVE_CONFIG=" + c.ConfigPath}
+	c.Environment = append([]string{"VARVE_CONFIG=" + c.ConfigPath}, environment...)
 	runtimeDirectory, err := os.MkdirTemp("/tmp", "varve-test-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(t, err)
 

@@ -13,6 +13,7 @@ import (
 )
 
 func TestPairingAndRefusals(t *testing.T) {
+	runInParallel(t)
 	east := harness.StartCluster(t, "--clusters", "east")
 	west := harness.StartCluster(t, "--clusters", "west", "--", "--capacity", "48MiB")
 	small, content := createFilledVolume(t, east, "small", 4*mebibyte)

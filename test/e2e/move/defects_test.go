@@ -14,8 +14,7 @@ import (
 // TestSeededDefects shows that the checks of the other tests fail without the rules that they cover.
 func TestSeededDefects(t *testing.T) {
 	t.Run(string(defect.AbortWithoutRefusal), func(t *testing.T) {
-		t.Setenv("VARVE_DEFECT", string(defect.AbortWithoutRefusal))
-		f := startFixture(t, "--clusters", "a,b")
+		f := startFixtureWithEnvironment(t, []string{"VARVE_DEFECT=" + string(defect.AbortWithoutRefusal)}, "--clusters", "a,b")
 		createFilledVolume(t, f.a, "orders", mebibyte)
 		f.holdPoint(t, defect.PointMoveHydrating)
 		f.holdPoint(t, defect.PointMoveImported)
@@ -27,8 +26,7 @@ func TestSeededDefects(t *testing.T) {
 		f.b.AttachVolume(t, "orders")
 	})
 	t.Run(string(defect.ReleaseWithoutHistory), func(t *testing.T) {
-		t.Setenv("VARVE_DEFECT", string(defect.ReleaseWithoutHistory))
-		f := startFixture(t, "--clusters", "a,b")
+		f := startFixtureWithEnvironment(t, []string{"VARVE_DEFECT=" + string(defect.ReleaseWithoutHistory)}, "--clusters", "a,b")
 		attachment, _ := createFilledVolume(t, f.a, "orders", mebibyte)
 		attachment.WriteBytes(t, 0, harness.GenerateBytes(mebibyte))
 		f.a.Run(t, "volume", "move", "orders", "--to", "b", "--wait")

@@ -45,10 +45,23 @@ type moveStatus struct {
 	Problem           string  `json:"problem"`
 }
 
+// testSlots limits the tests that run at once. Each has 10 or 15 nodes, and mostly waits for failure detection.
+var testSlots = make(chan struct{}, 4)
+
+func runInParallel(t *testing.T) {
+	t.Parallel()
+	testSlots <- struct{}{}
+	t.Cleanup(func() { <-testSlots })
+}
+
 func startFixture(t *testing.T, upArguments ...string) *fixture {
+	return startFixtureWithEnvironment(t, nil, upArguments...)
+}
+
+func startFixtureWithEnvironment(t *testing.T, environment []string, upArguments ...string) *fixture {
+	runInParallel(t)
 	f := &fixture{pauseDirectory: t.TempDir()}
-	t.Setenv("VARVE_PAUSE_DIRECTORY", f.pauseDirectory)
-	f.a = harness.StartCluster(t, upArguments...)
+	f.a = harness.StartClusterWithEnvironment(t, append(environment, "VARVE_PAUSE_DIRECTORY="+f.pauseDirectory), upArguments...)
 	f.b, f.c = f.a.SelectCluster("b"), f.a.SelectCluster("c")
 	return f
 }

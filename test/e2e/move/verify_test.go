@@ -1,0 +1,76 @@
+package move_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+// faultDuration exceeds the timeouts after which a silent gateway or shard is replaced.
+const faultDuration = 3 * time.Second
+
+func stallLink(t *testing.T, f *fixture, _ harness.Node, release func()) func() {
+	defer release()
+	return f.cutLink(t)
+}
+
+func TestVerifyWithKillAtEachStep(t *testing.T)    { verifyAtEachStep(t, killNode) }
+func TestVerifyWithPauseAtEachStep(t *testing.T)   { verifyAtEachStep(t, pauseNode) }
+func TestVerifyWithLinkCutAtEachStep(t *testing.T) { verifyAtEachStep(t, stallLink) }
+
+func verifyAtEachStep(t *testing.T, inject injectFault) {
+	f := startFixture(t, "--clusters", "a,b", "--wan-rtt", "4ms", "--wan-rate", "100Mbit")
+	workload := verify.Config{
+		Clusters: f.connectToClusters(t), VolumeCount: 2, RequestRate: 100, Retention: time.Hour, GCInterval: time.Second,
+		ActionInterval: 100 * time.Millisecond, StallTimeout: harness.Timeout, Actions: []string{"move", "restore", "lookup"},
+	}
+	record, err := os.Create(filepath.Join(t.TempDir(), "record.jsonl"))
+	require.NoError(t, err)
+	stop, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		result <- errors.Join(verify.RecordWorkload(t.Context(), workload, record, stop), record.Close())
+	}()
+
+	for _, point := range handOverPoints {
+		release := f.holdPoint(t, point)
+		heal := inject(t, f, f.waitForPoint(t, point), release)
+		time.Sleep(faultDuration)
+		heal()
+	}
+
+	close(stop)
+	require.NoError(t, <-result)
+	records, err := verify.LoadRecords(record.Name())
+	require.NoError(t, err)
+	report, err := verify.CheckRecords(records, 0)
+	require.NoError(t, err)
+	require.NoError(t, report.Err())
+	t.Logf("%d moves, %d writes", report.Requests[verify.KindMove].SuccessCount, report.Requests[verify.KindWrite].SuccessCount)
+}
+
+func (f *fixture) connectToClusters(t *testing.T) (clusters []verify.Cluster) {
+	configuration, err := config.LoadClient(f.a.ConfigPath)
+	require.NoError(t, err)
+	for _, settings := range configuration.Clusters {
+		cluster := verify.Cluster{Name: settings.Name}
+		cluster.Client, err = client.New(settings)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, cluster.Client.Close()) })
+		for _, node := range f.a.ListNodes(t) {
+			if node.Cluster == cluster.Name {
+				cluster.LocalNodes = append(cluster.LocalNodes, node.Name)
+			}
+		}
+		clusters = append(clusters, cluster)
+	}
+	return clusters
+}
