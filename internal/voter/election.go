@@ -22,7 +22,7 @@ const (
 	// stableTimeoutCount election timeouts under one leader cancel one election.
 	stableTimeoutCount = 8
 	// maxLeaderTickInterval keeps heartbeats frequent enough for a follower that has no backoff.
-	maxLeaderTickInterval = electionTimeout / 2
+	maxLeaderTickInterval = electionTimeout - 2*heartbeatInterval
 )
 
 // electionBackoff doubles the election timeout while terms follow each other quickly. No election
@@ -45,14 +45,13 @@ func (b *electionBackoff) extendDuration(base time.Duration) time.Duration {
 }
 
 func (b *electionBackoff) addObservation(current raftObservation, now time.Time) {
-	switch {
-	case current.term != b.previous.term:
-		b.electionCount = min(b.electionCount+1, promptElectionCount+maxTimeoutDoublings)
+	if current.term != b.previous.term {
+		b.electionCount, b.stableSince = min(b.electionCount+1, promptElectionCount+maxTimeoutDoublings), now
+	} else if !current.hasLeader {
 		b.stableSince = now
-	case !current.hasLeader:
-		b.stableSince = now
-	// The restart of a member explains one election.
-	case !slices.Equal(current.members, b.previous.members), now.Sub(b.stableSince) >= stableTimeoutCount*b.extendDuration(electionTimeout):
+	}
+	hasRestart := !slices.Equal(current.members, b.previous.members) // A restart explains one election.
+	if hasRestart || now.Sub(b.stableSince) >= stableTimeoutCount*b.extendDuration(electionTimeout) {
 		b.electionCount, b.stableSince = max(0, b.electionCount-1), now
 	}
 	b.previous = current

@@ -23,10 +23,8 @@ func TestElectionTimeoutGrowsOnlyWhileTermsRepeat(t *testing.T) {
 
 	current := raftObservation{term: 2, hasLeader: true}
 	for boot := range id.Boot(10) {
-		current.term++
+		current.term, current.members = current.term+1, []member{{Process: catalog.Member{Boot: boot}}}
 		require.Equal(t, 1, observeFor(current, electionTimeout), "restarts of the leader")
-		current.members = []member{{Process: catalog.Member{Boot: boot}}}
-		observeFor(current, electionTimeout)
 	}
 	for _, expected := range []int{1, 2, 4, 8, 16, 16} {
 		current.term++

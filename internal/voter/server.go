@@ -31,9 +31,10 @@ import (
 )
 
 const (
-	heartbeatInterval = 50 * time.Millisecond
-	// electionTimeout is the shortest silence of a leader that starts an election. Raft
-	// randomizes it up to twice this value, and electionBackoff extends it.
+	// heartbeatInterval is also Raft's tick. The two cause most wake-ups of an idle voter.
+	heartbeatInterval = 100 * time.Millisecond
+	// electionTimeout is, within one tick, the shortest silence of a leader that starts an election.
+	// Raft randomizes it up to twice this value, and electionBackoff extends it.
 	electionTimeout = 500 * time.Millisecond
 	// historyRetention is how long old revisions are kept. The database holds up to twice
 	// this much, and reuses the freed pages, so its size depends on the commit rate only.

@@ -35,7 +35,7 @@ func TestLeaderIsReplacedAndRejoinsWhenSyncsExceedTheElectionTimeout(t *testing.
 	t.Parallel()
 	c := startCluster(t, 5, 5, 0)
 	leader := c.findLeader()
-	c.delaySyncs(2*electionTimeout+2*heartbeatInterval, c.listIndexes(leader)...)
+	c.delaySyncs(2*electionTimeout+heartbeatInterval, c.listIndexes(leader)...)
 	c.killNodes(leader)
 	c.createVolume("committed")
 	c.startNodes(leader)
