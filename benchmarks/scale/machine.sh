@@ -7,7 +7,7 @@ if (($# < 4)); then
 Usage: $0 NODE METRICS_URL OUTPUT_DIRECTORY COMMAND [ARGUMENTS]
 
   sample                            append the node's metrics to metrics.jsonl every 5 s
-  bench NAME START SECONDS [FLAGS]  from the Unix time START, warm up for 20 s, then measure into NAME.json.gz
+  bench NAME START SECONDS [FLAGS]  from the Unix time START, warm up for 60 s, then measure into NAME.json.gz
 
 varve must be in PATH, and VARVE_CONFIG must select the cluster of NODE.
 USAGE
@@ -16,7 +16,7 @@ fi
 node=$1 metrics_url=$2 output_directory=$3 command=$4
 shift 4
 
-readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_unpublished_bytes)'
+readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|fetched_blocks|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_(unpublished_bytes|floor_refusals_total)|writelog_(hedged_sends|opened_segments|recoveries)_total)'
 
 # print_sample prints one JSON object, with each metric summed over its labels.
 print_sample() {
@@ -37,7 +37,7 @@ run_bench() {
   local name=$1 start=$2 seconds=$3
   shift 3
   varve bench --node "$node" --metrics-url "$metrics_url" --prefill=false --start-at "@$start" \
-    --warmup 20s --duration "${seconds}s" --json "$@" | gzip >"$output_directory/$name.json.gz"
+    --warmup 60s --duration "${seconds}s" --json "$@" | gzip >"$output_directory/$name.json.gz"
 }
 
 case $command in

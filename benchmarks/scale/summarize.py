@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Summarize one run of one cluster: summarize.py NAME OUTPUT_DIRECTORY..."""
+"""Summarize one run of machine.sh on the machines of one cluster."""
 
+import argparse
 import collections
 import datetime
 import gzip
@@ -10,6 +11,7 @@ import statistics
 import sys
 
 COUNTER_SUFFIXES = ("_total", "_count", "_sum")
+MIN_BUSY_COMMIT_COUNT = 200
 
 
 def compute_percentile_ms(buckets, fraction):
@@ -54,18 +56,40 @@ def print_metrics(directories, start, end):
         print(f"  {name}: median {statistics.median(per_node):.4g}, max {max(per_node):.4g}, sum {sum(per_node):.4g}")
 
 
+def print_affected_volumes(results, volume_list, lost_nodes):
+    """Compare the volumes that had a log member in lost_nodes with the others."""
+    affected_names = {volume["name"] for volume in volume_list if set(volume["log_nodes"]) & set(lost_nodes)}
+    for label, is_affected in (("affected", True), ("other", False)):
+        commits = [volume["commit"] for result in results for volume in result["volumes"] if (volume["name"] in affected_names) == is_affected]
+        busy_commits = [commit for commit in commits if commit["count"] >= MIN_BUSY_COMMIT_COUNT]
+        if busy_commits:
+            medians = (f"{statistics.median(commit[field] for commit in busy_commits) / 1000:.1f}" for field in ("p50_us", "p99_us", "p999_us"))
+            print(f"  {len(commits)} {label} volumes: longest commit {max(commit['max_us'] for commit in commits) / 1000:.0f} ms; "
+                  f"median p50, p99, p99.9 of {len(busy_commits)} busy ones (ms):", *medians)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", help="name of the run")
+    parser.add_argument("output_directory", nargs="+", type=pathlib.Path)
+    parser.add_argument("--lost-node", action="append", default=[], help="node that failed during the run")
+    parser.add_argument("--volume-list", type=pathlib.Path, help="output of `varve volume list --json` before those failures")
+    return parser.parse_args()
+
+
 def main():
-    if len(sys.argv) < 3:
-        sys.exit(__doc__)
+    arguments = parse_arguments()
     results = {}
-    for directory in map(pathlib.Path, sys.argv[2:]):
+    for directory in arguments.output_directory:
         try:
-            results[directory] = json.loads(gzip.decompress((directory / f"{sys.argv[1]}.json.gz").read_bytes()))
+            results[directory] = json.loads(gzip.decompress((directory / f"{arguments.name}.json.gz").read_bytes()))
         except (OSError, ValueError) as error:
             print(f"no result in {directory}: {error}")
     if not results:
         sys.exit(1)
     print_bench_results(list(results.values()))
+    if arguments.volume_list:
+        print_affected_volumes(results.values(), json.loads(arguments.volume_list.read_text()), arguments.lost_node)
     first = next(iter(results.values()))
     start = datetime.datetime.fromisoformat(first["start_time"][:19] + "+00:00").timestamp()
     print_metrics(results, start, start + first["duration_seconds"])

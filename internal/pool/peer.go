@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,9 +13,10 @@ import (
 
 // peer is what a client remembers about one node, across tables.
 type peer struct {
-	name       id.Node
-	gets, puts responsiveness
-	queue      putQueue
+	name        id.Node
+	gets, puts  responsiveness
+	queue       putQueue
+	pacingPhase time.Duration
 }
 
 // peerCondition orders peers from the most to the least likely to answer soon.
@@ -158,5 +160,5 @@ func (r *routing) getOrCreatePeer(name id.Node) *peer {
 			return r.routes[index].peer
 		}
 	}
-	return &peer{name: name}
+	return &peer{name: name, pacingPhase: rand.N(maxPacingPeriod)}
 }

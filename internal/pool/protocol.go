@@ -19,6 +19,7 @@ var (
 	verifyMethod        = transport.Method{Code: 0x0205, Lane: transport.LaneBulk, Name: "pool.verify"}
 	tableMethod         = transport.Method{Code: 0x0206, Lane: transport.LaneRead, Name: "pool.table"}
 	raiseStampsMethod   = transport.Method{Code: 0x0207, Lane: transport.LaneBulk, Name: "pool.raise_stamps"}
+	pacedPutMethod      = transport.Method{Code: 0x0208, Lane: transport.LaneBulk, Name: "pool.paced_put"}
 )
 
 var (

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// maxPutBytesInFlight bounds the puts of one client. A larger put runs alone.
+	// maxPutBytesInFlight bounds the unpaced puts of one client. A larger put runs alone.
 	maxPutBytesInFlight = 128 << 20
 	// windowBlocksPerNode scales a window with the cluster, so that each node still receives large messages.
 	windowBlocksPerNode = 20
@@ -33,7 +34,7 @@ var errRoutingChanged = errors.New("the table changed or a target restarted")
 // puts alternate whatever their sizes, and log syncs do not queue behind a burst on the disks.
 func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
 	if !IsBackground(ctx) {
-		return c.putWindow(ctx, blocks)
+		return c.putWindow(ctx, blocks, Pacing{})
 	}
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
@@ -42,7 +43,8 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, 
 	windowCount := max(1, len(blocks)/(windowBlocksPerNode*len(routing.routes)))
 	lowest := id.Generation(math.MaxUint64)
 	for index := range windowCount {
-		generation, err := c.putWindow(ctx, blocks[index*len(blocks)/windowCount:(index+1)*len(blocks)/windowCount])
+		window := blocks[index*len(blocks)/windowCount : (index+1)*len(blocks)/windowCount]
+		generation, err := c.putWindow(ctx, window, GetPacing(ctx).divideTime(windowCount-index))
 		if err != nil {
 			return 0, err
 		}
@@ -51,17 +53,10 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, 
 	return lowest, nil
 }
 
-func (c *Client) putWindow(ctx context.Context, blocks []block.Block) (id.Generation, error) {
-	start, size := time.Now(), int64(0)
-	for _, added := range blocks {
-		size = min(size+int64(getPutSize(added)), maxPutBytesInFlight)
-	}
-	if err := c.putBytes.Acquire(ctx, size); err != nil {
-		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
-	}
-	defer c.putBytes.Release(size)
+func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pacing) (id.Generation, error) {
+	start := time.Now()
 	for isRepeated := false; ; {
-		generation, overlapsRepair, err := c.attemptPut(ctx, blocks)
+		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, pacing)
 		if err == nil && overlapsRepair && !isRepeated {
 			// Once is enough: the repair of a later loss finds the copies of this attempt.
 			isRepeated = true
@@ -78,7 +73,7 @@ func (c *Client) putWindow(ctx context.Context, blocks []block.Block) (id.Genera
 	}
 }
 
-func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (generation id.Generation, overlapsRepair bool, err error) {
+func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pacing) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
 		return 0, false, err
@@ -96,7 +91,11 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block) (generati
 	}
 	defer attempt.releaseBlocks()
 	start := readMonotonic()
-	err = attempt.run(ctx)
+	if period := pacing.selectPeriod(len(routing.routes)); period > 0 {
+		err = attempt.runPaced(ctx, period, pacing.Expedited)
+	} else {
+		err = attempt.runUnpaced(ctx)
+	}
 	return generation, attempt.lastRepairStart >= start, err
 }
 
@@ -129,6 +128,8 @@ type putAttempt struct {
 	failures        map[placement.NodeIndex]targetFailure
 	lastRepairStart time.Duration // The maximum of putBatch.lastRepairStart.
 
+	isPaced atomic.Bool
+
 	blocksMutex sync.RWMutex
 	blocks      []block.Block // The caller's; nil once the attempt has ended.
 
@@ -137,15 +138,35 @@ type putAttempt struct {
 	hasAnswers   chan struct{}
 }
 
-func (a *putAttempt) run(ctx context.Context) error {
-	ticker := time.NewTicker(putPlanInterval)
+func (a *putAttempt) runUnpaced(ctx context.Context) error {
+	size := int64(0)
+	for _, added := range a.blocks {
+		size = min(size+int64(getPutSize(added)), maxPutBytesInFlight)
+	}
+	if err := a.client.putBytes.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer a.client.putBytes.Release(size)
+	return a.completeCopies(ctx, putPlanInterval, nil)
+}
+
+// runPaced takes nothing from putBytes, for which other puts would then wait a whole period.
+func (a *putAttempt) runPaced(ctx context.Context, period time.Duration, expedited <-chan struct{}) error {
+	a.isPaced.Store(true)
+	a.sendMissingCopies(func(batch *putBatch) { a.client.deferBatch(batch, period) })
+	return a.completeCopies(ctx, period, expedited)
+}
+
+// completeCopies ends any pacing after firstTickDelay, or when expedited is closed.
+func (a *putAttempt) completeCopies(ctx context.Context, firstTickDelay time.Duration, expedited <-chan struct{}) error {
+	ticker := time.NewTicker(firstTickDelay)
 	defer ticker.Stop()
 	for needsPlan := true; a.incompleteCount > 0; {
 		if needsPlan {
 			if a.client.config.Tables.GetTable() != a.routing.table {
 				return errRoutingChanged
 			}
-			a.sendMissingCopies()
+			a.sendMissingCopies(func(batch *putBatch) { a.client.enqueueBatches(batch.getPeer(), batch) })
 		}
 		var err error
 		select {
@@ -153,6 +174,10 @@ func (a *putAttempt) run(ctx context.Context) error {
 			needsPlan, err = a.applyAnswers(ctx)
 		case <-ticker.C:
 			needsPlan = true
+			a.endPacing(ticker)
+		case <-expedited:
+			expedited = nil
+			a.endPacing(ticker)
 		case <-ctx.Done():
 			err = fmt.Errorf("%w: %s", context.Cause(ctx), a.describeWait())
 		}

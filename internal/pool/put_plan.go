@@ -6,8 +6,8 @@ import (
 	"github.com/varve-storage/varve/internal/placement"
 )
 
-// sendMissingCopies queues the copies that selectSlots calls for.
-func (a *putAttempt) sendMissingCopies() {
+// sendMissingCopies passes the copies that selectSlots calls for to send.
+func (a *putAttempt) sendMissingCopies(send func(*putBatch)) {
 	now, spareCount := readMonotonic(), 0
 	batches := map[placement.NodeIndex]*putBatch{}
 	for index := range a.copies {
@@ -30,13 +30,13 @@ func (a *putAttempt) sendMissingCopies() {
 			}
 			batch.indexes = append(batch.indexes, index)
 			if batch.size += getPutSize(a.blocks[index]); batch.size >= maxPutBatchBytes {
-				a.client.enqueueBatch(batch)
+				send(batch)
 				delete(batches, target)
 			}
 		}
 	}
 	for _, batch := range batches {
-		a.client.enqueueBatch(batch)
+		send(batch)
 	}
 	a.client.metrics.spareCopies.Add(float64(spareCount))
 }
@@ -50,6 +50,9 @@ func (a *putAttempt) selectSlots(state copyState, targets []placement.NodeIndex,
 	for slot, target := range targets {
 		candidate := &a.routing.routes[target]
 		conditions[slot] = candidate.puts.getCondition(candidate.isUp, now)
+		if candidate.isUp && a.isPaced.Load() && a.failures[target].err == nil {
+			conditions[slot] = conditionResponsive // A slow owner has the whole period.
+		}
 		// With at most two faulty nodes, one of three targets answers. If none has,
 		// the delay is general, and more copies would only add to it.
 		if state.pending.hasSlot(slot) && (conditions[slot] != conditionUnresponsive || state.synced == 0) {

@@ -41,17 +41,23 @@ type putQueue struct {
 	mutex       sync.Mutex
 	batches     []*putBatch
 	senderCount int
+	// timer moves deferred to batches at dueAt, which is a value of readMonotonic.
+	deferred []*putBatch
+	timer    *time.Timer
+	dueAt    time.Duration
 }
 
-func (c *Client) enqueueBatch(batch *putBatch) {
-	target := batch.attempt.routing.routes[batch.target].peer
+func (c *Client) enqueueBatches(target *peer, batches ...*putBatch) {
+	if len(batches) == 0 {
+		return
+	}
 	queue := &target.queue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
-	if len(queue.batches) == cap(queue.batches) {
+	if len(queue.batches)+len(batches) > cap(queue.batches) {
 		queue.batches = slices.DeleteFunc(queue.batches, (*putBatch).isObsolete)
 	}
-	queue.batches = append(queue.batches, batch)
+	queue.batches = append(queue.batches, batches...)
 	if queue.senderCount < maxPutMessagesPerPeer {
 		queue.senderCount++
 		go func() {
@@ -98,9 +104,9 @@ func (q *putQueue) takeBatches() []*putBatch {
 }
 
 func (c *Client) sendBatches(target *peer, batches []*putBatch) {
-	size := putHeaderSize
+	size, isPaced := putHeaderSize, true
 	for _, batch := range batches {
-		size += batch.size
+		size, isPaced = size+batch.size, isPaced && batch.attempt.isPaced.Load()
 	}
 	message := bufferpool.Get(size)
 	defer message.Release()
@@ -111,7 +117,7 @@ func (c *Client) sendBatches(target *peer, batches []*putBatch) {
 	if len(message.Bytes) == putHeaderSize {
 		return
 	}
-	reply, err := c.sendPutMessage(target, message.Bytes)
+	reply, err := c.sendPutMessage(target, message.Bytes, isPaced)
 	for _, batch := range batches {
 		batch.err, batch.lastRepairStart = err, decodeRepairStart(reply)
 		batch.attempt.addAnswer(batch)
@@ -119,12 +125,15 @@ func (c *Client) sendBatches(target *peer, batches []*putBatch) {
 }
 
 // sendPutMessage waits until the peer answers or the transport gives up on it.
-func (c *Client) sendPutMessage(target *peer, message []byte) ([]byte, error) {
+func (c *Client) sendPutMessage(target *peer, message []byte, isPaced bool) ([]byte, error) {
 	c.metrics.putMessages.Inc()
-	start := time.Now()
-	overdueTimer := time.AfterFunc(c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })
-	reply, err := c.config.Endpoint.Call(context.Background(), target.name, putMethod, message)
-	latency := time.Since(start)
+	start, method, serverDelay := time.Now(), putMethod, time.Duration(0)
+	if isPaced {
+		method, serverDelay = pacedPutMethod, putGroupDelay
+	}
+	overdueTimer := time.AfterFunc(serverDelay+c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })
+	reply, err := c.config.Endpoint.Call(context.Background(), target.name, method, message)
+	latency := max(time.Since(start)-serverDelay, 0)
 	if err == nil {
 		c.putHedging.recordLatency(latency)
 	} else if !errors.Is(err, ErrStaleTable) {
@@ -135,6 +144,8 @@ func (c *Client) sendPutMessage(target *peer, message []byte) ([]byte, error) {
 	}
 	return reply, err
 }
+
+func (b *putBatch) getPeer() *peer { return b.attempt.routing.routes[b.target].peer }
 
 func (b *putBatch) isObsolete() bool {
 	b.attempt.blocksMutex.RLock()

@@ -37,6 +37,7 @@ type Server struct {
 	config                               ServerConfig
 	tables                               *tableFetcher
 	foregroundReaders, backgroundReaders *readerPool
+	putGrouper                           putGrouper
 	onSparePut                           atomic.Pointer[func([]id.Partition)]
 	foregroundRequestCount               atomic.Uint64
 	lastRepairStart                      atomic.Int64 // A value of readMonotonic, or zero.
@@ -52,6 +53,7 @@ func NewServer(config ServerConfig) *Server {
 	s := &Server{
 		config:            config,
 		tables:            &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
+		putGrouper:        putGrouper{openGroups: map[putHeader]*putGroup{}},
 		foregroundReaders: newReaderPool(config.Store, maxForegroundReaders),
 		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
 	}
@@ -61,7 +63,12 @@ func NewServer(config ServerConfig) *Server {
 	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {
 		s.selectReaders(true).startRead(body, responder)
 	})
-	config.Endpoint.Handle(putMethod, s.handlePut)
+	config.Endpoint.Handle(putMethod, func(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
+		return s.handlePut(ctx, from, body, false)
+	})
+	config.Endpoint.Handle(pacedPutMethod, func(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
+		return s.handlePut(ctx, from, body, true)
+	})
 	config.Endpoint.Handle(verifyMethod, s.handleVerify)
 	transport.HandleTyped(config.Endpoint, searchMethod, s.handleSearch)
 	transport.HandleTyped(config.Endpoint, raiseStampsMethod, s.handleRaiseStamps)
@@ -115,7 +122,7 @@ func (s *Server) selectReaders(isBackground bool) *readerPool {
 	return s.foregroundReaders
 }
 
-func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
+func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte, isPaced bool) ([]byte, error) {
 	s.foregroundRequestCount.Add(1)
 	header, blocks, err := decodePut(body)
 	if err != nil {
@@ -124,17 +131,26 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte) ([]by
 	if err := verifyBlocks(blocks); err != nil {
 		return nil, err
 	}
-	err = s.RunUnderTable(ctx, from, header.version, func(table *placement.Table) error {
+	store := func(blocks []block.Block) error { return s.storeBlocks(ctx, from, header, blocks) }
+	if !isPaced {
+		err = store(blocks)
+	} else if err = s.tables.fetchVersion(ctx, from, header.version); err == nil { // No group waits for one sender's table.
+		err = s.putGrouper.storeInGroup(header, blocks, store)
+	}
+	if errors.Is(err, blockstore.ErrFull) {
+		return nil, errNodeFull
+	}
+	return s.encodeRepairAge(), err
+}
+
+func (s *Server) storeBlocks(ctx context.Context, from id.Node, header putHeader, blocks []block.Block) error {
+	return s.RunUnderTable(ctx, from, header.version, func(table *placement.Table) error {
 		// A failed put may have stored some blocks. A canceled one could still
 		// complete in the store after the next table was installed.
 		defer s.reportSparePuts(table, blocks)
 		options := blockstore.PutOptions{Reserve: header.reserve}
 		return s.config.Store.Put(context.WithoutCancel(ctx), blocks, header.generation, options)
 	})
-	if errors.Is(err, blockstore.ErrFull) {
-		return nil, errNodeFull
-	}
-	return s.encodeRepairAge(), err
 }
 
 // verifyBlocks keeps wrong content from taking a hash, onto which correct puts

@@ -29,6 +29,9 @@ func (e *Endpoint) startCall(to id.Node, method Method, done Callback, parts [][
 		return nil, 0, err
 	}
 	call, err := caller.sendRequest(method, done, parts)
+	if errors.Is(err, errIdle) {
+		return e.startCall(to, method, done, parts)
+	}
 	return caller, call, err
 }
 

@@ -9,5 +9,5 @@
 //     connection fails, its requests may still arrive, also after later ones.
 //   - The callback of an accepted request runs exactly once.
 //   - ErrUnreachable means that the outcome is unknown, never that nothing happened.
-//   - A connection with no outstanding request sends nothing.
+//   - A connection with no outstanding request sends nothing. Closing it as idle fails no request.
 package transport

@@ -187,6 +187,9 @@ func (e *Endpoint) connectPeer(peer id.Node) *outbound {
 	_ = stream.writeFrame(frameHeader{kind: frameHello}, [][]byte{[]byte(e.config.Self)}, unlimited)
 	caller := newOutbound(stream)
 	caller.watchdog = &watchdog{stream: stream, hasOutstandingCalls: caller.hasOutstandingCalls}
+	caller.mutex.Lock()
+	caller.startIdleTimer()
+	caller.mutex.Unlock()
 	e.goroutines.Go(func() {
 		err := e.receiveReplies(peer, stream, caller)
 		e.config.Logger.Debug("outbound connection ended", "peer", peer, "error", err)

@@ -160,3 +160,22 @@ func TestSilentPeerFailsButSlowHandlerDoesNot(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestIdleConnectionIsClosedWithoutFailingACall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		client, server := network.AddEndpoint("client"), network.AddEndpoint("server")
+		server.Handle(testMethod, func(ctx context.Context, _ id.Node, body []byte) ([]byte, error) {
+			return nil, retry.Sleep(ctx, time.Duration(len(body))*time.Hour)
+		})
+		_, err := client.Call(t.Context(), "server", testMethod, []byte{0})
+		require.NoError(t, err)
+		for range 100 { // Each call coincides with the end of the previous connection.
+			time.Sleep(20 * time.Minute)
+			_, err = client.Call(t.Context(), "server", testMethod)
+			require.NoError(t, err)
+		}
+		time.Sleep(21 * time.Minute)
+		require.Zero(t, client.CountConnections()+server.CountConnections())
+	})
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -26,6 +27,7 @@ type outbound struct {
 	lastCall  callID
 	failure   error
 	failedAt  time.Time
+	idleTimer *time.Timer // Nil for calls to the endpoint itself.
 }
 
 func newOutbound(sink frameSink) *outbound {
@@ -102,7 +104,12 @@ func (o *outbound) fail(failure error) {
 	o.sink.close()
 	o.mutex.Lock()
 	callbacks := o.callbacks
-	o.callbacks, o.failure, o.failedAt = nil, failure, time.Now()
+	if o.callbacks = nil; !errors.Is(o.failure, errIdle) {
+		o.failure, o.failedAt = failure, time.Now()
+	}
+	if o.idleTimer != nil {
+		o.idleTimer.Stop()
+	}
 	o.mutex.Unlock()
 	for _, done := range callbacks {
 		done(nil, failure)

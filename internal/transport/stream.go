@@ -47,7 +47,9 @@ func (s *stream) connect(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.conn, s.reader.source = conn, s
-	s.socket, _ = getUnderlyingConn(conn).(*socket)
+	if s.socket, _ = getUnderlyingConn(conn).(*socket); s.socket != nil {
+		extendKeepAlive(s.socket.Conn)
+	}
 	if s.isClosed {
 		_ = getUnderlyingConn(conn).Close()
 	}

@@ -21,12 +21,12 @@ import (
 )
 
 const (
-	volumeSize  = 64 << 20
+	volumeSize  = 160 << 20
 	requestSize = 1 << 20
-	// Random reads use the first half of the volume, and sequential reads the second.
-	sequentialOffset = volumeSize / 2
+	// Random reads use the volume up to sequentialOffset, and sequential reads the rest.
+	sequentialOffset = 32 << 20
 	randomReadCount  = 1000
-	timeout          = 2 * time.Minute
+	timeout          = 5 * time.Minute
 )
 
 type result struct {

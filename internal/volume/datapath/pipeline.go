@@ -91,6 +91,7 @@ func (w *Writer) freezeStartedWrites(ctx context.Context) (barrier, error) {
 			return false
 		}
 		w.freezeBatch()
+		w.schedule.expeditePuts()
 		return true
 	})
 }
@@ -144,23 +145,27 @@ func (w *Writer) freezeBatch() {
 // startStore requires w.mutex.
 func (w *Writer) startStore(batch *tail.Batch) {
 	w.image.Batches = append(slices.Clip(w.image.Batches), batch)
+	ctx := pool.WithPacing(w.ctx, w.schedule.planPut(time.Now()))
+	if len(w.image.Batches) > maxPacedBatchCount {
+		w.schedule.expeditePuts()
+	}
 	w.workers.Go(func() {
 		if w.storeSlots.Acquire(w.ctx, 1) != nil {
 			return
 		}
 		defer w.storeSlots.Release(1)
-		w.retryUntilStopped("store batch", func() error { return w.storeBatch(batch) })
+		w.retryUntilStopped("store batch", func() error { return w.storeBatch(ctx, batch) })
 	})
 }
 
-func (w *Writer) storeBatch(batch *tail.Batch) error {
+func (w *Writer) storeBatch(ctx context.Context, batch *tail.Batch) error {
 	base := w.getImage()
 	position := slices.Index(base.Batches, batch)
 	if position < 0 {
 		return nil // Another node has published the batch.
 	}
 	base.Batches = base.Batches[:position]
-	stored, err := w.config.Destage.StoreBatch(w.ctx, batch, base)
+	stored, err := w.config.Destage.StoreBatch(ctx, batch, base)
 	w.config.Budget.adaptToPoolSpace()
 	if errors.Is(err, pool.ErrFull) {
 		w.mutex.Lock()

@@ -152,6 +152,7 @@ func (w *Writer) waitForPoolSpace() error {
 func (w *Writer) waitForBudget(requestBytes int64) error {
 	var delay time.Duration
 	tryAdmit := func() bool {
+		w.schedule.expeditePuts()
 		if w.isStagingFull() {
 			return false
 		}

@@ -73,6 +73,7 @@ type Writer struct {
 	image      tail.Image
 	active     *tail.Batch
 	batchTimer *time.Timer
+	schedule   putSchedule
 	stored     map[*tail.Batch]*destage.StoredBatch
 	usedBytes  int64
 	pacer      pacer
@@ -157,6 +158,7 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 		w.addUsage(batch.GetMemoryBytes())
 		w.startStore(batch)
 	}
+	w.schedule.expeditePuts() // The closed segments may have lost members.
 	w.durable, w.acknowledged, w.published = w.sequenced, w.sequenced, volume.PublishedSequence
 	w.inheritHold(volume.GCHold)
 	return nil

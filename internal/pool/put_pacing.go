@@ -1,0 +1,118 @@
+package pool
+
+import (
+	"context"
+	"time"
+)
+
+// In a large cluster a put has few blocks for each of many peers. A paced put holds each peer's
+// blocks until that peer's phase in a period. The phases are random and belong to the peers, so
+// the messages are spread over the period, and all paced puts of a client share them.
+// journal/scale.md has the measurements.
+
+const (
+	// A period is maxPacingPeriod divided by a power of two, so the send times of a long
+	// period are also send times of every shorter one.
+	maxPacingPeriod = 20 * time.Second
+	minPacingPeriod = maxPacingPeriod / 32
+	// minPacedNodeCount is the cluster size from which puts are paced. At 10 nodes, pacing gained no latency or CPU time.
+	minPacedNodeCount = 16
+)
+
+// Pacing permits a put to take longer, in exchange for fewer messages and syncs.
+type Pacing struct {
+	// Deadline is the time by which all copies are sent.
+	Deadline time.Time
+	// Expedited, once closed, causes the remaining copies to be sent at once.
+	Expedited <-chan struct{}
+}
+
+type pacingKey struct{}
+
+// WithPacing applies pacing to background puts.
+func WithPacing(ctx context.Context, pacing Pacing) context.Context {
+	return context.WithValue(ctx, pacingKey{}, pacing)
+}
+
+// GetPacing returns the argument of WithPacing, or the zero value, which permits no delay.
+func GetPacing(ctx context.Context) Pacing {
+	pacing, _ := ctx.Value(pacingKey{}).(Pacing)
+	return pacing
+}
+
+// divideTime returns the pacing of the first of windowCount consecutive windows.
+func (p Pacing) divideTime(windowCount int) Pacing {
+	p.Deadline = time.Now().Add(max(time.Until(p.Deadline), 0) / time.Duration(windowCount))
+	return p
+}
+
+func (p Pacing) isExpedited() bool {
+	select {
+	case <-p.Expedited:
+		return true
+	default:
+		return false
+	}
+}
+
+// selectPeriod returns the longest period that ends by the deadline, or zero for no pacing.
+func (p Pacing) selectPeriod(nodeCount int) time.Duration {
+	if nodeCount < minPacedNodeCount || p.isExpedited() {
+		return 0
+	}
+	for period := maxPacingPeriod; period >= minPacingPeriod; period /= 2 {
+		if period <= time.Until(p.Deadline) {
+			return period
+		}
+	}
+	return 0
+}
+
+// deferBatch queues batch at its target's next phase in period, or with an earlier deferred batch.
+func (c *Client) deferBatch(batch *putBatch, period time.Duration) {
+	target := batch.getPeer()
+	queue := &target.queue
+	now := readMonotonic()
+	dueAt := now + period - (now+target.pacingPhase)%period
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.deferred = append(queue.deferred, batch); len(queue.deferred) == 1 {
+		queue.dueAt, queue.timer = dueAt, time.AfterFunc(dueAt-now, func() { c.releaseDeferredBatches(target) })
+	} else if dueAt < queue.dueAt {
+		queue.dueAt = dueAt
+		queue.timer.Reset(dueAt - now)
+	}
+}
+
+func (c *Client) releaseDeferredBatches(target *peer) {
+	c.enqueueBatches(target, target.queue.takeDeferred(func(*putBatch) bool { return true })...)
+}
+
+// takeDeferred removes and returns the deferred batches that satisfy isSelected.
+func (q *putQueue) takeDeferred(isSelected func(*putBatch) bool) (taken []*putBatch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var remaining []*putBatch
+	for _, batch := range q.deferred {
+		if isSelected(batch) {
+			taken = append(taken, batch)
+		} else {
+			remaining = append(remaining, batch)
+		}
+	}
+	if q.deferred = remaining; len(taken) > 0 && len(remaining) == 0 {
+		q.timer.Stop()
+	}
+	return taken
+}
+
+// endPacing queues the deferred batches of a paced attempt, and sets planTicker to the normal interval.
+func (a *putAttempt) endPacing(planTicker *time.Ticker) {
+	if !a.isPaced.Swap(false) {
+		return
+	}
+	planTicker.Reset(putPlanInterval)
+	for _, target := range a.routing.routes {
+		a.client.enqueueBatches(target.peer, target.queue.takeDeferred(func(batch *putBatch) bool { return batch.attempt == a })...)
+	}
+}

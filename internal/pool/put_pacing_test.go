@@ -1,0 +1,137 @@
+package pool_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+)
+
+const (
+	pacedNodeCount = 20
+	pacingDuration = 25 * time.Second
+)
+
+// pacingFixture is a cluster in simulated time that records the calls of its stores.
+type pacingFixture struct {
+	*fixture
+	expedited  chan struct{}
+	mutex      sync.Mutex
+	storeTimes []time.Time
+}
+
+func runWithPacing(t *testing.T, nodeCount int, test func(*testing.T, *pacingFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &pacingFixture{fixture: newFixture(t, pooltest.ClusterOptions{NodeCount: nodeCount, PartitionCount: 64}), expedited: make(chan struct{})}
+		f.hooks.Store(&storeHooks{beforePut: func(id.Node) error {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.storeTimes = append(f.storeTimes, time.Now())
+			return nil
+		}})
+		test(t, f)
+	})
+}
+
+// startPuts starts one put per element of senders. The result waits for three copies of each block.
+func (f *pacingFixture) startPuts(duration time.Duration, blockCount int, senders ...id.Node) (waitForCopies func()) {
+	ctx := pool.WithPacing(pool.WithBackground(f.ctx), pool.Pacing{Deadline: time.Now().Add(duration), Expedited: f.expedited})
+	blocks := pooltest.GenerateBlocks(1, blockCount*len(senders))
+	var puts errgroup.Group
+	for index, sender := range senders {
+		puts.Go(func() error {
+			_, err := f.GetNode(sender).Client.Put(ctx, blocks[index*blockCount:][:blockCount])
+			return err
+		})
+	}
+	return func() {
+		require.NoError(f.t, puts.Wait())
+		for _, stored := range blocks {
+			require.GreaterOrEqual(f.t, len(f.ListCopies(stored.Hash)), 3)
+		}
+	}
+}
+
+func TestPacedPutsShareOneMessagePerPeerAndPeriod(t *testing.T) {
+	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+		start := time.Now()
+		f.startPuts(pacingDuration, 100, "n0", "n0", "n0", "n0")()
+		require.Len(t, f.storeTimes, pacedNodeCount)
+		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), pacingDuration/5)
+		require.Less(t, time.Since(start), pacingDuration)
+	})
+}
+
+func TestPacedPutsOfDifferentSendersShareSyncs(t *testing.T) {
+	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+		var senders []id.Node
+		for _, node := range f.ListNodes() {
+			senders = append(senders, node.Name)
+		}
+		f.startPuts(time.Second, 30, senders...)()
+		require.Less(t, len(f.storeTimes), pacedNodeCount*pacedNodeCount/4)
+	})
+}
+
+func TestExpeditedPutDoesNotWaitForItsPeriod(t *testing.T) {
+	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+		f.Network.Isolate("n7")
+		waitForCopies := f.startPuts(pacingDuration, 1000, "n0")
+		time.Sleep(time.Second)
+		start := time.Now()
+		close(f.expedited)
+		waitForCopies()
+		require.Less(t, time.Since(start), 2*time.Second)
+	})
+}
+
+func TestPacedPutCompletesDespiteFaults(t *testing.T) {
+	for name, injectFault := range map[string]func(*pacingFixture){
+		"crash":        func(f *pacingFixture) { f.CrashNode("n7") },
+		"partition":    func(f *pacingFixture) { f.Network.Isolate("n7") },
+		"table change": func(f *pacingFixture) { f.Members.SetState("n7", membership.Draining) },
+		"empty disk": func(f *pacingFixture) {
+			time.Sleep(5 * time.Second)
+			f.CrashNode("n7")
+			f.StartNode("n7", nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPacing(t, pacedNodeCount, func(_ *testing.T, f *pacingFixture) {
+				waitForCopies := f.startPuts(pacingDuration, 200, "n0", "n1")
+				synctest.Wait()
+				injectFault(f)
+				waitForCopies()
+			})
+		})
+	}
+}
+
+func TestSmallClusterIgnoresPacing(t *testing.T) {
+	runWithPacing(t, 5, func(t *testing.T, f *pacingFixture) {
+		start := time.Now()
+		f.startPuts(pacingDuration, 50, "n0")()
+		require.Less(t, time.Since(start), 100*time.Millisecond)
+	})
+}
+
+func TestPacedPutDoesNotHedgeWithinItsPeriod(t *testing.T) {
+	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+		f.Network.Isolate("n7")
+		waitForCopies := f.startPuts(pacingDuration, 200, "n0")
+		time.Sleep(7 * time.Second) // The transport reports no failure before that.
+		synctest.Wait()
+		for _, stored := range pooltest.GenerateBlocks(1, 200) {
+			require.Subset(t, f.GetNode("n0").ListHolders(stored.Hash)[:3], f.ListCopies(stored.Hash))
+		}
+		waitForCopies()
+	})
+}
