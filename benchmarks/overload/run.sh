@@ -4,7 +4,7 @@
 set -euo pipefail
 
 if (($# < 2)); then
-  echo "Usage: $0 VARVE_BINARY NEW_DIRECTORY [NODE_COUNT [WRITES_PER_SECOND_PER_NODE [VOLUMES_PER_NODE]]]" >&2
+  echo "Usage: $0 VARVE_BINARY NEW_DIRECTORY [NODES [WRITES_PER_SECOND_PER_NODE [VOLUMES_PER_NODE]]]" >&2
   exit 2
 fi
 varve=$1 directory=$2 node_count=${3:-60} write_rate=${4:-400} volume_count=${5:-20}

@@ -25,8 +25,11 @@ import (
 const (
 	// slowCallThreshold is the latency after which a call makes the client probe its voter.
 	slowCallThreshold = 150 * time.Millisecond
-	// callTimeout bounds one attempt, in case a healthy voter's proposal was dropped.
-	callTimeout = 5 * time.Second
+	// callTimeout bounds one attempt. It is long, because a large reply to a starved node would otherwise be
+	// requested again without end. Probes detect a silent voter, and etcd ends a dropped proposal after 6 s.
+	callTimeout = time.Minute
+	// silenceTimeout bounds a connection attempt, a keepalive ping, and any timeout that follows the latency.
+	silenceTimeout = 5 * time.Second
 )
 
 // ClientConfig configures Connect.

@@ -137,9 +137,9 @@ func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(insecure.NewCredentials()), // Dial has completed the TLS handshake.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: callTimeout,
+			MinConnectTimeout: silenceTimeout,
 		}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: callTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: silenceTimeout}),
 		grpc.WithIdleTimeout(KeepaliveInterval),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	)

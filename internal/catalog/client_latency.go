@@ -35,9 +35,9 @@ func (t *latencyTracker) recordLatency(latency time.Duration) {
 	t.meanNanoseconds.Store(mean + (sample-mean)/meanDivisor)
 }
 
-// extendTimeout returns timeout, or up to callTimeout if the mean latency is close to it.
+// extendTimeout returns timeout, or up to silenceTimeout if the mean latency is close to it.
 func (t *latencyTracker) extendTimeout(timeout time.Duration) time.Duration {
-	return max(timeout, min(latencyFactor*time.Duration(t.meanNanoseconds.Load()), callTimeout))
+	return max(timeout, min(latencyFactor*time.Duration(t.meanNanoseconds.Load()), silenceTimeout))
 }
 
 func (t *latencyTracker) getHedgeDelay() time.Duration {

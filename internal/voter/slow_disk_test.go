@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -34,6 +35,9 @@ func (c *testCluster) delaySyncs(delay time.Duration, indexes ...int) {
 func TestLeaderIsReplacedAndRejoinsWhenSyncsExceedTheElectionTimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 5, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*testTimeout)
+	t.Cleanup(cancel)
+	c.ctx = ctx
 	leader := c.findLeader()
 	c.delaySyncs(2*electionTimeout+heartbeatInterval, c.listIndexes(leader)...)
 	c.killNodes(leader)

@@ -113,10 +113,10 @@ func TestCommitsWaitAboveTheQuotaAndResumeAfterCompaction(t *testing.T) {
 	t.Parallel()
 	c := startSingleVoter(t)
 	c.stopObserver()
-	c.settings[0].QuotaBytes = 4 << 20
+	c.settings[0].QuotaBytes = 256 << 10
 	c.startObserver()
 	blobs := catalog.NewCollection[[]byte](c.catalog, "blob")
-	_, err := c.catalog.Transact(c.ctx, blobs.PutRecord("large", make([]byte, 5<<20)))
+	_, err := c.catalog.Transact(c.ctx, blobs.PutRecord("large", make([]byte, 300<<10)))
 	require.NoError(t, err)
 	c.stopObserver()
 	c.startObserver()

@@ -4,8 +4,8 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
-	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,14 +47,19 @@ func measureUsage(t *testing.T, nodes []harness.Node) (usage resourceUsage) {
 	return usage
 }
 
-func countGoroutines(t *testing.T, node harness.Node) int {
-	response, err := http.Get(node.MetricsURL)
+// countGoroutines omits the server side of catalog watches: a failover of any node moves 33 such goroutines between voters.
+func countGoroutines(t *testing.T, node harness.Node) (count int) {
+	response, err := http.Get(strings.TrimSuffix(node.MetricsURL, "/metrics") + "/debug/pprof/goroutine?debug=2")
 	require.NoError(t, err)
 	text, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	count, err := strconv.Atoi(string(regexp.MustCompile(`(?m)^go_goroutines (\d+)$`).FindSubmatch(text)[1]))
-	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	for stack := range strings.SplitSeq(string(text), "\n\n") {
+		if !strings.Contains(stack, "v3rpc.(*watchServer).Watch") {
+			count++
+		}
+	}
 	return count
 }
 
