@@ -90,7 +90,7 @@ func (w *workload) readRange(ctx context.Context, offset block.Offset, length in
 		return 0, err
 	}
 	latency = time.Since(start)
-	if w.readCount.Add(1); !bytes.Equal(actual, w.generateContent(offset, length)) {
+	if !bytes.Equal(actual, w.generateContent(offset, length)) {
 		return 0, fmt.Errorf("the %d bytes at offset %d of %s are wrong", length, offset, w.volumeName)
 	}
 	return latency, nil
@@ -99,7 +99,7 @@ func (w *workload) readRange(ctx context.Context, offset block.Offset, length in
 func (w *workload) readHotPage(ctx context.Context, rank uint64) error {
 	page := rank * scatterPrime % ((w.sizeBytes/2 - logBytes) / pageBytes)
 	latency, err := w.readRange(ctx, block.Offset(logBytes+page*pageBytes), pageBytes)
-	if latency >= w.roundTrip {
+	if w.readCount.Add(1); latency >= w.roundTrip {
 		w.slowHotReadCount.Add(1)
 	}
 	return err

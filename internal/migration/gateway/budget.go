@@ -102,9 +102,10 @@ func (b *budget) getDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / b.bytesPerSecond * float64(time.Second))
 }
 
-// chargeStamps returns how long the request that stamped blockCount present blocks must delay its reply.
-func (b *budget) chargeStamps(blockCount uint64, now time.Time) time.Duration {
-	if blockCount == 0 {
+// chargeStamps returns how long a request must delay its reply. Its absent blocks wait for the link, and so pay for some present ones.
+func (b *budget) chargeStamps(presentCount, absentCount int, now time.Time) time.Duration {
+	blockCount := presentCount - stampRateFactor*absentCount
+	if blockCount <= 0 {
 		return 0
 	}
 	seconds := float64(blockCount*block.Size) / max(stampRateFactor*b.bytesPerSecond, minStampBytesPerSecond)

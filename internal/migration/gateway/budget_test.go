@@ -22,9 +22,9 @@ func TestStampsOfPresentBlocksAreLimited(t *testing.T) {
 	var b budget
 	b.setLinkRate(1e6)
 	now := time.Now()
-	require.Zero(t, b.chargeStamps(minStampBytesPerSecond/block.Size, now))
-	require.Zero(t, b.chargeStamps(0, now))
-	require.Equal(t, time.Second, b.chargeStamps(1, now))
+	require.Zero(t, b.chargeStamps(minStampBytesPerSecond/block.Size, 0, now))
+	require.Zero(t, b.chargeStamps(stampRateFactor, 1, now))
+	require.Equal(t, time.Second, b.chargeStamps(1, 0, now))
 }
 
 // TestBudgetFillsLinkWithoutExceedingIt simulates ten seconds of one shard, so it does not depend on the machine's speed.

@@ -135,6 +135,20 @@ func TestDemandReadOvertakesQueuedHydration(t *testing.T) {
 	require.Less(t, source.countServedBytes(), len(hashes)/2*encodedSize)
 }
 
+func TestRaisedBudgetAppliesToQueuedBlocks(t *testing.T) {
+	source, destination := newMovePair(t, 200_000)
+	hashes, result := source.putBlocks(t, 1, 1000), make(chan error, 1) // They take 174 s at this rate.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	go func() {
+		_, err := destination.StoreBlocks(ctx, testMove, PriorityLive, 0, hashes)
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return source.countServedBytes() > 2*minBatchCount*encodedSize }, time.Minute, time.Millisecond)
+	openMove(t, testMove, source, destination, 1e9)
+	require.NoError(t, <-result)
+}
+
 func TestLocalBlocksAreReadDuringOutageAlthoughOneOwnerLacksThem(t *testing.T) {
 	source, destination := newMovePair(t, 1e9)
 	destination.addPeer(t, source, destination.port.Authority, pki.RolePeer, 1e9) // The source refuses this credential.

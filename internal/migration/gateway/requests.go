@@ -115,7 +115,7 @@ func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullReques
 		return result, err
 	}
 	s.mutex.Lock()
-	delay := s.budget.chargeStamps(result.SkippedCount, time.Now())
+	delay := s.budget.chargeStamps(int(result.SkippedCount), len(fetches)-int(result.SkippedCount), time.Now())
 	s.mutex.Unlock()
 	if err := retry.Sleep(ctx, delay); err != nil {
 		return result, err

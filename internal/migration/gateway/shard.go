@@ -66,10 +66,14 @@ func (g *Gateway) getShard(ctx context.Context, moveID id.Move, channel int) (*s
 		stored, _ = g.shards.LoadOrStore(route, &shard{Gateway: g, route: route, wake: make(chan struct{}, 1), fetches: map[block.Hash]*fetch{}})
 	}
 	s := stored.(*shard)
+	s.setLinkRate(peer.BitsPerSecond)
+	return s, nil
+}
+
+func (s *shard) setLinkRate(bitsPerSecond uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.budget.setLinkRate(peer.BitsPerSecond)
-	return s, nil
+	s.budget.setLinkRate(bitsPerSecond)
 }
 
 // claimFetches returns a fetch for each hash. The caller must enqueue or finish those that are also in created.

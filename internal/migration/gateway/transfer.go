@@ -17,8 +17,9 @@ import (
 // callSource waits out any failure of the link or the source for as long as the move is open.
 func callSource[Response, Request any](ctx context.Context, s *shard, moveID id.Move, method transport.Method, request Request) (response Response, err error) {
 	err = retry.UntilSuccess(ctx, func() error {
-		_, err := s.getSource(ctx, moveID)
+		peer, err := s.getSource(ctx, moveID)
 		if err == nil {
+			s.setLinkRate(peer.BitsPerSecond)
 			response, err = link.Call[Response](ctx, s.config.Link, s.route, method, request)
 		}
 		if errors.Is(err, ErrMoveClosed) {
