@@ -7,7 +7,7 @@ zipf_offsets=(--bs=4k --random_distribution=zipf:0.99)
 skewed_load=(--volumes 50 --rate 10400)
 
 run_fio_job() {
-  fio --name=job "${fio_target[@]}" --size="${VOLUME_GIB}G" --refill_buffers --randseed="$SRANDOM" \
+  fio --name=job "${fio_target[@]}" --size="${VOLUME_GIB}G" --refill_buffers --randrepeat=0 --randseed="$SRANDOM" \
     --output-format=json --output="$work_directory/fio.json" "$@" >/dev/null
 }
 

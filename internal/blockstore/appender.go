@@ -194,7 +194,15 @@ func (a *appender) writeRecords(group []*appendRequest) error {
 	if err := a.writeBuffer(len(a.buffer)); err != nil || defect.IsEnabled(defect.SkipPackSync) {
 		return err
 	}
-	return p.file.SyncData()
+	if err := p.file.SyncData(); err != nil {
+		return err
+	}
+	// Most blocks are not read for hours. Caching them would evict the pages of other programs, and
+	// allocating the pages stalls cores. The last chunk stays, because the next write continues it.
+	if start, end := group[0].start.offset&^(maxWriteSize-1), p.size.Load()&^(maxWriteSize-1); end > start {
+		fileio.EvictRange(p.file, int64(start), int64(end-start))
+	}
+	return nil
 }
 
 // writeBuffer moves the first length bytes of the buffer to the active pack.

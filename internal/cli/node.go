@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/node"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 )
@@ -39,6 +40,11 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
     --advertise n6:7400 --zone rack-2 --metrics-address 127.0.0.1:9740`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if text := os.Getenv("VARVE_LOG_PREALLOCATION"); text != "" && !command.Flags().Changed("log-preallocation") {
+				if err := command.Flags().Set("log-preallocation", text); err != nil {
+					return usageError{fmt.Errorf("VARVE_LOG_PREALLOCATION: %w", err)}
+				}
+			}
 			if err := options.Normalize(); err != nil {
 				return usageError{err}
 			}
@@ -46,6 +52,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			if err := os.Setenv("NO_PROXY", "*"); err != nil {
 				return err
 			}
+			scheduling.ConfigureProcess()
 			reload := make(chan os.Signal, 1)
 			signal.Notify(reload, syscall.SIGHUP)
 			defer signal.Stop(reload)
@@ -75,6 +82,9 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	addParsedFlag(command, parsedFlag[gateway.Optimizations]{target: &options.DisabledMoveOptimizations, parse: gateway.ParseOptimizations, typeName: "LIST"},
 		"move-without", "", "for measurements only: disable hydration, merging, prefetch or priorities of incoming moves")
 	flags.Lookup("move-without").Hidden = true
+	addParsedFlag(command, parsedFlag[uint64]{target: &options.LogPreallocationBytes, parse: units.ParseBytes, typeName: "BYTES"},
+		"log-preallocation", "256MiB",
+		"write log files to create at the start, up to 1% of the free space (or VARVE_LOG_PREALLOCATION)")
 	flags.IntVar(&options.LogSendPolicy.SmallSendCount, "log-send-count", 0,
 		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 4)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")

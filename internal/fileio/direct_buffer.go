@@ -16,6 +16,9 @@ const (
 	unitsPerPage = hugePageSize / unitSize
 )
 
+// MinContiguousLength is the length from which a DirectBuffer may be physically contiguous.
+const MinContiguousLength = unitSize
+
 // DirectBuffer is memory for direct I/O, with arbitrary initial content.
 type DirectBuffer struct {
 	Bytes []byte
@@ -42,7 +45,7 @@ var mapHugePages = sync.OnceValues(func() ([]byte, error) {
 
 // GetDirectBuffer returns a buffer of length bytes. A large one is in a huge page, if one has room.
 func GetDirectBuffer(length int) DirectBuffer {
-	if length >= unitSize && length <= hugePageSize {
+	if length >= MinContiguousLength && length <= hugePageSize {
 		if buffer, isAllocated := allocateInHugePage(length); isAllocated {
 			return buffer
 		}

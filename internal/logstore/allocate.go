@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -19,7 +20,17 @@ const (
 	// zeroChunkSize bounds the data that a commit can find ahead of it in the device's queue.
 	zeroChunkSize           = 256 << 10
 	allocationRetryInterval = time.Second
+	// freeBytesPerPreallocatedByte limits Config.PreallocatedBytes on a small disk.
+	freeBytesPerPreallocatedByte = 100
 )
+
+func (s *Store) limitPreallocation() int64 {
+	usage, err := s.config.FS.GetDiskUsage(s.config.Directory)
+	if err != nil {
+		return 0
+	}
+	return int64(min(s.config.PreallocatedBytes, usage.AvailBytes/freeBytesPerPreallocatedByte))
+}
 
 // rotateFile retires the active file and activates a spare one, for which it may wait.
 func (s *Store) rotateFile() error {
@@ -37,7 +48,7 @@ func (s *Store) rotateFile() error {
 	}
 	s.activeFile = s.spareFiles[0]
 	s.spareFiles = slices.Delete(s.spareFiles, 0, 1)
-	sendSignal(s.wakeAllocator)
+	notify.Send(s.wakeAllocator)
 	return nil
 }
 
@@ -45,8 +56,8 @@ func (s *Store) retireActiveFileLocked() {
 	if s.activeFile != nil {
 		s.retiredFiles = append(s.retiredFiles, s.activeFile)
 		s.activeFile = nil
-		sendSignal(s.wakeAllocator)
-		sendSignal(s.wakeRelocator)
+		notify.Send(s.wakeAllocator)
+		notify.Send(s.wakeRelocator)
 	}
 }
 
@@ -60,18 +71,18 @@ func (s *Store) runAllocator() {
 		if spareCount <= maxIdleSpareFiles {
 			lastLow = time.Now()
 		}
-		switch {
+		switch excessBytes := s.GetUsage().FileBytes - s.minFileBytes; {
 		case empty != nil:
 			s.recycleFile(empty)
-			sendSignal(s.wakeAllocator)
-		case spareCount < minSpareFiles:
+			notify.Send(s.wakeAllocator)
+		case spareCount < minSpareFiles || excessBytes < 0:
 			if err := s.addFile(); err != nil {
 				s.reportAllocationFailure(err)
 				timeout = time.After(allocationRetryInterval)
 			} else {
-				sendSignal(s.wakeAllocator)
+				notify.Send(s.wakeAllocator)
 			}
-		case spareCount > maxIdleSpareFiles:
+		case spareCount > maxIdleSpareFiles && excessBytes >= s.config.MaxFileSize:
 			if time.Since(lastLow) >= shrinkDelay {
 				s.deleteSpareFile()
 			}
@@ -159,9 +170,11 @@ func (s *Store) addFile() error {
 
 // prewriteFile writes every block. After fallocate alone, each commit would have to convert an extent.
 func prewriteFile(file *logFile) error {
-	zeros := fileio.AllocateAligned(zeroChunkSize)
+	zeros := fileio.GetDirectBuffer(zeroChunkSize)
+	defer zeros.Release()
+	clear(zeros.Bytes)
 	for offset := int64(0); offset < file.size; offset += zeroChunkSize {
-		if _, err := file.handle.Write(zeros); err != nil {
+		if _, err := file.handle.Write(zeros.Bytes); err != nil {
 			return err
 		}
 	}

@@ -184,7 +184,7 @@ func (s *Store) writeGroup(current *group) (offset int64, err error) {
 		stampEntry(padded[queued.location.offset:][:queued.location.size], file.salt, file.entryCount)
 	}
 	offset = file.writeOffset
-	if _, err = file.handle.WriteAt(padded, offset); err == nil && !defect.IsEnabled(defect.SkipLogSync) {
+	if err = file.writeAt(padded, offset); err == nil && !defect.IsEnabled(defect.SkipLogSync) {
 		err = file.handle.SyncData()
 	}
 	if err != nil {

@@ -33,6 +33,17 @@ type logFile struct {
 
 func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }
 
+// writeAt first copies large data to contiguous memory, which saves the disk more time than the copy takes.
+func (f *logFile) writeAt(data []byte, offset int64) error {
+	if len(data) >= fileio.MinContiguousLength {
+		contiguous := fileio.GetDirectBuffer(len(data))
+		defer contiguous.Release()
+		data = append(contiguous.Bytes[:0], data...)
+	}
+	_, err := f.handle.WriteAt(data, offset)
+	return err
+}
+
 // resetHeader durably gives the file a new salt, which invalidates all its entries.
 func (f *logFile) resetHeader() error {
 	var random [8]byte

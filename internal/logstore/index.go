@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // segment is the in-memory state of one segment. Store.mutex guards it.
@@ -87,7 +88,7 @@ func (s *Store) releaseLocationLocked(released location) {
 	released.file.liveBytes -= int64(released.size)
 	s.liveBytes -= int64(released.size)
 	if released.file.liveBytes == 0 && released.file != s.activeFile {
-		sendSignal(s.wakeAllocator)
+		notify.Send(s.wakeAllocator)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -61,7 +62,7 @@ func (s *Store) releaseReaders(locations []location) {
 	defer s.mutex.Unlock()
 	for _, stored := range locations {
 		if stored.file.readerCount--; stored.file.readerCount == 0 && stored.file.liveBytes == 0 {
-			sendSignal(s.wakeAllocator)
+			notify.Send(s.wakeAllocator)
 		}
 	}
 }

@@ -6,11 +6,19 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
-	// A retired file is sparse if less than 1/sparseRatio of it is live.
-	sparseRatio = 4
+	// A retired file is sparse if less than 1/sparseRatio of it is live. Each relocated byte is read
+	// and written beside the commits, so a store of at most maxSmallStoreFactor times its preallocation
+	// applies smallStoreSparseRatio.
+	sparseRatio           = 4
+	smallStoreSparseRatio = 16
+	maxSmallStoreFactor   = 4
+	// maxRelocatingSpareFiles is the number of spare files above which no relocation is needed yet.
+	maxRelocatingSpareFiles = 2 * minSpareFiles
 	// maxSparseFiles is the number of sparse files that are left to empty by themselves.
 	maxSparseFiles = 8
 	// relocationChunkSize bounds what a relocation adds to one commit group.
@@ -18,7 +26,7 @@ const (
 )
 
 // runRelocator copies the live batches of sparse files to the active file, so that a
-// volume that is not destaged retains at most sparseRatio times its own bytes.
+// volume that is not destaged does not retain the files of all others.
 func (s *Store) runRelocator() {
 	for {
 		select {
@@ -31,7 +39,7 @@ func (s *Store) runRelocator() {
 			continue
 		}
 		if err := s.relocateFile(victim); err == nil {
-			sendSignal(s.wakeRelocator)
+			notify.Send(s.wakeRelocator)
 		} else if !errors.Is(err, ErrClosed) {
 			s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err)
 		}
@@ -42,9 +50,16 @@ func (s *Store) runRelocator() {
 func (s *Store) selectSparseFile() *logFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.spareFiles) > maxRelocatingSpareFiles {
+		return nil
+	}
+	ratio := int64(sparseRatio)
+	if s.fileBytes <= maxSmallStoreFactor*s.minFileBytes {
+		ratio = smallStoreSparseRatio
+	}
 	var sparse []*logFile
 	for _, file := range s.retiredFiles {
-		if file.liveBytes > 0 && file.liveBytes < file.size/sparseRatio {
+		if file.liveBytes > 0 && file.liveBytes < file.size/ratio {
 			sparse = append(sparse, file)
 		}
 	}

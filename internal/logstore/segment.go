@@ -6,6 +6,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // Run is a gap-free range of stored records.
@@ -163,7 +164,7 @@ func (s *Store) DropSegment(info SegmentInfo) {
 		s.trimSegmentLocked(target, math.MaxUint64)
 		delete(s.segments, info.ID)
 		if target.isDamaged {
-			sendSignal(s.wakeAllocator)
+			notify.Send(s.wakeAllocator)
 		}
 	}
 }

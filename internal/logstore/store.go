@@ -54,6 +54,9 @@ type Config struct {
 	MaxLiveBytes int64
 	// MaxFileSize is the size that new files grow to, from MinFileSize. The default is 8 MiB.
 	MaxFileSize int64
+	// PreallocatedBytes is the size of the files that the store creates in the background at its start,
+	// and keeps, because creating them under load delays commits. It is limited to 1% of the free space.
+	PreallocatedBytes uint64
 	// BufferedIO writes through the page cache instead of with O_DIRECT. It is off
 	// because it costs more CPU and evicts other programs' pages. Turn it on for a
 	// file system whose direct I/O is slow. See journal/log-files.md.
@@ -75,6 +78,8 @@ type Store struct {
 	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
 	historyMutex    sync.Mutex
 	isHistoryErased bool
+	// minFileBytes is Config.PreallocatedBytes after its limit.
+	minFileBytes int64
 	// lastFileNumber belongs to the allocator goroutine.
 	lastFileNumber uint64
 
@@ -118,6 +123,7 @@ func Open(config Config) (*Store, error) {
 	if err := s.loadDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log store %s: %w", config.Directory, err), s.closeFiles())
 	}
+	s.minFileBytes = s.limitPreallocation()
 	s.metrics = newMetrics(config.Registerer, s)
 	for range committerCount {
 		s.workers.Go(s.runCommitter)
@@ -178,11 +184,4 @@ func (s *Store) GetUsage() Usage {
 // IsHalfFull reports whether writers should destage early to avoid ErrFull.
 func (s *Store) IsHalfFull() bool {
 	return s.GetUsage().LiveBytes > s.config.MaxLiveBytes/2
-}
-
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

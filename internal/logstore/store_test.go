@@ -115,3 +115,20 @@ func TestStoreGrowsAndShrinksAndForgetsRecycledEntries(t *testing.T) {
 		require.Equal(t, []Run{{1, 450, 450}}, store.sealAndVerify(otherSegment).Runs)
 	})
 }
+
+func TestPreallocatedFilesAreKeptAndLimitedByFreeSpace(t *testing.T) {
+	for freeBytes, expectedBytes := range map[uint64]int64{1 << 40: 40 << 20, 2000 << 20: 20 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := vfs.NewMem()
+			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes})
+			config := Config{FS: disk, Directory: "log", Boot: firstBoot, MaxFileSize: MinFileSize, PreallocatedBytes: 40 << 20}
+			for range 2 {
+				store := openWithConfig(t, config)
+				time.Sleep(2 * shrinkDelay)
+				require.Equal(t, expectedBytes, store.GetUsage().FileBytes)
+				require.NoError(t, store.Close())
+				config.Boot++
+			}
+		})
+	}
+}

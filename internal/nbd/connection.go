@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // Limits of one connection.
@@ -125,6 +126,7 @@ func (c *connection) receiveRequests() error {
 		if err != nil {
 			return err
 		}
+		scheduling.NoteRequest()
 		r.requestHeader, r.receivedAt = header, time.Now()
 		if err := c.startRequest(r); err != nil {
 			return err

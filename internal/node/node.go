@@ -66,6 +66,8 @@ type Options struct {
 	DeviceHolderSocket string
 	// GCInterval is the least time between automatic garbage collections. Zero selects gc.DefaultInterval.
 	GCInterval time.Duration
+	// LogPreallocationBytes is logstore.Config.PreallocatedBytes.
+	LogPreallocationBytes uint64
 	// LogSendPolicy selects the log members that receive each batch.
 	LogSendPolicy writelog.SendPolicy
 	// DirectQueueBytes, if set, replaces the value in datapath.DefaultLimits.

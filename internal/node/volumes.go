@@ -17,7 +17,10 @@ import (
 const finalDestageTimeout = 3 * time.Second
 
 func (p *process) openWriteLog() error {
-	store, err := logstore.Open(logstore.Config{Directory: p.getDataPath("log"), Boot: p.self.Boot, Logger: p.logger, Registerer: p.registry})
+	store, err := logstore.Open(logstore.Config{
+		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes,
+		Logger: p.logger, Registerer: p.registry,
+	})
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -79,7 +79,7 @@ func NewClient(config ClientConfig) *Client {
 		// No write waits for a put, and a needless hedge costs a copy and its handoff.
 		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
 	}
-	c.putSlots = make(chan struct{}, putSlotsPerCore*runtime.GOMAXPROCS(0))
+	c.putSlots = make(chan struct{}, putSlotsPerCore*scheduling.CountCores())
 	// Before any sample, a slow cluster must not look like three faulty owners.
 	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
 	for index := range c.fetches {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 )
 
@@ -205,10 +206,7 @@ func (a *putAttempt) addAnswer(batch *putBatch) {
 	a.answersMutex.Lock()
 	a.answers = append(a.answers, batch)
 	a.answersMutex.Unlock()
-	select {
-	case a.hasAnswers <- struct{}{}:
-	default:
-	}
+	notify.Send(a.hasAnswers)
 }
 
 func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err error) {

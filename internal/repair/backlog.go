@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 )
 
@@ -59,10 +60,7 @@ func newBacklog(self id.Node, tables *placement.Cache, members membership.View) 
 }
 
 func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
+	notify.Send(signal)
 }
 
 // getView returns the newest view, after canceling the tasks that it invalidates.

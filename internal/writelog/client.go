@@ -31,8 +31,8 @@ type SendPolicy struct {
 	HedgeFactor   float64
 	MinHedgeDelay time.Duration
 	MaxHedgeDelay time.Duration
-	// PipelineDepth is the number of batches in flight at which further requests
-	// wait and share one batch. The default is 2.
+	// PipelineDepth is the number of batches in flight at which further requests of a
+	// deep queue wait and share one batch. The default is 2.
 	PipelineDepth int
 	// MemberTimeout is the time without a successful reply from a member after which
 	// the segment is replaced in the background. The default is 1 s.

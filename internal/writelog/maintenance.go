@@ -3,6 +3,8 @@ package writelog
 import (
 	"context"
 	"time"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 func (w *Writer) requestReplacementLocked(segment *activeSegment) {
 	if !segment.needsReplacement {
 		segment.needsReplacement = true
-		w.signalMaintenance()
+		notify.Send(w.wakeMaintenance)
 	}
 }
 
@@ -24,13 +26,6 @@ func (w *Writer) noteSpaceShortageLocked() {
 	if !w.isShortOfSpace && w.queue.durable > w.volume.PublishedSequence {
 		w.isShortOfSpace = true
 		go w.callbacks.OnDestageNeeded()
-	}
-}
-
-func (w *Writer) signalMaintenance() {
-	select {
-	case w.wakeMaintenance <- struct{}{}:
-	default:
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	targetBatchSize = 128 << 10
 	// maxBatchesInFlight bounds the pipeline for batches that cannot grow any further.
 	maxBatchesInFlight = 16
+	// maxShallowRecordCount is the queue length up to which no request waits to share a batch.
+	maxShallowRecordCount = 16
 )
 
 // batch is the unit of replication. Either a request ends at its last record, or
@@ -97,7 +99,7 @@ func (q *batchQueue) takeUnsentBatch(pipelineDepth int) *batch {
 		return nil
 	}
 	next := q.batches[q.sentCount]
-	if next.isFinal {
+	if next.isFinal || q.next-q.durable-1 <= maxShallowRecordCount {
 		pipelineDepth = max(pipelineDepth, maxBatchesInFlight)
 	}
 	if q.sentCount-q.committedCount >= pipelineDepth {

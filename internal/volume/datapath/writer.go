@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/volume/tail"
@@ -89,12 +90,7 @@ type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { notify.Send(s) }
 
 // OpenWriter starts the writer of volume.Epoch. All segments of volume must be closed.
 // It loads the index and the log tail, and then calls waitForLease, which must return

@@ -53,6 +53,7 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 
 // RunTests runs the tests of a package, removes the binary and exits.
 func RunTests(m *testing.M) {
+	_ = os.Setenv("VARVE_LOG_PREALLOCATION", "4MiB") // Hundreds of nodes share one disk. A valid name cannot fail.
 	status := m.Run()
 	if err := os.RemoveAll(buildDirectory); err != nil {
 		fmt.Fprintln(os.Stderr, err)

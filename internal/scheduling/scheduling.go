@@ -1,0 +1,40 @@
+// Package scheduling adapts the Go runtime to a process whose requests are short and wait for disks.
+// journal/write-latency.md gives the gain of each setting.
+//
+// Invariants:
+//   - Nothing here affects a result, only latency and CPU time.
+//   - An idle process has no additional wake-ups.
+package scheduling
+
+import (
+	"runtime"
+	"sync"
+)
+
+const (
+	// spareProcessorCount is added to GOMAXPROCS. A goroutine in fdatasync keeps its processor
+	// for up to 10 ms, and the log, the pool and the catalog can all be syncing at once.
+	spareProcessorCount = 4
+	// ballastBytes is the least allocation between two collections, at the default GOGC.
+	ballastBytes = 64 << 20
+)
+
+var (
+	coreCount = runtime.GOMAXPROCS(0)
+	// ballast is never accessed, so it is never resident.
+	ballast       []byte
+	configureOnce sync.Once
+)
+
+// ConfigureProcess applies the settings of a node for the rest of the process's life.
+func ConfigureProcess() {
+	configureOnce.Do(func() {
+		ballast = make([]byte, ballastBytes)
+		runtime.KeepAlive(ballast)
+		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
+		go runProcessorHolder()
+	})
+}
+
+// CountCores returns the number of cores that the process may use.
+func CountCores() int { return coreCount }
