@@ -16,14 +16,14 @@ fi
 node=$1 metrics_url=$2 output_directory=$3 command=$4
 shift 4
 
-readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|fetched_blocks|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_(unpublished_bytes|floor_refusals_total)|writelog_(hedged_sends|opened_segments|recoveries)_total)'
+readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(clock_offset_seconds|catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|fetched_blocks|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_(unpublished_bytes|floor_refusals_total)|writelog_(hedged_sends|opened_segments|recoveries)_total)'
 
 # print_sample prints one JSON object, with each metric summed over its labels.
 print_sample() {
   curl --silent --fail --noproxy '*' "$metrics_url" | awk -v time="$EPOCHREALTIME" -v pattern="^($sampled_metrics)\$" '
     { name = $1; sub(/[{].*/, "", name) }
     name ~ pattern { sub(/^(varve|process)_/, "", name); sums[name] += $NF }
-    END { printf "{\"time\":%.2f", time; for (name in sums) printf ",\"%s\":%.2f", name, sums[name]; print "}" }'
+    END { printf "{\"time\":%.2f", time; for (name in sums) printf ",\"%s\":%.3f", name, sums[name]; print "}" }'
 }
 
 sample_metrics() {
