@@ -45,9 +45,23 @@ history the database stopped growing at 276 MiB, after about 70 s of a 108 s run
 
 ## Liveness
 
-Each node renews one etcd lease, which touches no disk and no log. A heartbeat key would cost 1,333 commits a second at
-1,000 nodes. A new leader extends all leases, so a catalog outage marks nobody as down. In `BenchmarkThousandLeases`,
-1,000 clients renewed for 24 s: no lease expired, and the leader used 0.52 cores. That run had no watches.
+Heartbeats go to the leader's memory, and touch no disk and no log. A heartbeat key would cost 1,333 commits a second at
+1,000 nodes. A new leader gives every node a whole timeout, so a catalog outage marks nobody as down. The first design used
+etcd's leases: 1,000 of them cost the leader 0.52 cores, but their expiries [caused more expiries](overload.md).
+
+## Idle cost
+
+By an execution trace, Raft's heartbeats and ticks cause most wake-ups of an idle voter. Each row has two series of 20
+leader kills, on a machine with a load average of 30 to 40. CPU is from one run of 20 s.
+
+| Tick, and ticks per election timeout | Follower; leader, % of a core | Mean time to the next commit, ms |
+| --- | --- | --- |
+| 50 ms, 10 | 4.8 to 5.9; 7.9 | 718, 779 |
+| 100 ms, 6 | 3.7 to 4.4; 5.7 | 831, 857 |
+| 100 ms, 5 (chosen) | not measured; the same messages | 719, 747 |
+
+A longer tick would delay failover. Committing the database every 30 s instead of every 100 ms reduced a voter's catalog syncs in
+30 s from 20 to 10 when idle, and from 194 to 103 at 500 writes/s. The idle commit that remains is the retention clock's, every 5 s.
 
 ## Slow disks
 
@@ -64,22 +78,29 @@ The machine was shared (load average up to 380), and each cell has one or two ru
 | 1.2 s | 12.5 s, timeout | timeout, 13.8 s | timeout; no new term was committed |
 | 2.5 s | timeout | timeout | not run |
 
-The causes below come from the logs and the source. None is fixed.
+The causes came from the logs and the source. The supervisor was a wrong guess: it never restarts a member for being slow.
 
-1. **Elections.** A follower syncs its vote before it replies, and a candidate discards votes after 0.5 to 1 s, so a sync above
-   1 s allows no election. etcd fixes that timeout at start, so a backoff must restart the member on its own log.
-2. **Database commits.** etcd commits bbolt every 100 ms, and blocks reads for both syncs. Probes then time out, and clients
-   fail over, which cancels their calls.
-3. **Rejoining.** The barrier has 1 s, and the first byte of the copy has 3 s, but the leader syncs at least three times first.
-4. **Liveness.** A new lease is not renewed until its record is committed, so a transaction above 3 s repeats without end.
-5. **API failover.** One ping that reports "not ready" moves a call, and all nodes report that intermittently.
-
-The supervisor was a wrong guess: it never restarts a member for being slow. Two changes were tried:
-
-| Change | Result |
+| Cause | Change |
 | --- | --- |
-| Backoff for 3 and 5, and renewal during the transaction for 4 | At 700 ms, 2 of 2 creates, 1 of 2 attaches and 0 of 2 leader failovers finished. At 1.2 s, a follower got its copy within 40 s in 1 of 2 runs, against 0 of 2. |
-| The same, and `BackendBatchInterval` of 5 s for 2 | At 700 ms, 2 of 2 creates (8 s), 2 of 2 attaches (7 s, 13 s) and 1 of 2 leader failovers finished. At 1.2 s, none did in one run. |
+| A follower syncs its vote before it replies, and a candidate discards votes after 0.5 to 1 s. | The tick interval doubles while terms repeat. |
+| etcd commits its database every 100 ms, and blocks reads for both syncs. | It commits every 30 s or 1,000 operations, and when the members change, because a cold start reads those from it. |
+| The barrier of a rejoining voter had 1 s and the first byte of its copy 3 s, but the leader syncs three times first. | The barrier lasts as long as the leadership, and the wait for the copy doubles. |
+| A lease expired before its record was committed, and each expiry forced a database commit. | [No leases](overload.md) |
+| One ping that reported "not ready" moved an API call. | The tolerance grows with the duration of the call. |
 
-Neither was adopted. The first had no clean run of the voter and node tests. The second also lets the member list that a cold
-start reads from the database be older, which needs a safety review. Neither removes the election limit.
+etcd has no API for the tick interval. A restart with another one would cost about ten syncs, so the voter reaches the
+ticker by reflection; every voter test fails if an upgrade renames it. Deriving the timeout from the local sync latency was rejected, because a
+voter with a fast disk would keep interrupting the elections of the slow ones. The first backoff also counted most elections after real
+crashes, which raised the mean of repeated leader kills from 0.7 to 1.7 s. Each restart now cancels one election.
+
+`benchmarks/overload/slow-sync.sh`, in seconds, with a timeout of 60 s:
+
+| Sync delay | Create | Attach | Create after the leader is killed | That voter is ready again |
+| --- | --- | --- | --- | --- |
+| 400 ms | 3.7, 3.7, 4.2 | 4.8, 3.7, 3.7 | 6.0, 9.1, 8.0 | 6.6, 5.6, 5.3 |
+| 700 ms | 7.9, 7.9, 6.5 | 6.5, 6.5, 8.1 | 20.7, 8.0, 10.7 | 10.9, 13.4, 9.6 |
+| 1.2 s | 11.3, 20.7, 11.4 | 10.5, 33.1, 37.7 | 14.9, 21.1, 20.1 | 24.0, 21.0, 20.1 |
+| 1.2 s, all changes but with leases | 10.9 | timeout | 20.8 | timeout |
+| 2.5 s | 23.0, 32.8 | timeout, timeout | timeout, timeout | timeout, timeout |
+
+At 2.5 s, three syncs exceed etcd's fixed limit of 6 s for a proposal. Once that delay was removed, the next create took 0.15 s.

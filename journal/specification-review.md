@@ -23,7 +23,8 @@ Pinging an unlisted writer was rejected: the address comes from the same view, s
 
 ## Limits that remain
 
-- Nothing disarms etcd's `NOSPACE` alarm. 10,000 volumes that each publish 1 KiB a second keep an estimated 0.6 GiB of the 8 GiB quota.
+- Commits wait while the catalog has 8 GiB in use; 10,000 volumes that each publish 1 KiB a second keep an estimated 0.6 GiB. The voters enforce
+  that themselves. etcd's `NOSPACE` alarm counts free pages, so disarming it would need a defragmentation that blocks each voter.
 - Between an interrupted `mkfs` and its retry, a write through that same attachment counts as part of the format. Any other attach ends that state.
 - A second `NodePublishVolume` at another path succeeds in mode `SINGLE_NODE_WRITER`, because older kubelets send that mode for `ReadWriteOnce`.
 - `NBD_CMD_FLAG_NO_HOLE` reserves nothing. Every write takes new space, so no reservation could keep a later write from failing.

@@ -51,8 +51,10 @@ By reading, not by a model.
 - **A forgotten term.** If the voter accepted entries in a later term, two of the other four have that term, so the old leader
   cannot commit the barrier.
 - **Delayed replies** of the previous process cover only entries before the barrier, and the copy has those.
-- **Surveys are not atomic.** The starter with the least complete log has counted every more complete one, as running or as
-  ahead of it. So three members never run without the most complete log.
-- **Open: a reused term.** Two reverted disks can forget a term that committed nothing, and a cold start can use it again. That matters only
-  if the *newer* image of one of them returns in a second cold start, with more entries in that term than the group has written since.
-- **Open: availability.** If one of the three most complete voters cannot start etcd, a cold start waits until its disk is repaired or emptied.
+- **Surveys are not atomic.** A starter reports that it is joining, and then repeats its survey. The last of three therefore counts
+  the other two, and starts only if one of the three has the most complete log.
+- **A reused term.** Two reverted disks can forget a term that committed nothing. If a cold start used it again, the *newer* image of
+  one of them could win a later comparison with other entries in that term. The third voter of that election still has the term,
+  so starters enter one above every reported term.
+- **A starter that fails.** Only the most complete log is needed, so the next voter replaces one that reports a failed start. If the failed
+  one alone has that log, the wait remains: its last entries may be commits that two reverted disks have lost.

@@ -97,6 +97,11 @@ func (c *Client) Close() {
 	c.monitor.Wait()
 }
 
+// ExtendTimeout returns timeout, or up to 5 s if recent calls have been slow.
+func (c *Client) ExtendTimeout(timeout time.Duration) time.Duration {
+	return c.recentLatency.extendTimeout(timeout)
+}
+
 func (c *Client) requestProbe() { notify.Send(c.probeRequests) }
 
 // callVoter runs one request, and requests probes while it is slow.

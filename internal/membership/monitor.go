@@ -16,7 +16,7 @@ import (
 const (
 	// livenessTimeout is the silence after which a node is down, unless the cluster is overloaded.
 	livenessTimeout = 3 * time.Second
-	checkInterval   = 500 * time.Millisecond
+	checkInterval   = 250 * time.Millisecond
 	// A node that is silent for lateThreshold counts as late for the next lateWindow.
 	lateThreshold = 2 * time.Second
 	lateWindow    = 30 * time.Second

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	detectionTime = 3500 * time.Millisecond
+	detectionTime = 3250 * time.Millisecond
 	subjectCount  = 20
 )
 

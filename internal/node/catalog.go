@@ -35,6 +35,10 @@ func (p *process) openCatalog() (err error) {
 	})
 	p.addInfallibleCleanup(client.Close)
 	p.catalog = catalog.New(client)
+	p.readiness = &readinessProbe{extendTimeout: client.ExtendTimeout, readCatalog: func(ctx context.Context) error {
+		_, err := p.catalog.GetGCState(ctx)
+		return err
+	}}
 
 	clocksync.RegisterServer(p.endpoint, clock.System{})
 	p.clock = clocksync.NewTracker(clocksync.Config{

@@ -95,6 +95,7 @@ type process struct {
 
 	voters      *voter.Service
 	catalog     *catalog.Catalog
+	readiness   *readinessProbe
 	members     *membership.Agent
 	clock       *clocksync.Tracker
 	revocations *revocation.List

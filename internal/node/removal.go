@@ -42,7 +42,7 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 	if err := s.voters.DeclareDestroyed(ctx, name, members); err != nil {
 		return err
 	}
-	if isListed && s.probeCatalog() {
+	if isListed && s.readiness.checkQuorum(catalogProbeTimeout) == nil {
 		return s.members.MarkDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
 	}
 	return nil // The next catalog leader changes the record.

@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/api"
@@ -12,14 +9,10 @@ import (
 	"github.com/varve-storage/varve/internal/pki"
 )
 
-// catalogProbeTimeout is how long a ping waits for a catalog quorum.
-const catalogProbeTimeout = 500 * time.Millisecond
-
 // clusterService implements the API methods that span several components. It is an api.Node.
 type clusterService struct {
 	varvev1.UnimplementedClusterServiceServer
 	*process
-	catalogProbe singleflight.Group
 }
 
 func (p *process) startAPI() (stop func()) {
@@ -41,18 +34,8 @@ func (s *clusterService) IsStarted() bool { return s.isStarted.Load() }
 func (s *clusterService) Ping(context.Context, *varvev1.PingRequest) (*varvev1.PingResponse, error) {
 	response := &varvev1.PingResponse{Node: string(s.self.Name)}
 	if s.IsStarted() {
-		response.Ready = s.probeCatalog()
+		response.Ready = s.readiness.isReady()
 		response.Time = api.FormatTimestamp(s.clock.ReadInterval().Earliest)
 	}
 	return response, nil
-}
-
-// probeCatalog reports whether a linearizable read succeeds. Concurrent callers share one read.
-func (s *clusterService) probeCatalog() bool {
-	_, err, _ := s.catalogProbe.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), catalogProbeTimeout)
-		defer cancel()
-		return s.catalog.GetGCState(ctx)
-	})
-	return err == nil
 }
