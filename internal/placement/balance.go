@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 )
 
+// tieBreakerDivisor keeps a tie-breaker far below one slot.
+const tieBreakerDivisor = 1000
+
 // balancer assigns the slots [first, end) of every row: the owners or the spares.
 // It apportions them by Webster's method, subject to the zone limit.
 type balancer struct {
@@ -50,7 +53,7 @@ func assignSlots(rows []targetRow, nodes []Node, first, end int, random *rand.Ra
 }
 
 func (b *balancer) drawTieBreaker(node NodeIndex) {
-	b.tieBreakers[node] = (1 + b.random.Float64()) / 1000
+	b.tieBreakers[node] = (1 + b.random.Float64()) / tieBreakerDivisor
 }
 
 // getLoadAfterGain and getLoadAfterLoss return a node's load relative to its
@@ -117,6 +120,8 @@ func (b *balancer) fillVacantSlots() {
 			}
 		}
 		b.assignSlot(position, selected)
+		// Ties go to the nodes that have gained nothing, because a repair lasts as long as the largest gain.
+		b.tieBreakers[selected] += 1.0 / tieBreakerDivisor
 	}
 }
 

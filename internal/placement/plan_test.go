@@ -234,3 +234,12 @@ func BenchmarkReassign(b *testing.B) {
 		})
 	}
 }
+
+func TestEachPartitionOfALostNodeGoesToADifferentNode(t *testing.T) {
+	nodes := makeNodes(400, 1, 8)
+	table := makeTable(t, 16384, nodes)
+	before := countOwnedPartitions(table)
+	for name, count := range countOwnedPartitions(reassignTable(t, table, nodes[1:])) {
+		require.LessOrEqual(t, count-before[name], 1, name)
+	}
+}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
@@ -15,6 +18,10 @@ import (
 
 // entriesPerCopy is the number of entries that are looked up and copied under one lock.
 const entriesPerCopy = 10 * pool.MaxHashesPerGet
+
+// extraCopySlotCount is the gets that a node runs in addition to one per partition. In a large
+// cluster a node repairs a single partition, whose rate would otherwise be bound by latency.
+const extraCopySlotCount = 4
 
 // copySource is a holder that has listed entries of a partition under a table.
 type copySource struct {
@@ -53,14 +60,31 @@ func (s *Service) copyBatch(ctx context.Context, source copySource, entries []st
 	for _, entry := range entries {
 		stamps[entry.Hash] = entry.Stamp
 	}
-	for hashes := range slices.Chunk(missing, pool.MaxHashesPerGet) {
-		copiedCount, err := s.copyBlocks(ctx, source, hashes, stamps)
-		if err != nil {
-			return 0, err
-		}
-		unavailableCount += len(hashes) - copiedCount
+	return s.copyConcurrently(ctx, source, missing, stamps)
+}
+
+// copyConcurrently uses one worker, and as many more as s.extraCopySlots has free.
+func (s *Service) copyConcurrently(
+	ctx context.Context, source copySource, missing []block.Hash, stamps map[block.Hash]id.Generation,
+) (unavailableCount int, err error) {
+	chunks := slices.Collect(slices.Chunk(missing, pool.MaxHashesPerGet))
+	workerCount := 1
+	for workerCount < len(chunks) && s.extraCopySlots.TryAcquire(1) {
+		workerCount++
 	}
-	return unavailableCount, nil
+	defer s.extraCopySlots.Release(int64(workerCount - 1))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	var copiedCount atomic.Int64
+	for _, hashes := range chunks {
+		workers.Go(func() error {
+			count, err := s.copyBlocks(ctx, source, hashes, stamps)
+			copiedCount.Add(int64(count))
+			return err
+		})
+	}
+	err = workers.Wait()
+	return len(missing) - int(copiedCount.Load()), err
 }
 
 // raiseStamps applies the stamps of the entries that this node has, and returns the others.

@@ -262,3 +262,17 @@ func TestThrottleSlowsDownBesideForegroundRequests(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairOfOnePartitionOverlapsItsGets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const getCount, roundTrip = 30, 200 * time.Millisecond
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1})
+		blocks := f.putBlocks(1, getCount*pool.MaxHashesPerGet)
+		f.CrashNode("n2")
+		f.Network.SetDelay("n2", "n0", roundTrip)
+		f.Network.SetDelay("n2", "n1", roundTrip)
+		f.StartNode("n2", nil)
+		time.Sleep(getCount / 2 * roundTrip)
+		require.EqualValues(t, len(blocks), f.getService("n2").copiedBlockCount.Load())
+	})
+}

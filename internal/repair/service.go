@@ -90,9 +90,10 @@ type Service struct {
 	backlog  *backlog
 	throttle *throttle
 	// copyLocks keep a comparison and an offer from copying the same block twice.
-	copyLocks  [copyLockCount]*semaphore.Weighted
-	damage     atomic.Pointer[damageRecord]
-	diskLosses *diskLosses
+	copyLocks      [copyLockCount]*semaphore.Weighted
+	extraCopySlots *semaphore.Weighted
+	damage         atomic.Pointer[damageRecord]
+	diskLosses     *diskLosses
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
 	lossTokens sync.Map
 
@@ -111,6 +112,7 @@ func NewService(config Config) *Service {
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.extraCopySlots = semaphore.NewWeighted(extraCopySlotCount)
 	for index := range s.copyLocks {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
 	}
