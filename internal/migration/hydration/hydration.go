@@ -25,8 +25,8 @@ import (
 
 const (
 	// A move keeps batchCount batches in flight, which together take windowDuration on the link.
-	batchCount     = 16
-	windowDuration = 400 * time.Millisecond
+	batchCount     = 32
+	windowDuration = 800 * time.Millisecond
 	minBatchSize   = 64
 	maxBatchSize   = 4096
 )
