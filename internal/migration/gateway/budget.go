@@ -23,8 +23,8 @@ const (
 	// pageSizeEstimate is the nominal size of a pull with PriorityIndex.
 	pageSizeEstimate = 16 << 10
 
-	// batchDuration is the budget of one background request. Its reply delays a demand read by at most half of it.
-	batchDuration = 3 * time.Millisecond
+	// batchDuration is the budget of one background request. Its reply is paced, so it does not delay a demand read.
+	batchDuration = 12 * time.Millisecond
 	minBatchCount = 4
 	// burstDuration is how much unused budget is kept, and how far demand reads may run ahead of it.
 	burstDuration = 5 * time.Millisecond

@@ -33,6 +33,8 @@ const (
 	backgroundServeConcurrency = 4
 	// maxPrefetchCount bounds the readahead requests of a node.
 	maxPrefetchCount = 16
+	// stampConcurrency bounds the stores that check the pool at once, and so the wait of a read that joins one of their fetches.
+	stampConcurrency = 4
 	// restampConcurrency bounds the requests that hold present blocks in memory to put them again.
 	restampConcurrency = 8
 )
@@ -56,10 +58,10 @@ type Gateway struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	failover                                link.Failover[id.Node]
-	serveSlots, prefetchSlots, restampSlots *semaphore.Weighted
-	lookups                                 lookupSet
-	shards                                  sync.Map // From link.Route to *shard.
+	failover                                            link.Failover[id.Node]
+	serveSlots, prefetchSlots, stampSlots, restampSlots *semaphore.Weighted
+	lookups                                             lookupSet
+	shards                                              sync.Map // From link.Route to *shard.
 
 	pulledBlocks, pulledBytes                *prometheus.CounterVec
 	mergedBlocks, presentBlocks, servedBytes prometheus.Counter
@@ -75,6 +77,7 @@ func New(config Config) *Gateway {
 		config:        config,
 		serveSlots:    semaphore.NewWeighted(backgroundServeConcurrency),
 		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
+		stampSlots:    semaphore.NewWeighted(stampConcurrency),
 		restampSlots:  semaphore.NewWeighted(restampConcurrency),
 		pulledBlocks:  factory.NewCounterVec(newOptions("pulled_blocks", "Blocks received from peers."), []string{"priority"}),
 		pulledBytes:   factory.NewCounterVec(newOptions("pulled_bytes", "Stored bytes of the blocks received from peers."), []string{"priority"}),

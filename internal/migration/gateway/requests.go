@@ -107,11 +107,14 @@ func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullReques
 	if defect.IsEnabled(defect.HydrateWithoutStamp) {
 		request.Generation = 0
 	}
-	fetches, created, err := s.claimFetches(request, request.Hashes)
-	if err != nil {
+	if err := s.stampSlots.Acquire(ctx, 1); err != nil {
 		return result, err
 	}
-	if result.SkippedCount, err = s.raiseStampsOrEnqueue(created, request.Generation); err != nil {
+	fetches, created, err := s.claimFetches(request, request.Hashes)
+	if err == nil {
+		result.SkippedCount, err = s.raiseStampsOrEnqueue(created, request.Generation)
+	}
+	if s.stampSlots.Release(1); err != nil {
 		return result, err
 	}
 	s.mutex.Lock()
