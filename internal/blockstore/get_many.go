@@ -40,14 +40,10 @@ func (e *engine) readBlocks(hashes []block.Hash, visit func(block.Encoded)) erro
 	if err != nil {
 		return err
 	}
-	spans, totalSize := e.planSpans(entries)
-	buffer := fileio.GetDirectBuffer(totalSize)
-	defer buffer.Release()
-	e.readSpans(spans, buffer.Bytes)
-	for i, data := range extractPayloads(spans, entries) {
+	return e.visitPayloads(entries, func(i int, data block.Encoded) error {
 		if data != nil || !e.isPresent(&entries[i]) {
 			visit(data)
-			continue
+			return nil
 		}
 		// readBlock handles a relocated record, a corrupt one and a failed disk.
 		err := e.readBlock(hashes[i], func(payload block.Encoded) error {
@@ -56,7 +52,21 @@ func (e *engine) readBlocks(hashes []block.Hash, visit func(block.Encoded)) erro
 		})
 		if errors.Is(err, ErrNotFound) {
 			visit(nil)
-		} else if err != nil {
+			return nil
+		}
+		return err
+	})
+}
+
+// visitPayloads reads entries together and visits each, in order. A payload is nil if the
+// entry is absent or its read failed, and is valid only during that call.
+func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
+	spans, totalSize := e.planSpans(entries)
+	buffer := fileio.GetDirectBuffer(totalSize)
+	defer buffer.Release()
+	e.readSpans(spans, buffer.Bytes)
+	for index, payload := range extractPayloads(spans, entries) {
+		if err := visit(index, payload); err != nil {
 			return err
 		}
 	}

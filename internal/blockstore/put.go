@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
@@ -162,36 +160,37 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 
 // checkCopies reports for each item whether its stored copy exists and is intact.
 func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]bool, error) {
-	const copiesPerTask, maxTaskCount = 32, 8 // The reads may go to the disk, so they overlap.
-	var existing []int
-	for i := range current {
-		if current[i].exists() {
-			existing = append(existing, i)
-		}
-	}
 	isIntact := make([]bool, len(items))
-	checkChunk := func(indexes []int) error {
-		for _, i := range indexes {
-			err := e.readPayload(&current[i], func(stored block.Encoded) error {
-				if bytes.Equal(stored, items[i].payload) {
-					return nil
-				}
-				return verifyPayload(items[i].Hash, stored)
-			})
-			if err != nil && !errors.Is(err, block.ErrCorrupt) {
-				return err
+	for first := 0; first < len(items); first += maxReadCount {
+		err := e.visitPayloads(current[first:min(first+maxReadCount, len(items))], func(index int, payload block.Encoded) (err error) {
+			index += first
+			if current[index].exists() {
+				isIntact[index], err = e.checkCopy(&items[index], &current[index], payload)
 			}
-			isIntact[i] = err == nil || defect.IsEnabled(defect.TrustStoredCopy)
+			return err
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
 	}
-	if len(existing) <= copiesPerTask {
-		return isIntact, checkChunk(existing)
+	return isIntact, nil
+}
+
+// checkCopy repeats the read if payload is nil, to distinguish a corrupt record from a failed disk.
+func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encoded) (isIntact bool, err error) {
+	verify := func(stored block.Encoded) error {
+		if bytes.Equal(stored, item.payload) {
+			return nil
+		}
+		return verifyPayload(item.Hash, stored)
 	}
-	var tasks errgroup.Group
-	tasks.SetLimit(maxTaskCount)
-	for indexes := range slices.Chunk(existing, copiesPerTask) {
-		tasks.Go(func() error { return checkChunk(indexes) })
+	if payload != nil {
+		err = verify(payload)
+	} else {
+		err = e.readPayload(entry, verify)
 	}
-	return isIntact, tasks.Wait()
+	if errors.Is(err, block.ErrCorrupt) {
+		return defect.IsEnabled(defect.TrustStoredCopy), nil
+	}
+	return err == nil, err
 }
