@@ -55,8 +55,10 @@ Skipping comparisons after an expiry without a restart, and a limit on recoverie
 ## Two test failures under load
 
 `TestAttachCyclesLeakNothing` once found 85 more goroutines on two of five nodes. A voter runs 36 for each catalog client, 33 of them
-for watches. After each node was paused twice, those two nodes had 117 more and the other three had 99 fewer. The test now omits the 33.
+for watches. After each node was paused twice, those two nodes had 117 more and the other three had 99 fewer. Omitting the 33 would
+hide a leaked watch, so the test sums them over all voters.
 
 `TestFullPoolRefusesWritesAndKeepsHistory` failed once at a load average near 250. The client left a slow node during a
 collection, and the test sums the reports of the collections, so it missed what the canceled one had deleted. That led to the change of readiness.
-A canceled collection still has no report.
+That made the failover rarer, but any
+failover still canceled a cycle that can take hours. The coordinator now runs a cycle per request ID, and a repeated attempt joins it.

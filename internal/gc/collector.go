@@ -14,6 +14,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -100,6 +101,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		c.coordinator.runAutomaticCycles(ctx)
 	}
 	<-ctx.Done()
+	c.coordinator.requests.stop()
 	if s := c.participant.getCurrentSession(); s != nil {
 		c.participant.closeSession(s)
 	}
@@ -108,7 +110,9 @@ func (c *Collector) Run(ctx context.Context) error {
 
 // Collect applies retention, runs a cycle that starts after the call, and waits
 // until the reachable nodes have compacted their packs. It starts again when the coordinator is lost.
-func (c *Collector) Collect(ctx context.Context) (report Report, err error) {
+// Calls with the same non-empty identifier, on any nodes, share the cycle of the first.
+func (c *Collector) Collect(ctx context.Context, identifier RequestID) (report Report, err error) {
+	identifier = cmp.Or(identifier, RequestID(rand.Text()))
 	var retentionError error
 	if c.config.ApplyRetention != nil {
 		// The cycle runs after a failure too, because it may free the space that trimming lacks.
@@ -118,7 +122,7 @@ func (c *Collector) Collect(ctx context.Context) (report Report, err error) {
 	}
 	err = retry.UntilSuccess(ctx, func() error {
 		coordinator := c.config.Members.GetSnapshot().SelectOwner(coordinatorKey)
-		report, err = callWhileUp[Report](ctx, c.config, coordinator, collectMethod, struct{}{})
+		report, err = callWhileUp[Report](ctx, c.config, coordinator, collectMethod, identifier)
 		if isTransient(err) {
 			return err
 		}

@@ -36,7 +36,7 @@ func TestCollectKeepsRetainedBlocksAndReturnsSpace(t *testing.T) {
 	}
 	applyRetention = func() { f.publishChange(volume, timeindex.Change{TrimBefore: 30}) }
 
-	report, err := f.getCollector("n2").Collect(f.ctx)
+	report, err := f.getCollector("n2").Collect(f.ctx, "")
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
 	require.NoError(t, f.checkImage(snapshot.Root, 10, snapshotted))
@@ -54,7 +54,7 @@ func TestCollectKeepsRetainedBlocksAndReturnsSpace(t *testing.T) {
 
 	require.NoError(t, f.Catalog.RemoveSnapshot(f.ctx, volume.ID, snapshot.Name))
 	applyRetention = f.removeVolumes
-	_, err = f.getCollector("n4").Collect(f.ctx)
+	_, err = f.getCollector("n4").Collect(f.ctx, "")
 	require.NoError(t, err)
 	for _, node := range f.ListNodes() {
 		usage := node.Store.GetUsage()
@@ -67,7 +67,7 @@ func TestCollectRunsWhenPoolIsTooFullToTrim(t *testing.T) {
 	f := newFixture(t, func(config *Config) { config.ApplyRetention = func(context.Context) error { return pool.ErrFull } })
 	garbage := f.generateBlocks(10)
 	f.putBlocks(garbage)
-	_, err := f.getCollector("n0").Collect(f.ctx)
+	_, err := f.getCollector("n0").Collect(f.ctx, "")
 	require.ErrorIs(t, err, pool.ErrFull)
 	require.Zero(t, f.countCopies(garbage))
 }
@@ -79,7 +79,7 @@ func TestConcurrentRequestsAllSucceed(t *testing.T) {
 		garbage := f.generateBlocks(10)
 		generation := f.putBlocks(garbage)
 		requests.Go(func() error {
-			report, err := f.getCollector(node.Name).Collect(f.ctx)
+			report, err := f.getCollector(node.Name).Collect(f.ctx, "")
 			assert.Greater(t, report.Generation, generation)
 			assert.Zero(t, f.countCopies(garbage))
 			return err
@@ -135,7 +135,7 @@ func TestCollectSurvivesNodeLossDuringMark(t *testing.T) {
 			var request errgroup.Group
 			var report Report
 			request.Go(func() (err error) {
-				report, err = f.getCollector(others[0].Name).Collect(f.ctx)
+				report, err = f.getCollector(others[0].Name).Collect(f.ctx, "")
 				return err
 			})
 			for range 5 {

@@ -3,7 +3,6 @@ package gc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -30,8 +29,9 @@ var errPreempted = errors.New("a requested cycle replaces the automatic one")
 
 // coordinator runs this node's cycles, one at a time.
 type coordinator struct {
-	config  *Config
-	metrics *metrics
+	config   *Config
+	metrics  *metrics
+	requests *requestTable
 
 	// cycleLock guards the fields up to mutex.
 	cycleLock *semaphore.Weighted
@@ -45,13 +45,9 @@ type coordinator struct {
 }
 
 func newCoordinator(config *Config, counters *metrics) *coordinator {
-	c := &coordinator{config: config, metrics: counters, cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
-	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, _ struct{}) (Report, error) {
-		report, err := c.runRequestedCycle(ctx)
-		if err != nil && ctx.Err() != nil {
-			err = fmt.Errorf("%w: %w", errInterrupted, err)
-		}
-		return report, err
+	c := &coordinator{config: config, metrics: counters, requests: newRequestTable(), cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
+	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, identifier RequestID) (Report, error) {
+		return c.requests.runOnce(ctx, identifier, c.runRequestedCycle)
 	})
 	return c
 }

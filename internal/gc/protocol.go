@@ -30,6 +30,14 @@ func isTransient(err error) bool {
 	return errors.Is(err, errInterrupted) || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod)
 }
 
+// wrapInterruption marks err as transient if ctx has ended.
+func wrapInterruption(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", errInterrupted, err)
+	}
+	return err
+}
+
 // sessionID is random for each begin request. A restarted node, or a second
 // process with the same name, cannot pass for the session that has the marks.
 type sessionID uint64

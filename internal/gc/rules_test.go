@@ -121,7 +121,7 @@ func loseIndexPage(t *testing.T) error {
 		require.NoError(t, err)
 	}
 	f.putBlocks(blocks[20:])
-	if _, err := f.getCollector("n0").Collect(f.ctx); err != nil {
+	if _, err := f.getCollector("n0").Collect(f.ctx, ""); err != nil {
 		require.ErrorIs(t, err, ErrUnreadableIndex)
 		report, err := GetLastReport(f.ctx, f.Catalog)
 		require.NoError(t, err)

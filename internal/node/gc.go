@@ -19,7 +19,11 @@ func (p *process) openCollector() (err error) {
 }
 
 func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {
-	result, err := s.collector.Collect(ctx)
+	attempt, err := api.ParseAttempt(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.collector.Collect(ctx, gc.RequestID(attempt.Request))
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,12 @@ type resourceUsage struct {
 	fuseConnectionCount int
 }
 
-func measureUsage(t *testing.T, nodes []harness.Node) (usage resourceUsage) {
+// measureUsage counts the server side of catalog watches on all voters, because a failover of any node moves it between them.
+func measureUsage(t *testing.T, nodes, voters []harness.Node) (usage resourceUsage) {
+	for _, voter := range voters {
+		watchCount, _ := countGoroutines(t, voter)
+		usage.goroutineCount += watchCount
+	}
 	for _, node := range nodes {
 		process, err := procfs.NewProc(node.PID)
 		require.NoError(t, err)
@@ -42,13 +47,13 @@ func measureUsage(t *testing.T, nodes []harness.Node) (usage resourceUsage) {
 		mounts, err := process.MountInfo()
 		require.NoError(t, err)
 		usage.mountCount += len(mounts)
-		usage.goroutineCount += countGoroutines(t, node)
+		_, otherCount := countGoroutines(t, node)
+		usage.goroutineCount += otherCount
 	}
 	return usage
 }
 
-// countGoroutines omits the server side of catalog watches: a failover of any node moves 33 such goroutines between voters.
-func countGoroutines(t *testing.T, node harness.Node) (count int) {
+func countGoroutines(t *testing.T, node harness.Node) (watchCount, otherCount int) {
 	response, err := http.Get(strings.TrimSuffix(node.MetricsURL, "/metrics") + "/debug/pprof/goroutine?debug=2")
 	require.NoError(t, err)
 	text, err := io.ReadAll(response.Body)
@@ -56,11 +61,13 @@ func countGoroutines(t *testing.T, node harness.Node) (count int) {
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	for stack := range strings.SplitSeq(string(text), "\n\n") {
-		if !strings.Contains(stack, "v3rpc.(*watchServer).Watch") {
-			count++
+		if strings.Contains(stack, "v3rpc.(*watchServer).Watch") {
+			watchCount++
+		} else {
+			otherCount++
 		}
 	}
-	return count
+	return watchCount, otherCount
 }
 
 // The test is not parallel, because it counts the mounts of the namespace.
@@ -73,7 +80,8 @@ func TestAttachCyclesLeakNothing(t *testing.T) {
 	}
 	testenv.RequireBlockDevices(t)
 	cluster := harness.StartCluster(t)
-	nodes := cluster.ListNodes(t)[:2]
+	voters := cluster.ListNodes(t)
+	nodes := voters[:2]
 	createExt4(t, cluster, "data", nodes[0].Name).unmount(t)
 	usedDevices := map[string]bool{}
 	runCycles := func(count int) {
@@ -93,13 +101,13 @@ func TestAttachCyclesLeakNothing(t *testing.T) {
 		}
 	}
 	runCycles(warmUpCount)
-	before, startTime := measureUsage(t, nodes), time.Now()
+	before, startTime := measureUsage(t, nodes, voters), time.Now()
 	runCycles(cycleCount)
 	t.Logf("result: %s per cycle", time.Since(startTime)/time.Duration(cycleCount))
 	var after resourceUsage
 	defer func() { t.Logf("result: before %+v, after %d cycles %+v", before, cycleCount, after) }()
 	harness.WaitUntil(t, "the nodes have released their resources", func() bool {
-		after = measureUsage(t, nodes)
+		after = measureUsage(t, nodes, voters)
 		return after.fuseConnectionCount == 0 && after.childCount == before.childCount && after.mountCount <= before.mountCount &&
 			after.descriptorCount <= before.descriptorCount+tolerance && after.goroutineCount <= before.goroutineCount+tolerance
 	})
