@@ -1,32 +1,42 @@
 # Pack I/O: buffered writes, coalesced reads
 
-All runs shared the machine, at a load average of 60 to 340.
-
 ## Writes
 
 Pack writes must be cheap, and must not delay the write log's syncs. `go run ./experiments/packio` writes 120 MiB/s with a sync per
-MiB, beside a 4 KiB overwrite and fdatasync every millisecond, in seven alternating rounds. The last column is from three rounds with `-rate 5000`.
+MiB, beside a 4 KiB overwrite and fdatasync every millisecond, in seven alternating rounds. Other work used 3.6 of the 32 cores. The last
+column is from three rounds with `-rate 5000`, while it used about 15.
 
-| Strategy | Write, KiB | CPU µs per 4 KiB | Log p50, µs | Log p99 of the median round, ms | Unpaced MiB/s (log p50, µs) |
+| Strategy | Write, KiB | CPU µs per 4 KiB | Log p50, µs | Log p99 of a round: median (range), ms | Unpaced MiB/s (log p50, µs) |
 | --- | --- | --- | --- | --- | --- |
-| No writes | | | 499 | 3.4 | (475) |
-| Buffered | 64 | 9.2 | 525 | 2.8 | 219 (468) |
-| Direct | 64 | 6.4 | 511 | 3.3 | 301 (473) |
-| **Buffered** | **256** | 4.7 | 530 | 4.6 | 536 (507) |
-| Direct | 256 | 3.0 | 529 | 3.4 | 617 (570) |
-| Direct, preallocated | 256 | 2.9 | 538 | 2.9 | 647 (548) |
-| Direct, recycled | 256 | 2.3 | 529 | 3.3 | 958 (497) |
-| Buffered | 1,024 | 3.5 | 551 | 2.9 | 383 (566) |
-| Direct | 1,024 | 2.0 | 581 | 4.1 | 723 (1,065) |
+| No writes | | | 390 | 0.74 (0.65 to 3.2) | (456) |
+| Buffered | 64 | 7.0 | 395 | 1.00 (0.69 to 21) | 197 (493) |
+| Direct | 64 | 4.9 | 404 | 0.88 (0.64 to 5.5) | 295 (493) |
+| **Buffered** | **256** | 4.3 | 403 | 0.98 (0.81 to 19) | 450 (540) |
+| Direct | 256 | 2.3 | 418 | 0.98 (0.89 to 1.4) | 818 (555) |
+| Direct, preallocated | 256 | 2.5 | 397 | 1.05 (0.80 to 1.4) | 733 (563) |
+| Direct, recycled | 256 | 2.1 | 405 | 0.94 (0.74 to 1.1) | 930 (575) |
+| Buffered | 1,024 | 3.2 | 394 | 1.61 (1.2 to 2.9) | 448 (495) |
+| Direct | 1,024 | 1.7 | 420 | 1.84 (1.3 to 3.9) | 1,022 (712) |
 
-The p99, which was to decide, separates nothing: without any writes it ranged from 1.5 to 7.0 ms between rounds. `BenchmarkLogSync` had the same problem, with
-7 to 14 ms beside an idle store, 13 to 24 beside puts, 8 to 36 beside compaction, 12 to 17 beside merges and 6 to 12 beside a scrub. Both
-need repeating on a quiet machine. Two results are clear: 64 KiB writes double the CPU cost, and unpaced 1 MiB direct writes double the log's median.
+The size of a write decides the log's p99, and the strategy does not: 1.3 times the idle figure at 256 KiB, and over twice at 1 MiB.
+Both stalls of about 20 ms were in buffered rounds, which two samples cannot separate from the host's noise. io_uring was not built for
+writes. A commit is a few large writes and one sync on one goroutine, so it has no queue to deepen. Two earlier series on a busy machine
+separated nothing, because the idle p99 alone ranged up to 7 ms.
+
+`BenchmarkLogSync` times the same log write beside the real store. Cells are p50 / p99 in µs of 2,500 syncs.
+
+| Cores of other work | Idle | 30,000 puts/s | Compaction | Tenfold merges | Scrub |
+| --- | --- | --- | --- | --- | --- |
+| 0.7 | 295 / 663 | 303 / 852 | 300 / 673 | 302 / 937 | 322 / 792 |
+| 4.5 | 269 / 546 | 317 / 1,164 | 303 / 737 | 319 / 1,956 | 328 / 1,806 |
+| 11.7 | 294 / 955 | 354 / 1,614 | 320 / 899 | 367 / 1,955 | 325 / 758 |
+
+Only the quietest run stays within 1.5 times the idle p99 throughout. Three more at a load average of 400 had an idle p99 of 1.8 to 11 ms, and up to 85 ms beside puts.
 
 That disk has no journal. On a journaled ext4 on a loop device, 100 commits caused 198 device flushes with buffered, direct or
 preallocated appends, and 99 with overwrites. We had expected preallocation to save the journal commit, but converting unwritten extents needs one too.
 
-Packs stay buffered, with 256 KiB writes. Direct I/O would save 1.7 µs per copy, but every get of a recent block and every
+Packs stay buffered, with 256 KiB writes. Direct I/O would save 2 µs per copy, but every get of a recent block and every
 deduplicated put would go to the disk. Recycling has the best throughput and halves the flushes, but a growing store has nothing to recycle, writing zeros first
 doubles its writes, and GC is to return space to the file system. Aligning writes to 256 KiB and not sorting the batch
 changed the CPU per put from 8.6, 8.8, 7.9 to 8.1, 8.0, 8.1 µs, which is within the noise.
@@ -46,8 +56,7 @@ These changes work only together, and were measured together with the new index.
 | Cold 4 KiB reads per second at depth 32, load average 150 | 19,900, 22,600, 25,800 | 24,700, 24,700, 31,900 |
 | The same, load average 300 | 7,900, 16,600 | 10,100, 11,700 |
 
-Both goals, 1,070 MiB/s and 55,000 reads a second, are missed. The disk delivers 1.33 bytes per byte, so the first is out of reach
-with this layout. In the profile of random reads on the volume's node, the block store is 9% and thread wake-ups are 23%.
+[read-path.md](read-path.md) continues from here. A first miss is now a direct read, and `readahead(2)` serves repeated misses and index pages.
 
 ## Several disks
 
