@@ -109,11 +109,11 @@ record_history_commands() {
   local label=$1 volume=history-${2,,} instant
   local writes=(--rw=randwrite --bs=4k --iodepth=128 "--size=${2%i}" "--io_size=$3" --norandommap)
   # The same seed selects the offsets of the first writes.
-  local reads=(--rw=randread --bs=4k "--size=${2%i}" --number_ios=1000 --norandommap --randrepeat=0 --randseed=1)
+  local reads=(--rw=randread --bs=4k "--size=${2%i}" --number_ios=1000 --norandommap --randseed=1)
   record_duration "Create, $label" run_varve volume create "$volume" --size "$2"
   attach_volume "$volume" --node a-0
   run_fio_job --rw=write --size=4k
-  run_fio_job "${writes[@]}" --randrepeat=0 --randseed=1
+  run_fio_job "${writes[@]}" --randseed=1
   instant=$(format_current_time)
   run_fio_job "${writes[@]}"
   record_duration "Detach after the writes, $label" run_varve volume detach "$volume"
