@@ -73,6 +73,9 @@ measure_path_writes() {
   local path
   fill_volume
   attach_volume fio --node a-0 --device
+  # The same seed gives the same data.
+  run_fio_job --rw=write --bs=1M --iodepth=8 --size=512M --randseed=1
+  run_cold record_bandwidth "1 MiB writes of stored data, depth 8, socket" --rw=write --bs=1M --iodepth=8 --size=512M --randseed=1
   # The device's logical block is 4 KiB, so only the socket takes smaller writes.
   run_cold record_latency "512 B write, socket" --rw=randwrite --bs=512
   run_cold record_rate "512 B writes, depth 32, socket" --rw=randwrite --bs=512 --iodepth=32

@@ -46,6 +46,9 @@ disk's doorbell; SHA-256 is under 2%.
 | Buffers in huge pages | Scan | 710 MiB/s | 1,116 MiB/s |
 | Remote single gets without a reader goroutine | Depth 32, two runs | 39,500; 42,400/s | 43,400; 45,900/s, 13 to 16% less CPU |
 | | Depth 1, p50 | 653; 617 µs | 572; 640 µs |
+| `scheduling.NoteRequest` on a get, at a load average of 400 | Depth 32 | 23,400/s, 231 µs CPU | 26,600/s, 207 µs |
+| | Depth 1, p50 | 1,318 µs, 1,656 µs CPU | 1,179 µs, 1,332 µs |
+| Joined reads for the check of a deduplicated put | Copy of a stored 512 MiB image | 41; 47; 60 MiB/s, 762 reads per MiB | 256; 286; 239 MiB/s, 39 reads |
 
 **Direct reads.** A buffered miss holds one of Go's processors until sysmon takes it back, which a small machine cannot hide. It
 also allocates pages. Buffered runs were either fast or slow, probably as the host did or did not have to supply that memory first.
@@ -71,6 +74,28 @@ likely cause is that heap pages are scattered, so that each is a segment of its 
 **No reader goroutine.** The connection's goroutine starts the read if the index page is cached, and the completion sends the reply.
 `io_submit` can wait for a full disk queue, and that node then looks paused on the peer's read lane. Local gets keep their reader, because
 the caller must stay free to take a hedged reply, and the gain was nil: 38,900 against 37,300/s.
+
+**Deduplicated puts** read each stored copy by itself. That was hidden while new packs stayed in the page cache. It also slowed new data,
+because destage repeats the put of an abandoned direct write.
+
+## The tail at depth 1
+
+The benchmark evicts the hash index too, and Ceph keeps its metadata in its own memory. This trace covers the first 4,840 reads after
+that eviction, on a busy machine. Times include fio.
+
+| Owner, index page | Share of reads | p50, µs | Share of the slowest 2% |
+| --- | --- | --- | --- |
+| Local, cached | 25% | 493 | 9% |
+| Local, uncached | 35% | 660 | 27% |
+| Remote, cached | 11% | 851 | 9% |
+| Remote, uncached | 28% | 1,147 | 54% |
+
+The last class has six wake-ups in sequence: two each for fio, the network and the disk. Their five intervals, with fio's as one, each had a
+p98 of 670 to 1,200 µs, and no other step exceeded 290. Wrong guesses: first touches of the growing content cache (p98 34 µs), and
+misses in the time index or hedges (one read in all).
+
+Locking the index in memory would remove one disk read from this benchmark, whose index has 17 MB per node. It was not built, because
+a full node's index has 70 GB, and the page cache already keeps a small one.
 
 ## What gained nothing
 
@@ -103,6 +128,9 @@ tmpfs, the reader's node on one core, and 1 MiB reads at depth 1:
 | Hedged requests | 2,920; 2,491; 2,514 | 2; 2; 41 |
 | CPU of the other nodes, ms per MiB | 10.2; 12.1; 11.2 | 7.9; 8.1; 8.1 |
 | p50, p99 of a read, ms | 3.9 to 4.9, 10 to 13 | 0.8 to 0.9, 16 to 20 |
+
+On separate one-core machines, a scan of 128 MiB then ran at 52 MiB/s with 10 nodes and 31 with 100. The earlier runs, over 32 MiB and on
+other machines, gave 46 and 15.
 
 With two of five nodes paused during a scan, the longest read was 51 to 69 ms, against 43 to 84 ms before. On a slow link a hedge now
 waits until the other replies of up to two batches have arrived.

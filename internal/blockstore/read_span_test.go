@@ -4,8 +4,12 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -82,4 +86,19 @@ func TestOnlyARepeatedMissFillsThePageCache(t *testing.T) {
 		}
 	}
 	t.Fatal("every first miss filled the page cache")
+}
+
+func TestDeduplicatedPutReadsAdjacentCopiesTogether(t *testing.T) {
+	var injector faultInjector
+	var readCount atomic.Int64
+	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 256)
+	putBlocks(t, store, blocks, 1)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".pack") {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	putBlocks(t, store, blocks, 1)
+	require.Less(t, int(readCount.Load()), len(blocks)/4)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -58,6 +59,7 @@ func NewServer(config ServerConfig) *Server {
 		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
 	}
 	config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
+		scheduling.NoteRequest()
 		s.selectReaders(false).startInlineRead(body, responder)
 	})
 	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {

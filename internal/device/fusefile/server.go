@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // Server answers the requests of one connection. At most one Server may be open per connection.
@@ -60,6 +61,7 @@ func (s *Server) Serve(backend nbd.Backend) {
 			s.logger.Debug("FUSE server stopped", "cause", err)
 			return
 		}
+		scheduling.NoteRequest()
 		s.startRequest(request.Bytes)
 		request.Release()
 	}
