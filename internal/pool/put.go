@@ -130,6 +130,8 @@ type putAttempt struct {
 	lastRepairStart time.Duration // The maximum of putBatch.lastRepairStart.
 
 	isPaced atomic.Bool
+	// isGrouped lets servers delay the syncs while isPaced is set. It does not change after the first send.
+	isGrouped bool
 
 	blocksMutex sync.RWMutex
 	blocks      []block.Block // The caller's; nil once the attempt has ended.
@@ -154,6 +156,7 @@ func (a *putAttempt) runUnpaced(ctx context.Context) error {
 // runPaced takes nothing from putBytes, for which other puts would then wait a whole period.
 func (a *putAttempt) runPaced(ctx context.Context, period time.Duration, expedited <-chan struct{}) error {
 	a.isPaced.Store(true)
+	a.isGrouped = period >= minGroupedPeriod
 	a.sendMissingCopies(func(batch *putBatch) { a.client.deferBatch(batch, period) })
 	return a.completeCopies(ctx, period, expedited)
 }

@@ -14,9 +14,12 @@ const (
 	// A period is maxPacingPeriod divided by a power of two, so the send times of a long
 	// period are also send times of every shorter one.
 	maxPacingPeriod = 20 * time.Second
-	minPacingPeriod = maxPacingPeriod / 32
-	// minPacedNodeCount is the cluster size from which puts are paced. At 10 nodes, pacing gained no latency or CPU time.
-	minPacedNodeCount = 16
+	minPacingPeriod = maxPacingPeriod / 4096
+	// minGroupedPeriod is the shortest period that leaves servers the time to merge puts.
+	minGroupedPeriod = maxPacingPeriod / 32
+	// Below largeClusterNodeCount, messages are large anyway, and a period only keeps them apart.
+	largeClusterNodeCount = 16
+	maxSmallClusterPeriod = maxPacingPeriod / 512
 )
 
 // Pacing permits a put to take longer, in exchange for fewer messages and syncs.
@@ -57,10 +60,14 @@ func (p Pacing) isExpedited() bool {
 
 // selectPeriod returns the longest period that ends by the deadline, or zero for no pacing.
 func (p Pacing) selectPeriod(nodeCount int) time.Duration {
-	if nodeCount < minPacedNodeCount || p.isExpedited() {
+	if p.isExpedited() {
 		return 0
 	}
-	for period := maxPacingPeriod; period >= minPacingPeriod; period /= 2 {
+	period := maxPacingPeriod
+	if nodeCount < largeClusterNodeCount {
+		period = maxSmallClusterPeriod
+	}
+	for ; period >= minPacingPeriod; period /= 2 {
 		if period <= time.Until(p.Deadline) {
 			return period
 		}
@@ -105,6 +112,8 @@ func (q *putQueue) takeDeferred(isSelected func(*putBatch) bool) (taken []*putBa
 	}
 	return taken
 }
+
+func (a *putAttempt) canGroup() bool { return a.isGrouped && a.isPaced.Load() }
 
 // endPacing queues the deferred batches of a paced attempt, and sets planTicker to the normal interval.
 func (a *putAttempt) endPacing(planTicker *time.Ticker) {

@@ -115,7 +115,7 @@ func TestPacedPutCompletesDespiteFaults(t *testing.T) {
 	}
 }
 
-func TestSmallClusterIgnoresPacing(t *testing.T) {
+func TestSmallClusterUsesShortPeriods(t *testing.T) {
 	runWithPacing(t, 5, func(t *testing.T, f *pacingFixture) {
 		start := time.Now()
 		f.startPuts(pacingDuration, 50, "n0")()

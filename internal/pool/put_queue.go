@@ -104,9 +104,9 @@ func (q *putQueue) takeBatches() []*putBatch {
 }
 
 func (c *Client) sendBatches(target *peer, batches []*putBatch) {
-	size, isPaced := putHeaderSize, true
+	size, canGroup := putHeaderSize, true
 	for _, batch := range batches {
-		size, isPaced = size+batch.size, isPaced && batch.attempt.isPaced.Load()
+		size, canGroup = size+batch.size, canGroup && batch.attempt.canGroup()
 	}
 	message := bufferpool.Get(size)
 	defer message.Release()
@@ -117,7 +117,7 @@ func (c *Client) sendBatches(target *peer, batches []*putBatch) {
 	if len(message.Bytes) == putHeaderSize {
 		return
 	}
-	reply, err := c.sendPutMessage(target, message.Bytes, isPaced)
+	reply, err := c.sendPutMessage(target, message.Bytes, canGroup)
 	for _, batch := range batches {
 		batch.err, batch.lastRepairStart = err, decodeRepairStart(reply)
 		batch.attempt.addAnswer(batch)
@@ -125,10 +125,10 @@ func (c *Client) sendBatches(target *peer, batches []*putBatch) {
 }
 
 // sendPutMessage waits until the peer answers or the transport gives up on it.
-func (c *Client) sendPutMessage(target *peer, message []byte, isPaced bool) ([]byte, error) {
+func (c *Client) sendPutMessage(target *peer, message []byte, canGroup bool) ([]byte, error) {
 	c.metrics.putMessages.Inc()
 	start, method, serverDelay := time.Now(), putMethod, time.Duration(0)
-	if isPaced {
+	if canGroup {
 		method, serverDelay = pacedPutMethod, putGroupDelay
 	}
 	overdueTimer := time.AfterFunc(serverDelay+c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })

@@ -32,6 +32,7 @@ func ConfigureProcess() {
 		ballast = make([]byte, ballastBytes)
 		runtime.KeepAlive(ballast)
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
+		shortenTimeSlices()
 		go runProcessorHolder()
 	})
 }

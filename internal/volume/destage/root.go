@@ -3,6 +3,7 @@ package destage
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
@@ -52,6 +53,7 @@ func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, chang
 	index.Discard(update)
 	if errors.Is(err, catalog.ErrBelowFloor) {
 		s.floorRefusalCount.Inc()
+		s.lastFloorRefusal.Store(new(time.Now()))
 		if err := s.config.Pool.RefreshGeneration(ctx); err != nil {
 			return err
 		}

@@ -46,6 +46,9 @@ type Config struct {
 
 // Service holds what the publishers of one node share.
 type Service struct {
+	// lastFloorRefusal is nil until the GC floor has refused a publish.
+	lastFloorRefusal atomic.Pointer[time.Time]
+
 	config Config
 	// fullSince is nil while the pool accepts puts outside its reserve.
 	fullSince  atomic.Pointer[time.Time]

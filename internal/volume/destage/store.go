@@ -2,6 +2,7 @@ package destage
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,10 @@ import (
 
 // StoreConcurrency is the number of batches of one volume that are hashed and put at once.
 const StoreConcurrency = 4
+
+// pacingSuspension is the time after a refusal by the GC floor in which puts are not paced,
+// because further short cycles would make each paced put run twice.
+const pacingSuspension = time.Minute
 
 // StoredBatch is a batch whose blocks are in the pool.
 type StoredBatch struct {
@@ -42,6 +47,9 @@ func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.I
 }
 
 func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch) error {
+	if refusal := s.lastFloorRefusal.Load(); refusal != nil && time.Since(*refusal) < pacingSuspension {
+		ctx = pool.WithPacing(ctx, pool.Pacing{})
+	}
 	generation, err := s.PutLogged(pool.WithBackground(ctx), stored.blocks)
 	if err == nil {
 		stored.generation = generation
