@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The workloads of compare.sh. All data is new and incompressible. Those that use `varve bench` apply to Varve alone.
 
-all_workloads="idle unloaded skewed skewed_gc kill pause commit read sequential_read deep sequential_write neighbours"
+all_workloads="idle unloaded skewed skewed_gc background kill pause commit poisson read sequential_read deep sequential_write neighbours"
 zipf_offsets=(--bs=4k --random_distribution=zipf:0.99)
 # Ten times the fleet's 208 writes/s per node, on five nodes.
 skewed_load=(--volumes 50 --rate 10400)
@@ -33,6 +33,15 @@ measure_commit() {
   record_fio '("50", "99") as $rank
     | ["Write + flush, depth 1: p\($rank) µs", ([.write, .sync | .lat_ns.percentile["\($rank).000000"]] | add / 1000)]' \
     --time_based --rw=randwrite "${zipf_offsets[@]}" --iodepth=1 --fsync=1
+}
+
+# Sixteen clients at depth 1. fio counts from the actual send, which favours a system that falls behind.
+# nbdkit is left out, because its writes are not durable without a flush.
+measure_poisson() {
+  [[ $system != nbdkit ]] || return 0
+  fill_volume
+  record_fio '("50", "99") as $rank | ["4,000 writes/s: p\($rank) µs", .write.lat_ns.percentile["\($rank).000000"] / 1000]' \
+    --time_based --rw=randwrite "${zipf_offsets[@]}" --numjobs=16 --group_reporting --rate_iops=250 --rate_process=poisson
 }
 
 measure_deep() {
@@ -81,7 +90,28 @@ record_bench_beside() {
 
 measure_skewed_gc() { ! is_varve || record_bench_beside gc "Skewed with GC" "${skewed_load[@]}" --retention 5s; }
 
-measure_skewed_scrub() { ! is_varve || record_bench_beside scrub "Skewed with scrub" "${skewed_load[@]}"; }
+# The fleet's mean load: alone, beside GC, beside a scrub, and while a node with an empty disk is repaired.
+measure_background() {
+  is_varve || return 0
+  local load=(--node a-0,a-1,a-2,a-3 --volumes 50 --size 4Mi --rate 1040 --retention 5s) start_time
+  fill_volume
+  record_bench "Mean load" "${load[@]}"
+  record_bench_beside gc "Mean load with GC" "${load[@]}"
+  record_bench_beside scrub "Mean load with scrub" "${load[@]}"
+  start_time=$((EPOCHSECONDS + 6))
+  record_bench "Mean load with repair" "${load[@]}" --warmup 2s --start-at "@$start_time" &
+  sleep $((start_time - EPOCHSECONDS))
+  kill -KILL "$(list_server_pids | tail -n 1)"
+  sleep 1
+  rm -r "$data_directory/nodes/a-4/data"
+  run_varve dev start --dir "$data_directory" a-4 >/dev/null
+  wait $!
+  wait_until_healthy
+}
+
+wait_until_healthy() {
+  until run_varve cluster status --json | jq -e .healthy >/dev/null; do sleep 1; done
+}
 
 # record_faults SIGNAL signals two of the five nodes, which are log members of every volume, a quarter into the run.
 record_faults() {
@@ -99,7 +129,7 @@ record_faults() {
   else
     for node in a-3 a-4; do run_varve dev start --dir "$data_directory" $node >/dev/null; done
   fi
-  until run_varve cluster status --json | jq -e .healthy >/dev/null; do sleep 1; done
+  wait_until_healthy
 }
 
 measure_kill() { ! is_varve || record_faults KILL; }
