@@ -20,6 +20,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -49,37 +50,38 @@ func inspectReplica(directory string, logger *slog.Logger) (position *logPositio
 	if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
 		return nil, configuration{}, err
 	}
-	position, err = readLogPosition(directory, summary.index)
+	position, _, err = readLog(directory, summary.index)
 	if err != nil || summary.term < firstElectedTerm {
 		return position, configuration{}, err
 	}
 	return position, configuration{Incarnation: incarnation, ClusterID: position.ClusterID, Index: summary.index, Members: summary.members}, nil
 }
 
-func readLogPosition(directory string, appliedIndex uint64) (*logPosition, error) {
+// readLog returns the end of the log, and its entries since the last Raft snapshot.
+func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Entry, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(snapshots) == 0 {
-		return nil, wal.ErrSnapshotNotFound
+		return nil, nil, wal.ErrSnapshotNotFound
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	if appliedIndex < snapshot.GetIndex() {
 		// etcd completes an interrupted installation of a received snapshot.
 		if _, err := snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(snapshot.GetIndex()); err != nil {
-			return nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
+			return nil, nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
 		}
 	}
 	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(directory), snapshot)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	encodedMetadata, hardState, entries, err := log.ReadAll()
 	_ = log.Close() // Closing a read-only log always fails, after it has closed the files.
 	var metadata etcdserverpb.Metadata
 	if err := errors.Join(err, proto.Unmarshal(encodedMetadata, &metadata)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	position := &logPosition{
 		ClusterID: types.ID(metadata.GetClusterID()), MemberID: types.ID(metadata.GetNodeID()),
@@ -89,7 +91,7 @@ func readLogPosition(directory string, appliedIndex uint64) (*logPosition, error
 		last := entries[len(entries)-1]
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
-	return position, nil
+	return position, entries, nil
 }
 
 // inspectDatabase verifies the page structure and every record's checksum. It calls visit

@@ -6,16 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -54,24 +51,6 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 		return catalog.Backup{}, err
 	}
 	return backup, catalog.SaveCacheFile(statePath, storedState{Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content)})
-}
-
-// SalvageReplica returns the records in the database of a stopped voter, for a cluster
-// that has lost its quorum for good. Write logs and attachments are kept.
-func SalvageReplica(directory string, now clock.Timestamp) (catalog.Backup, error) {
-	if err := completeReplacement(directory); err != nil {
-		return catalog.Backup{}, err
-	}
-	entries := map[string]catalog.Entry{}
-	_, err := inspectDatabase(datadir.ToBackendFileName(filepath.Join(directory, replicaDirectoryName)), func(change catalog.Entry) {
-		if entries[change.Key] = change; change.Value == nil {
-			delete(entries, change.Key)
-		}
-	})
-	if err != nil {
-		return catalog.Backup{}, fmt.Errorf("%s has no valid catalog replica: %w", directory, err)
-	}
-	return catalog.Backup{CreatedAt: now, Entries: slices.Collect(maps.Values(entries))}, nil
 }
 
 func computeDigest(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }

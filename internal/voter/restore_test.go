@@ -57,6 +57,17 @@ func TestRestoreReplacesCatalogOnceAllVotersHaveStagedIt(t *testing.T) {
 }
 
 func TestSalvageRecoversFromLossOfQuorum(t *testing.T) {
+	checkSalvage(t, func(c *testCluster, survivor int) {
+		c.signalNodes(syscall.SIGTERM, survivor)
+		require.Zero(t, c.waitForExit(survivor))
+	})
+}
+
+func TestSalvageOfCrashedVoterIncludesItsLog(t *testing.T) {
+	checkSalvage(t, func(c *testCluster, survivor int) { c.killNodes(survivor) })
+}
+
+func checkSalvage(t *testing.T, stopSurvivor func(c *testCluster, survivor int)) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, 0)
 	c.createVolume("kept")
@@ -70,8 +81,7 @@ func TestSalvageRecoversFromLossOfQuorum(t *testing.T) {
 
 	c.stopObserver()
 	c.killNodes(lost...)
-	c.signalNodes(syscall.SIGTERM, survivor)
-	require.Zero(t, c.waitForExit(survivor))
+	stopSurvivor(c, survivor)
 	_, err := SalvageReplica(c.settings[lost[0]].Directory, 1)
 	require.ErrorIs(t, err, os.ErrNotExist)
 	backup, err := SalvageReplica(c.settings[survivor].Directory, 1)

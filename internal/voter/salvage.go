@@ -1,0 +1,112 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
+	"go.etcd.io/etcd/server/v3/lease"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+)
+
+// salvageFileName is the temporary copy of the database to which a salvage applies the log.
+const salvageFileName = "salvage.partial"
+
+// SalvageReplica returns the records of a stopped voter, for a cluster that has
+// lost its quorum for good. Write logs and attachments are kept.
+func SalvageReplica(directory string, now clock.Timestamp) (catalog.Backup, error) {
+	if err := completeReplacement(directory); err != nil {
+		return catalog.Backup{}, err
+	}
+	entries := map[string]catalog.Entry{}
+	err := visitReplicaChanges(directory, func(change catalog.Entry) {
+		if entries[change.Key] = change; change.Value == nil {
+			delete(entries, change.Key)
+		}
+	})
+	if err != nil {
+		return catalog.Backup{}, fmt.Errorf("%s has no valid catalog replica: %w", directory, err)
+	}
+	return catalog.Backup{CreatedAt: now, Entries: slices.Collect(maps.Values(entries))}, nil
+}
+
+// visitReplicaChanges includes the log, because the database of a crashed
+// member lacks the commits of up to databaseCommitInterval.
+func visitReplicaChanges(directory string, visit func(catalog.Entry)) (err error) {
+	replica, copyPath := filepath.Join(directory, replicaDirectoryName), filepath.Join(directory, salvageFileName)
+	databasePath := datadir.ToBackendFileName(replica)
+	summary, err := inspectDatabase(databasePath, func(catalog.Entry) {})
+	if err != nil {
+		return err
+	}
+	transactions, err := listUnappliedTransactions(replica, summary.index)
+	if err != nil {
+		slog.Warn("the catalog's log is unreadable, so the salvaged records may lack its last commits", "error", err)
+	}
+	if len(transactions) > 0 {
+		defer func() { err = errors.Join(err, os.RemoveAll(copyPath)) }()
+		if err := vfs.Copy(vfs.Default, databasePath, copyPath); err != nil {
+			return err
+		}
+		if err := applyTransactions(copyPath, transactions); err != nil {
+			return err
+		}
+		databasePath = copyPath
+	}
+	_, err = inspectDatabase(databasePath, visit)
+	return err
+}
+
+// listUnappliedTransactions includes those beyond the local commit index, which other voters may have committed.
+func listUnappliedTransactions(replica string, appliedIndex uint64) (transactions []*etcdserverpb.TxnRequest, err error) {
+	end, entries, err := readLog(replica, appliedIndex)
+	if err != nil {
+		return nil, err
+	}
+	if start := end.Index - uint64(len(entries)); appliedIndex < start {
+		return nil, fmt.Errorf("the installation of the Raft snapshot at index %d was interrupted", start)
+	}
+	for _, entry := range entries {
+		if entry.GetIndex() <= appliedIndex || entry.GetType() != raftpb.EntryNormal {
+			continue
+		}
+		var request etcdserverpb.InternalRaftRequest
+		if err := proto.Unmarshal(entry.GetData(), &request); err != nil {
+			return nil, err
+		}
+		if request.Txn != nil {
+			transactions = append(transactions, request.Txn)
+		}
+	}
+	return transactions, nil
+}
+
+func applyTransactions(databasePath string, transactions []*etcdserverpb.TxnRequest) (err error) {
+	defer convertPanic(&err)
+	logger, lessor := newEtcdLogger(slog.Default()), &lease.FakeLessor{}
+	database := backend.NewDefaultBackend(logger, databasePath)
+	defer func() { err = errors.Join(err, database.Close()) }()
+	store := mvcc.NewStore(logger, database, lessor, mvcc.StoreConfig{})
+	defer func() { err = errors.Join(err, store.Close()) }()
+	for _, transaction := range transactions {
+		if _, _, err := txn.Txn(context.Background(), logger, transaction, false, store, lessor, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
