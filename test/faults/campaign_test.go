@@ -35,24 +35,39 @@ func runCampaign(
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	runCampaign(t, [2]int{7, 5}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
-		config.GCInterval = 10 * time.Second
-		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
-		// A busy writer without failovers has long log tails, and must outlast every fault.
-		config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
-		busyWorkload := cluster.StartWorkload(config)
-		for injector.FaultCount < faultCount {
-			injector.RunRound()
-			workload.RequireRunning()
-		}
-		busyWorkload.RequirePromises()
-		report := workload.RequirePromises()
-		cluster.RequireCleanScrub()
-		for promise, result := range report.Promises {
-			require.Positive(t, result.CheckCount, "the workload never exercised %s", promise)
-		}
-		t.Logf("result: %d faults: %v", injector.FaultCount, injector.CountsByName)
-	})
+	runCampaign(t, [2]int{7, 5}, *faultCount, runRandomFaults)
+}
+
+// TestPacedPutsUnderRandomFaults has the 16 or more nodes from which a cluster paces its puts.
+func TestPacedPutsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	if !*isFullSize {
+		t.Skip("needs -full-size")
+	}
+	runCampaign(t, [2]int{20, 18}, *faultCount, runRandomFaults)
+}
+
+func runRandomFaults(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+	config.GCInterval = 10 * time.Second
+	workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+	// A busy writer without failovers has long log tails, and must outlast every fault.
+	config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
+	busyWorkload := cluster.StartWorkload(config)
+	for injector.FaultCount < faultCount {
+		injector.RunRound()
+		workload.RequireRunning()
+	}
+	busyWorkload.RequirePromises()
+	report := workload.RequirePromises()
+	cluster.RequireCleanScrub()
+	requireAllPromisesChecked(t, report)
+	t.Logf("result: %d faults: %v", injector.FaultCount, injector.CountsByName)
+}
+
+func requireAllPromisesChecked(t *testing.T, report *verify.Report) {
+	for promise, result := range report.Promises {
+		require.Positive(t, result.CheckCount, "the workload never exercised %s", promise)
+	}
 }
 
 func TestNodeReplacementUnderFaults(t *testing.T) {

@@ -46,7 +46,9 @@ func TestMovesUnderFaults(t *testing.T) {
 		workload.RequireRunning()
 	}
 	report := workload.RequirePromises()
+	requireAllPromisesChecked(t, report)
 	require.Positive(t, report.Requests[verify.KindMove].SuccessCount)
+	require.Positive(t, report.Requests[verify.KindGC].SuccessCount)
 
 	for _, cluster := range clusters {
 		harness.WaitUntil(t, "every move that was cut over has ended", func() bool {
