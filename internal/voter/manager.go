@@ -47,7 +47,7 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 		m.service.adoptConfiguration(current)
 		// A cold start reads the members from the database, and only a commit updates its size in use.
 		if !slices.EqualFunc(current.Members, committedMembers, hasSameRole) || running.isOverQuota() {
-			running.etcd.Backend().ForceCommit()
+			running.commitDatabase()
 			committedMembers = current.Members
 		}
 		if !isReady || !running.isLeader() {

@@ -181,6 +181,20 @@ func (s *server) limitToCurrentLeader(ctx context.Context) (context.Context, con
 	return ctx, cancel
 }
 
+// commitDatabase has no effect once the member is stopping. A commit panics on a closed database, and etcd closes
+// it by itself: at a removal, which waits for GoAttach, and after installing a snapshot, which KV().Commit excludes.
+func (s *server) commitDatabase() {
+	committed := make(chan struct{})
+	s.etcd.GoAttach(func() {
+		defer close(committed)
+		s.etcd.KV().Commit()
+	})
+	select {
+	case <-committed:
+	case <-s.etcd.StoppingNotify():
+	}
+}
+
 // getLeader asks Raft, because etcd's own value does not change while a sync hangs.
 func (s *server) getLeader() types.ID { return types.ID(s.raftNode.Status().Lead) }
 

@@ -133,3 +133,13 @@ func TestCommitsWaitAboveTheQuotaAndResumeAfterCompaction(t *testing.T) {
 	require.NoError(t, err)
 	c.createVolume("after")
 }
+
+// A removed member stops by itself, while its manager commits the changed configuration.
+func TestDatabaseCommitAfterMemberHasStoppedDoesNotPanic(t *testing.T) {
+	t.Parallel()
+	c := startSingleVoter(t)
+	c.createVolume("committed")
+	running := c.service.running.Load()
+	c.stopObserver()
+	require.NotPanics(t, running.commitDatabase)
+}
