@@ -40,6 +40,8 @@ type Config struct {
 	PackBytes uint64
 	// CheckpointChangeCount is the number of index changes after which a checkpoint is due. The default is 131,072.
 	CheckpointChangeCount int
+	// CountNodeRequests, if set, counts the node's other foreground requests, such as log appends.
+	CountNodeRequests func() uint64
 	// OnLoss is called after the store discarded corrupt or unreadable copies. It must not block.
 	OnLoss     func(Loss)
 	Logger     *slog.Logger

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -25,7 +26,7 @@ func (p *process) openBlockStore() (err error) {
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, OnLoss: p.reportLoss,
-		Logger: p.logger, Registerer: p.registry,
+		CountNodeRequests: scheduling.CountRequests, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err

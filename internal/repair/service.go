@@ -65,6 +65,8 @@ type Config struct {
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
+	// CountNodeRequests, if set, counts the node's other foreground requests, such as log appends.
+	CountNodeRequests func() uint64
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
 	// OpenReader returns the reader of a root whose pages may be in another cluster.
@@ -108,7 +110,7 @@ func NewService(config Config) *Service {
 		config:   config,
 		self:     config.Endpoint.GetSelf(),
 		backlog:  newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
-		throttle: newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.Server.CountForegroundRequests),
+		throttle: newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
 	s.lifetime, s.stop = context.WithCancel(context.Background())

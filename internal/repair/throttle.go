@@ -54,3 +54,10 @@ func (t *throttle) isIdle() bool {
 	}
 	return time.Since(t.lastRequestAt) >= idleTimeout
 }
+
+func (c Config) countRequests() uint64 {
+	if c.CountNodeRequests == nil {
+		return c.Server.CountForegroundRequests()
+	}
+	return c.Server.CountForegroundRequests() + c.CountNodeRequests()
+}

@@ -2,6 +2,7 @@ package scheduling
 
 import (
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,10 +22,19 @@ const (
 	holdIntervalCount = 4
 )
 
-var hasRequest = make(chan struct{}, 1)
+var (
+	hasRequest   = make(chan struct{}, 1)
+	requestCount atomic.Uint64
+)
 
 // NoteRequest reports a latency-critical request. It never blocks.
-func NoteRequest() { notify.Send(hasRequest) }
+func NoteRequest() {
+	requestCount.Add(1)
+	notify.Send(hasRequest)
+}
+
+// CountRequests returns the number of calls of NoteRequest. Background work slows down while it rises.
+func CountRequests() uint64 { return requestCount.Load() }
 
 func runProcessorHolder() {
 	interval := unix.NsecToTimespec(holdInterval.Nanoseconds())
