@@ -1,13 +1,13 @@
 # Pulling blocks over the link
 
 After a cut-over every read misses. [The measurements](../docs/performance/moves.md) have the method and all runs; each gain below is
-against plain demand paging over 30 ms, which reached 30% of the former throughput after 40 s.
+against plain demand paging over 30 ms, which reached 14 to 19% of the former throughput after 40 s.
 
 | Mechanism alone | Gain | Cost |
 | --- | --- | --- |
-| Warm-up | 3,650 slow hot reads became at most 3 | The cut-over comes up to 20 s later |
-| Hydration | The move completes | A stampede: cold misses took 300 ms instead of 35 |
-| Budget and priorities, on top of hydration | Cold misses back to 37 to 42 ms | 6% of the link stays unused |
+| Warm-up | 3,400 slow hot reads became none | The cut-over comes up to 20 s later |
+| Hydration | The move completes | A stampede: cold misses took 850 ms instead of 35 |
+| Budget and priorities, on top of hydration | Cold misses back to 36 ms | 6% of the link stays unused |
 | Merging | 135 MB became 20 MB for eight equal scans | No gain in time |
 | Readahead | Those scans took 2.6 s instead of 10.6 s | |
 | Lookup at the source | A miss with missing index pages took 35 ms instead of 70 | Its data may already be at the destination |
@@ -28,10 +28,38 @@ against plain demand paging over 30 ms, which reached 30% of the former throughp
   page that was still remote. Lookups through a move now follow the order of precedence.
 - The one-round-trip lookup passed its unit test and did nothing in the product: a wrapper hid the optional method. Only measuring it
   alone showed 73 ms both with and without it.
-- A run on ten separate machines ended before any move began. They filled volumes at only about 50 MB/s, and the neighbors missed their start
-  time. One run had not finished writing 4 GiB and reading 2 GB after four minutes, for a reason that was not established.
+- The first run on separate machines filled volumes at 50 MB/s and never reached a move. Later runs on 4-core machines filled at 43 MB/s, with the writer's
+  machine half busy and its network tunnel among the top consumers. Smaller volumes made the runs fit.
+- The benchmark counted its 100 cold probes a second as throughput, which added 7 to 11 points with four readers. The current figures exclude them.
+- A shard read the link's budget only when a request arrived. After a raise, its backlog drained at the old rate. A test that took 23 s
+  instead of 3 s showed it.
+
+## Tails, and yielding to the foreground
+
+Each change was switched on alone on three 8-core VMs (`-size 1GiB -hot 32MB -readers 4`, 500 Mb/s). Steal time varied from 0.4 to 14% between
+runs, and moved the p99 as much as the changes did.
+
+| Change | Cold miss p99 by VM | Throughput in the worst second | Commit p99 at the destination |
+| --- | --- | --- | --- |
+| None | 67, 79, 59 ms | 52, 45, 54% | 13.9, 15.6, 10.4 ms |
+| The source paces background replies with `SO_MAX_PACING_RATE` | 65, 83, 56 ms | 68, 52, 50% | 12.4, 14.5, 11.1 ms |
+| A miss asks one holder instead of three in turn | 57, 69, 66 ms | 54, 50, 55% | 11.6, 14.0, 13.5 ms |
+| Present blocks are stamped at a bounded rate | 58, 70, 63 ms | 77, 57, 72% | 8.5, 12.7, 10.6 ms |
+| Puts use background windows | 49, 73, 53 ms | 55, 52, 57% | 8.7, 15.0, 8.5 ms |
+| All four | 50, 66, 52 ms | 64, 64, 67% | 7.6, 12.5, 9.4 ms |
+
+- **The worst second came when the link was idle.** The history of a young volume repeats its live image, and stamping a present block reads
+  three copies, with no link to slow it. The bound costs 3 s of a 23 s hydration.
+- **Pacing alone gained nothing measurable,** but without it a reply is one burst on the link, which forces small requests. Requests of
+  3, 6, 12 and 24 ms cost the source 1.7, 1.3, 0.94 and 0.93 cores at 500 Mb/s, and the destination 2.7 to 2.4. The first guess, 3 ms for
+  shorter queues, was the wrong direction; it is 12 ms. Both profiles are flat: system calls, wake-ups and hashing.
+- **A read can join a fetch whose presence check has not run.** Twenty moves began 240,000 checks at once, and the miss p99 reached 0.7 to 1.6 s on
+  a VM. A node now runs four checks at a time, and claims the fetches only then. One local pair of runs gave 91 ms before and 50 ms after.
+- **The window grew from 400 to 800 ms,** because the link fell to 68 to 85% where most blocks were present. It was not measured alone.
 
 ## Open
 
-Hydration does not yield to the destination's own foreground I/O, except through its window. In a large cluster its puts spread
-over all nodes; in a small one, a lower budget is the only control.
+The p99 of a miss and of the neighbors are above their goals on every machine that was available. Without any move, a 4 KiB read there had a p99 of 2 to
+12 ms, and a miss crosses three more processes. Hydration has fixed bounds and does not react to foreground latency; doing so would trade against the
+goal of filling the link. Five 4-core VMs with 20 to 40% steal time on two of them filled only 42% of 500 Mb/s, so later runs used the ten quietest of twenty.
+Twenty moves at 500 Mb/s on those raised the neighbors' p99 from 11 to 24 ms, with a gateway on the neighbors' node and before the last three changes.
