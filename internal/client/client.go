@@ -102,13 +102,21 @@ func (c *Client) Close() error {
 	return errors.Join(errs...)
 }
 
+// attemptState is shared by one attempt of a request and the pings that accompany it.
+type attemptState struct {
+	requestStart time.Time
+	// isNodeReady is the result of the last ping of the attempt's node.
+	isNodeReady atomic.Bool
+}
+
 // Invoke implements grpc.ClientConnInterface.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var lastFailure error
 	start := time.Now()
 	for requestID, attempt := rand.Text(), 0; ; attempt++ {
 		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", requestID, attempt))
-		err := c.invokeOnce(attemptCtx, start, method, request, response, options)
+		state := &attemptState{requestStart: start}
+		err := c.invokeOnce(attemptCtx, state, method, request, response, options)
 		switch status.Code(err) {
 		case codes.Unavailable:
 			lastFailure = err
@@ -120,6 +128,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 				return c.newInterruptionError(status.FromContextError(ctx.Err()).Code(), lastFailure)
 			}
 		case codes.DeadlineExceeded, codes.Canceled:
+			if state.isNodeReady.Load() {
+				lastFailure = nil
+			}
 			return c.newInterruptionError(status.Code(err), lastFailure)
 		default:
 			return err
@@ -136,20 +147,21 @@ func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	return selected.endpoint.NewStream(ctx, description, method, options...)
 }
 
-func (c *Client) invokeOnce(ctx context.Context, requestStart time.Time, method string, request, response any, options []grpc.CallOption) error {
+func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method string, request, response any, options []grpc.CallOption) error {
 	selected, err := c.selectEndpoint(ctx)
 	if err != nil {
 		return err
 	}
 	callCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(c.waitForFailover(callCtx, selected, requestStart)) }()
+	state.isNodeReady.Store(selected.response.GetReady())
+	go func() { cancel(c.waitForFailover(callCtx, selected, state)) }()
 
 	err = selected.endpoint.Invoke(callCtx, method, request, response, options...)
 	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {
 		return cause
 	}
-	if status.Code(err) == codes.DeadlineExceeded && !selected.response.GetReady() {
+	if status.Code(err) == codes.DeadlineExceeded && !state.isNodeReady.Load() {
 		return status.Errorf(codes.Unavailable, "node %s reached no catalog quorum (see `varve cluster status`)", selected.response.GetNode())
 	}
 	return err

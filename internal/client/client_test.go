@@ -171,3 +171,18 @@ func TestSlowRequestFinishesWhenEveryNodeIsIntermittentlyUnready(t *testing.T) {
 	_, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Force: true})
 	require.NoError(t, err)
 }
+
+func TestTimeoutIsNotAttributedToAnOutageThatHasEnded(t *testing.T) {
+	cluster := startFakeCluster(t)
+	for _, node := range cluster.nodes {
+		node.isUnready.Store(true)
+	}
+	cluster.beforeAttach.Store(new(func(node *fakeNode) {
+		node.isUnready.Store(false)
+		<-cluster.ctx.Done()
+	}))
+	ctx, cancel := context.WithTimeout(cluster.ctx, 15*time.Second)
+	defer cancel()
+	_, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{}})
+	require.ErrorContains(t, err, "did not finish the request before the timeout")
+}

@@ -113,22 +113,25 @@ func (c *Client) orderEndpoints(preferred *grpc.ClientConn) []*grpc.ClientConn {
 //
 // Overload and slow catalog disks make all nodes late or unready intermittently. Each failover
 // discards the call's progress and each ping adds load, so the timeouts and the ping interval
-// grow with the time since requestStart.
-func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, requestStart time.Time) error {
+// grow with the time since state.requestStart.
+func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, state *attemptState) error {
 	var lastReadyAt time.Time
 	if selected.response.GetReady() {
 		lastReadyAt = selected.receivedAt
 	}
-	for retry.Sleep(ctx, min(pingInterval+time.Since(requestStart)/8, maxPingInterval)) == nil {
-		unreadyTimeout := min(lastReadyAt.Sub(requestStart), maxUnreadyTimeout)
+	for retry.Sleep(ctx, min(pingInterval+time.Since(state.requestStart)/8, maxPingInterval)) == nil {
+		unreadyTimeout := min(lastReadyAt.Sub(state.requestStart), maxUnreadyTimeout)
 		pingCtx, cancel := context.WithTimeout(ctx, max(failoverTimeout, unreadyTimeout))
 		current := pingEndpoint(pingCtx, selected.endpoint)
 		cancel()
-		if current.response.GetReady() {
+		if ctx.Err() != nil {
+			return nil
+		}
+		if state.isNodeReady.Store(current.response.GetReady()); current.response.GetReady() {
 			lastReadyAt = current.receivedAt
 			continue
 		}
-		if ctx.Err() != nil || current.err == nil && time.Since(lastReadyAt) < unreadyTimeout {
+		if current.err == nil && time.Since(lastReadyAt) < unreadyTimeout {
 			continue
 		}
 		other, err := c.searchEndpoints(ctx, nil)
