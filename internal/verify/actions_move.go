@@ -15,10 +15,18 @@ import (
 // maxAbortDelay spans a whole move on a short link, so that an abort meets every step.
 const maxAbortDelay = 400 * time.Millisecond
 
-// moveVolume moves the volume to another cluster of the run. Sometimes an abort races with the first attempt.
+// moveVolume moves the volume to another cluster of the run.
 func (d *volumeDriver) moveVolume(ctx context.Context) error {
 	others := slices.DeleteFunc(slices.Clone(d.config.Clusters), func(cluster Cluster) bool { return cluster.Name == d.cluster.Name })
-	source, destination := d.cluster.Client, selectElement(d.random, others)
+	if err := d.completeMove(ctx, selectElement(d.random, others)); err != nil {
+		return err
+	}
+	return d.startSession(ctx, d.selectLocalNode(), false)
+}
+
+// completeMove starts or continues a move. Sometimes an abort races with the first attempt.
+func (d *volumeDriver) completeMove(ctx context.Context, destination Cluster) error {
+	source := d.cluster.Client
 	request := &varvev1.PrepareMoveRequest{
 		Names: []string{d.name}, Peer: destination.Name, WarmTime: durationpb.New(selectElement(d.random, []time.Duration{0, time.Second})),
 	}
@@ -31,14 +39,14 @@ func (d *volumeDriver) moveVolume(ctx context.Context) error {
 		}
 		return source.MoveVolumes(ctx, request, nil)
 	}
-	if _, err := callUntilSuccess(ctx, d, Request{Kind: KindMove}, move, request); err != nil {
+	if _, err := callUntilSuccess(ctx, d, Request{Kind: KindMove, Destination: destination.Name}, move, request); err != nil {
 		return err
 	}
 	if err := d.requireDeparture(ctx); err != nil {
 		return err
 	}
 	d.cluster = destination
-	return d.startSession(ctx, d.selectLocalNode(), false)
+	return nil
 }
 
 // requireDeparture fails the run if the source still attaches the volume.

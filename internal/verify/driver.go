@@ -22,6 +22,8 @@ const attemptTimeout = 5 * time.Second
 type volumeState struct {
 	name    string
 	cluster Cluster
+	// resumedDestination is the destination of a move during which the resumed records end, or nil.
+	resumedDestination *Cluster
 	// knownSince is the oldest instant that the driver selects.
 	knownSince    Time
 	session       *session
@@ -63,6 +65,10 @@ func (d *volumeDriver) prepareVolume(ctx context.Context) error {
 				Name: d.name, SizeBytes: growthSectorCount * sectorSize, Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
 			})
 		if err != nil {
+			return err
+		}
+	} else if d.resumedDestination != nil {
+		if err := d.completeMove(ctx, *d.resumedDestination); err != nil {
 			return err
 		}
 	}

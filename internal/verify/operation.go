@@ -80,6 +80,8 @@ type Request struct {
 	Force bool   `json:"force,omitempty"`
 	// Source is the volume that a clone copies.
 	Source string `json:"source,omitempty"`
+	// Destination is the cluster to which a move leads.
+	Destination string `json:"destination,omitempty"`
 	// Instant selects a past state. Without it, Snapshot does, and without both the request means the present.
 	Instant  Time   `json:"instant,omitempty"`
 	Snapshot string `json:"snapshot,omitempty"`

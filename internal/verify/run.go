@@ -74,13 +74,17 @@ func (r *run) planVolumes() (volumes []volumeState, err error) {
 		}
 		return volumes, nil
 	}
-	clusterNames := findRemainingVolumes(r.config.Resume)
-	for _, name := range slices.Sorted(maps.Keys(clusterNames)) {
-		index := slices.IndexFunc(clusters, func(cluster Cluster) bool { return cluster.Name == clusterNames[name] })
-		if index < 0 || !strings.HasPrefix(name, runLabel+"-") {
-			return nil, fmt.Errorf("volume %q of cluster %q is not a test volume in a selected cluster", name, clusterNames[name])
+	locations := findRemainingVolumes(r.config.Resume)
+	for _, name := range slices.Sorted(maps.Keys(locations)) {
+		location := locations[name]
+		cluster, destination := r.findCluster(location.cluster), r.findCluster(location.destination)
+		if cluster == nil || !strings.HasPrefix(name, runLabel+"-") {
+			return nil, fmt.Errorf("volume %q of cluster %q is not a test volume in a selected cluster", name, location.cluster)
 		}
-		volumes = append(volumes, volumeState{name: name, cluster: clusters[index]})
+		if destination == nil && location.destination != "" {
+			return nil, fmt.Errorf("volume %q was moving to cluster %q; add that cluster to --peers", name, location.destination)
+		}
+		volumes = append(volumes, volumeState{name: name, cluster: *cluster, resumedDestination: destination})
 	}
 	if len(volumes) == 0 {
 		return nil, errors.New("the records leave no volume to resume; record with --keep")
@@ -88,17 +92,29 @@ func (r *run) planVolumes() (volumes []volumeState, err error) {
 	return volumes, nil
 }
 
-// findRemainingVolumes returns the cluster name of each volume that was scanned and certainly not deleted or moved since.
-func findRemainingVolumes(records []Record) map[string]string {
-	attachedIn, remaining := map[string]string{}, map[string]string{}
+func (r *run) findCluster(name string) *Cluster {
+	if index := slices.IndexFunc(r.config.Clusters, func(cluster Cluster) bool { return cluster.Name == name }); index >= 0 {
+		return &r.config.Clusters[index]
+	}
+	return nil
+}
+
+// volumeLocation is the cluster of a volume's last scan, and the destination of any later move.
+type volumeLocation struct{ cluster, destination string }
+
+// findRemainingVolumes returns each volume that was scanned and certainly not deleted since.
+func findRemainingVolumes(records []Record) map[string]volumeLocation {
+	attachedIn, remaining := map[string]string{}, map[string]volumeLocation{}
 	for _, record := range sortRecords(records) {
 		for _, operation := range record.Operations {
 			switch operation.Kind {
 			case KindAttach:
 				attachedIn[operation.Volume] = operation.Cluster
 			case KindScan:
-				remaining[operation.Volume] = attachedIn[operation.Volume]
-			case KindDelete, KindMove:
+				remaining[operation.Volume] = volumeLocation{cluster: attachedIn[operation.Volume]}
+			case KindMove:
+				remaining[operation.Volume] = volumeLocation{operation.Cluster, operation.Destination}
+			case KindDelete:
 				delete(remaining, operation.Volume)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
@@ -55,6 +56,27 @@ func verifyAtEachStep(t *testing.T, inject injectFault) {
 	require.NoError(t, err)
 	require.NoError(t, report.Err())
 	t.Logf("%d moves, %d writes", report.Requests[verify.KindMove].SuccessCount, report.Requests[verify.KindWrite].SuccessCount)
+}
+
+func TestResumedRecordCompletesAnInterruptedMove(t *testing.T) {
+	f := startFixture(t, "--clusters", "a,b")
+	firstPath, secondPath := filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")
+	release := f.holdPoint(t, defect.PointMoveSealed)
+	recorder := f.a.NewCommand(harness.NewContext(t), t,
+		"verify", "record", "--peers", "b", "--volumes", "1", "--actions", "move", "--duration", "3m", "--out", firstPath)
+	require.NoError(t, recorder.Start())
+	f.waitForPoint(t, defect.PointMoveSealed)
+	require.NoError(t, recorder.Process.Kill())
+	require.Error(t, recorder.Wait())
+	release()
+	waitUntilNoMoveIsOpen(t, f.a, f.b)
+
+	var first, merged verify.Report
+	f.a.RunJSON(t, &first, "verify", "check", firstPath)
+	f.a.RunJSON(t, &merged, "verify", "--peers", "b", "--duration", "1s", "--resume", firstPath, "--out", secondPath)
+	require.Zero(t, first.Requests[verify.KindMove].SuccessCount)
+	require.Positive(t, merged.Requests[verify.KindMove].SuccessCount)
+	require.Greater(t, merged.Promises[verify.PromiseDurability].CheckCount, first.Promises[verify.PromiseDurability].CheckCount)
 }
 
 func (f *fixture) connectToClusters(t *testing.T) (clusters []verify.Cluster) {
