@@ -48,7 +48,7 @@ disk's doorbell; SHA-256 is under 2%.
 | | Depth 1, p50 | 653; 617 µs | 572; 640 µs |
 | `scheduling.NoteRequest` on a get, at a load average of 400 | Depth 32 | 23,400/s, 231 µs CPU | 26,600/s, 207 µs |
 | | Depth 1, p50 | 1,318 µs, 1,656 µs CPU | 1,179 µs, 1,332 µs |
-| Joined reads for the check of a deduplicated put | Copy of a stored 512 MiB image | 41; 47; 60 MiB/s, 762 reads per MiB | 256; 286; 239 MiB/s, 39 reads |
+| Joined reads for the check of a deduplicated put | Copy of a stored 512 MiB image | 62; 61; 59 MiB/s, 763 reads per MiB | 295; 277; 286 MiB/s, 21 reads |
 
 **Direct reads.** A buffered miss holds one of Go's processors until sysmon takes it back, which a small machine cannot hide. It
 also allocates pages. Buffered runs were either fast or slow, probably as the host did or did not have to supply that memory first.
