@@ -31,8 +31,8 @@ against plain demand paging over 30 ms, which reached 14 to 19% of the former th
 - The first run on separate machines filled volumes at 50 MB/s and never reached a move. Later runs on 4-core machines filled at 43 MB/s, with the writer's
   machine half busy and its network tunnel among the top consumers. Smaller volumes made the runs fit.
 - The benchmark counted its 100 cold probes a second as throughput, which added 7 to 11 points with four readers. The current figures exclude them.
-- A shard read the link's budget only when a request arrived. After a raise, its backlog drained at the old rate. A test that took 23 s
-  instead of 3 s showed it.
+- A shard read the link's budget only when a request arrived. After a raise, its backlog drained at the old rate. A test whose warm-up ran to
+  its timeout showed it.
 
 ## Tails, and yielding to the foreground
 
@@ -59,7 +59,10 @@ runs, and moved the p99 as much as the changes did.
 
 ## Open
 
-The p99 of a miss and of the neighbors are above their goals on every machine that was available. Without any move, a 4 KiB read there had a p99 of 2 to
+Before the changes above, one run on other separate machines at 500 Mb/s gave a cut-over of 0.69 s, a miss p99 of 70 ms and a neighbors' ratio of 1.31.
+The run after them gave 0.57 s, 68 ms and 1.52, so separate machines have shown no gain.
+
+The p99 of a miss and of the neighbors are above their goals on every machine that was available. Without any move, a neighbor's read there had a p99 of 2 to
 12 ms, and a miss crosses three more processes. Hydration has fixed bounds and does not react to foreground latency; doing so would trade against the
 goal of filling the link. Five 4-core VMs with 20 to 40% steal time on two of them filled only 42% of 500 Mb/s, so later runs used the ten quietest of twenty.
 Twenty moves at 500 Mb/s on those raised the neighbors' p99 from 11 to 24 ms, with a gateway on the neighbors' node and before the last three changes.
