@@ -16,7 +16,7 @@ fi
 node=$1 metrics_url=$2 output_directory=$3 command=$4
 shift 4
 
-readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(clock_offset_seconds|catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|fetched_blocks|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_(unpublished_bytes|floor_refusals_total)|writelog_(hedged_sends|opened_segments|recoveries)_total)'
+readonly sampled_metrics='process_(cpu_seconds_total|resident_memory_bytes|open_fds)|varve_(clock_offset_seconds|catalog_(call_seconds_(count|sum)|failovers_total)|(blockstore|logstore)_commit_seconds_count|pool_(put_messages|put_blocks|fetched_blocks|hedged_gets|spare_copies)_total|repair_(copied_bytes_total|pending_partitions)|voter_(database_bytes|term)|volume_(unpublished_bytes|floor_refusals_total)|writelog_(hedged_sends|opened_segments|recoveries)_total)'
 
 # print_sample prints one JSON object, with each metric summed over its labels.
 print_sample() {
