@@ -55,6 +55,8 @@ type Client struct {
 	putBytes     *semaphore.Weighted
 
 	getHedging, backgroundGetHedging, putHedging hedgePolicy
+	// overdueGetPeerCount is the number of peers with an overdue get.
+	overdueGetPeerCount atomic.Int64
 	// putSlots has one element per put message in flight.
 	putSlots chan struct{}
 

@@ -16,6 +16,10 @@ const (
 	overdueTimeout = 500 * time.Millisecond
 	// slowGetPenaltyFactor times the latency of an overdue get is how long its peer is avoided.
 	slowGetPenaltyFactor = 20
+	// More than maxFaultyPeerCount overdue peers indicate overload, to which hedges add. Each
+	// further one extends the hedge delay by its normal value, up to maxOverloadHedgeDelay.
+	maxFaultyPeerCount    = 5
+	maxOverloadHedgeDelay = 2 * time.Second
 )
 
 type requestState uint8
@@ -69,7 +73,8 @@ func (r *getRequest) computeHedgeDelay() time.Duration {
 			start = max(start, time.Duration(related.lastReplyAt.Load()))
 		}
 	}
-	return start + r.getHedgePolicy().getDelay() + time.Duration(len(r.fetches))*hedgeDelayPerBlock - readMonotonic()
+	factor := 1 + max(r.client.overdueGetPeerCount.Load()-maxFaultyPeerCount, 0)
+	return start + min(time.Duration(factor)*r.getHedgePolicy().getDelay(), maxOverloadHedgeDelay) + time.Duration(len(r.fetches))*hedgeDelayPerBlock - readMonotonic()
 }
 
 func (r *getRequest) send() {
@@ -115,7 +120,9 @@ func (r *getRequest) handleTimeout() {
 			return
 		}
 		r.state = requestOverdue
-		r.peer.gets.overdueCount.Add(1)
+		if r.peer.gets.overdueCount.Add(1) == 1 {
+			r.client.overdueGetPeerCount.Add(1)
+		}
 		r.timer.Reset(overdueTimeout)
 		r.client.metrics.hedgedGets.Inc()
 	case requestOverdue:
@@ -169,8 +176,8 @@ func (r *getRequest) recordAnswer(err error) (wasExpired bool) {
 	} else {
 		r.getHedgePolicy().recordLatency(latency)
 	}
-	if previous != requestSent {
-		r.peer.gets.finishOverdue(slowGetPenaltyFactor * latency)
+	if previous != requestSent && r.peer.gets.finishOverdue(slowGetPenaltyFactor*latency) == 0 {
+		r.client.overdueGetPeerCount.Add(-1)
 	}
 	return previous == requestExpired
 }

@@ -51,9 +51,9 @@ func (r *responsiveness) recordFailure() {
 }
 
 // finishOverdue ends an overdue request and keeps the peer penalized for penalty.
-func (r *responsiveness) finishOverdue(penalty time.Duration) {
+func (r *responsiveness) finishOverdue(penalty time.Duration) (remainingCount int32) {
 	r.slowUntil.Store(int64(readMonotonic() + min(penalty, maxSlowPenalty)))
-	r.overdueCount.Add(-1)
+	return r.overdueCount.Add(-1)
 }
 
 func (r *responsiveness) getCondition(isUp bool, now time.Duration) peerCondition {

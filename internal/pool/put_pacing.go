@@ -91,7 +91,10 @@ func (c *Client) deferBatch(batch *putBatch, period time.Duration) {
 	}
 }
 
+// releaseDeferredBatches also opens the connection for gets, so that a first scan does not
+// start a TLS handshake with every peer at once.
 func (c *Client) releaseDeferredBatches(target *peer) {
+	c.config.Endpoint.StartConnecting(target.name, getMethod.Lane)
 	c.enqueueBatches(target, target.queue.takeDeferred(func(*putBatch) bool { return true })...)
 }
 

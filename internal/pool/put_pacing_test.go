@@ -65,6 +65,7 @@ func TestPacedPutsShareOneMessagePerPeerAndPeriod(t *testing.T) {
 		start := time.Now()
 		f.startPuts(pacingDuration, 100, "n0", "n0", "n0", "n0")()
 		require.Len(t, f.storeTimes, pacedNodeCount)
+		require.Equal(t, 2*(pacedNodeCount-1), f.GetNode("n0").Endpoint.CountConnections(), "connections for puts and gets")
 		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), pacingDuration/5)
 		require.Less(t, time.Since(start), pacingDuration)
 	})

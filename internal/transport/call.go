@@ -23,6 +23,11 @@ func (e *Endpoint) Send(to id.Node, method Method, done Callback, parts ...[]byt
 	return err
 }
 
+// StartConnecting opens the connection of lane in the background, unless it is open.
+func (e *Endpoint) StartConnecting(to id.Node, lane Lane) {
+	_, _ = e.getOutbound(route{peer: to, lane: lane}) // It fails only after Close.
+}
+
 func (e *Endpoint) startCall(to id.Node, method Method, done Callback, parts [][]byte) (*outbound, callID, error) {
 	caller, err := e.getOutbound(route{peer: to, lane: method.Lane})
 	if err != nil {
