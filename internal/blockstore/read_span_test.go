@@ -2,14 +2,17 @@ package blockstore
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -101,4 +104,42 @@ func TestDeduplicatedPutReadsAdjacentCopiesTogether(t *testing.T) {
 	})
 	putBlocks(t, store, blocks, 1)
 	require.Less(t, int(readCount.Load()), len(blocks)/4)
+}
+
+func TestDirectReadsAreCorrectWhileCompactionRemovesTheirPack(t *testing.T) {
+	const roundCount = 20
+	store, blocks := openStoreOnDisk(t), makeBlocks(0, maxReadCount)
+	putBlocks(t, store, blocks, 1)
+	hashes := collectHashes(blocks, func(b *block.Block) block.Hash { return b.Hash })
+	for round := range roundCount {
+		garbage := makeBlocks(len(blocks)+round, 1)
+		putBlocks(t, store, garbage, 1)
+		dropBlocks(t, store, garbage, 1)
+		entry, err := store.engine.findEntry(hashes[0])
+		require.NoError(t, err)
+		p := store.engine.getPack(entry.location.pack)
+		evictPack(t, p)
+		file, err := vfs.Default.Open(p.getPath())
+		require.NoError(t, err)
+		compacted := make(chan error, 1)
+		go func() { compacted <- store.Compact(t.Context()) }()
+		var reads sync.WaitGroup
+		for len(compacted) == 0 {
+			fileio.EvictRange(file, 0, 0)
+			first := rand.N(len(blocks))
+			reads.Add(1)
+			store.TryGet(hashes[first], func(actual block.Encoded) {
+				defer reads.Done()
+				assert.True(t, actual == nil || slices.Equal(blocks[first].Encoded, actual))
+			})
+			index := first
+			require.NoError(t, store.GetMany(hashes[first:][:1+rand.N(len(blocks)-first)], func(actual block.Encoded) {
+				require.Equal(t, blocks[index].Encoded, actual)
+				index++
+			}))
+		}
+		reads.Wait()
+		require.NoError(t, errors.Join(<-compacted, file.Close()))
+		require.NoFileExists(t, p.getPath())
+	}
 }

@@ -35,20 +35,25 @@ func runCampaign(
 
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	runCampaign(t, [2]int{7, 5}, *faultCount, runRandomFaults)
+	runCampaign(t, [2]int{7, 5}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+		config.GCInterval = 10 * time.Second
+		runRandomFaults(t, cluster, config, faultCount)
+	})
 }
 
-// TestPacedPutsUnderRandomFaults has the 16 or more nodes from which a cluster paces its puts.
+// TestPacedPutsUnderRandomFaults has the 16 or more nodes from which puts are paced over seconds and share their syncs.
 func TestPacedPutsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	if !*isFullSize {
 		t.Skip("needs -full-size")
 	}
-	runCampaign(t, [2]int{20, 18}, *faultCount, runRandomFaults)
+	runCampaign(t, [2]int{20, 18}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+		config.GCInterval = 2 * time.Minute // Each collection can suspend the pacing for a minute.
+		runRandomFaults(t, cluster, config, faultCount)
+	})
 }
 
 func runRandomFaults(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
-	config.GCInterval = 10 * time.Second
 	workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
 	// A busy writer without failovers has long log tails, and must outlast every fault.
 	config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
