@@ -36,6 +36,7 @@ for ((round = 1; round <= ROUNDS; round++)); do
     system=${argument%%=*}
     start_system
     for workload in $WORKLOADS; do "measure_$workload"; done
+    require_running_servers
     stop_system
   done
 done

@@ -6,7 +6,11 @@ declare -A varve_binaries
 prepare_system() {
   local source_directory=$script_directory/..
   case $1 in
-  ceph) IMAGE_SIZE_GIB=$VOLUME_GIB OSD_SIZE_GIB=$((VOLUME_GIB + 1)) "$script_directory/ceph-rbd.sh" up "$work_directory/ceph" >&2 ;;
+  ceph)
+    IMAGE_SIZE_GIB=$VOLUME_GIB OSD_SIZE_GIB=$((VOLUME_GIB + 4)) "$script_directory/ceph-rbd.sh" up "$work_directory/ceph" >&2
+    # Concurrent clients would otherwise pass the image's lock around.
+    rbd --conf "$work_directory/ceph/ceph.conf" feature disable bench fast-diff object-map exclusive-lock
+    ;;
   nbdkit) ;;
   *=*) varve_binaries[${1%%=*}]=$(realpath "${1#*=}") ;;
   *)
@@ -58,6 +62,9 @@ stop_system() {
   sync --file-system "$work_directory"
 }
 
+# A system that has lost a process writes fewer copies, so its figures are invalid.
+require_running_servers() { list_server_pids | xargs -n 1 kill -0; }
+
 stop_ceph() { [[ ! -d $work_directory/ceph ]] || "$script_directory/ceph-rbd.sh" down "$work_directory/ceph"; }
 
 list_server_pids() {
@@ -72,8 +79,8 @@ read_server_cpu_seconds() {
   list_server_pids | sed 's,.*,/proc/&/stat,' | xargs awk -v rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { print ticks / rate }'
 }
 
-# evict_page_cache makes the next reads come from the disk. Ceph uses direct I/O and keeps its own caches.
+# evict_page_cache [PATTERN] makes the next reads come from the disk. Ceph uses direct I/O and keeps its own caches.
 evict_page_cache() {
   sync --file-system "$work_directory"
-  find "$data_directory" -type f -exec dd if={} iflag=nocache count=0 status=none ';' 2>/dev/null || true
+  find "$data_directory" -type f -name "${1:-*}" -exec dd if={} iflag=nocache count=0 status=none ';' 2>/dev/null || true
 }

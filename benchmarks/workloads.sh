@@ -57,6 +57,11 @@ measure_read() {
   record_fio '["Cold read, depth 1: p99 µs", .read.lat_ns.percentile["99.000000"] / 1000]' --rw=randread --bs=4k --iodepth=1
   evict_page_cache
   record_fio '["Cold reads/s, depth 32", .read.iops]' --rw=randread --bs=4k --iodepth=32
+  is_varve || return 0
+  # Ceph keeps its metadata in memory. This is the equivalent for Varve's hash index.
+  evict_page_cache '*.pack'
+  find "$data_directory" -name '*.segment' -exec cat {} + >/dev/null
+  record_fio '["Cold read, index cached, depth 1: p99 µs", .read.lat_ns.percentile["99.000000"] / 1000]' --rw=randread --bs=4k --iodepth=1
 }
 
 measure_sequential_write() {
