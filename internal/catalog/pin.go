@@ -20,6 +20,7 @@ const (
 	PinClone    PinPurpose = "clone"
 	PinSnapshot PinPurpose = "snapshot"
 	PinRead     PinPurpose = "read"
+	PinMap      PinPurpose = "map"
 	PinMove     PinPurpose = "move"
 	PinBackup   PinPurpose = "backup"
 	PinImport   PinPurpose = "import"

@@ -151,7 +151,7 @@ func (t *maintainer) removeOrphanedPins(ctx context.Context, members *membership
 		case !isOrphanedPin(pin, members):
 		case !wasOrphaned:
 			t.orphanedSince[pin.ID] = time.Now()
-		case time.Since(since) < config.MaintenanceInterval:
+		case time.Since(since) < config.MaintenanceInterval, pin.Purpose == catalog.PinMap && time.Since(since) < mappedBlockLifetime:
 			t.orphanedSince[pin.ID] = since
 		default:
 			if err := config.Catalog.RemovePin(ctx, pin.ID); err != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
-// mappedBlockLifetime is how long GC retains the block that Map stores for a patched block.
+// mappedBlockLifetime is the least time for which GC retains the block that Map stores for a patched block.
 const mappedBlockLifetime = 10 * time.Minute
 
 // Map returns the hash of the block that contained offset at an instant.
@@ -45,7 +45,7 @@ func (m *Manager) findHash(ctx context.Context, pin catalog.Pin, view *timeindex
 	}
 	patched := block.New(content)
 	// Volume differs for the reason given at catalog.NewHeatPin.
-	blockPin := catalog.Pin{ID: id.NewRandom[id.Pin](), Volume: ^pin.Volume, Purpose: catalog.PinRead, Owner: pin.Owner}
+	blockPin := catalog.Pin{ID: id.NewRandom[id.Pin](), Volume: ^pin.Volume, Purpose: catalog.PinMap, Owner: pin.Owner}
 	defer time.AfterFunc(mappedBlockLifetime, func() { m.releasePin(blockPin) })
 	return patched.Hash, m.storePinnedBlock(ctx, blockPin, patched)
 }

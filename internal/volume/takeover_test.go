@@ -180,6 +180,9 @@ func TestPinsOfDeadProcessesAreRemoved(t *testing.T) {
 		require.NoError(t, err)
 		pins = append(pins, pin)
 	}
+	// The lowest ID is listed first, so this pin would be removed before the other one of its owner.
+	mapPin, _, err := f.Catalog.PinVolume(f.ctx, catalog.Pin{ID: 1, Volume: info.ID, Purpose: catalog.PinMap, Owner: pins[2].Owner})
+	require.NoError(t, err)
 	f.CrashNode(0)
 	f.StartNode(0)
 	f.waitUntil("the pin is removed", func() bool {
@@ -188,5 +191,5 @@ func TestPinsOfDeadProcessesAreRemoved(t *testing.T) {
 	})
 	remaining, err := f.Catalog.ListPins(f.ctx)
 	require.NoError(t, err)
-	require.ElementsMatch(t, pins[:2], remaining)
+	require.ElementsMatch(t, []catalog.Pin{pins[0], pins[1], mapPin}, remaining)
 }
