@@ -33,7 +33,7 @@ var (
 	errUnavailableBlock = errors.New("block has no copy on a node that is up")
 )
 
-// rootChecker counts and restores the copies of the blocks of one pinned root.
+// rootChecker counts and restores the copies of the blocks of one root or series.
 type rootChecker struct {
 	*Service
 	imports   []id.Move
@@ -45,7 +45,9 @@ type rootChecker struct {
 	sourceFailure atomic.Pointer[error]
 }
 
-func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubResult {
+func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, pullsData bool) rootScrubResult {
+	ctx = pool.WithBackground(ctx)
+	c := &rootChecker{Service: s, imports: imports, pullsData: pullsData, visited: map[block.Hash]struct{}{}}
 	visitData := func(hash block.Hash) {
 		if _, isVisited := c.visited[hash]; isVisited {
 			return
@@ -62,7 +64,13 @@ func (c *rootChecker) checkRoot(ctx context.Context, root block.Hash) rootScrubR
 		visitData(hash)
 		return true
 	}
-	err := c.config.Index.Walk(ctx, c, root, visitPage, visitData)
+	var err error
+	walker := c.config.Index.NewWalker(c, visitPage, visitData)
+	for _, root := range roots {
+		if err = walker.Walk(ctx, root); err != nil {
+			break
+		}
+	}
 	if unreadable, isUnreadable := errors.AsType[*unreadablePageError](err); isUnreadable {
 		visitData(unreadable.hash) // The walk may read a page before it visits it.
 	}

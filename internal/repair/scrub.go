@@ -25,7 +25,7 @@ const (
 
 // ScrubReport is the result of ScrubCluster.
 type ScrubReport struct {
-	// CheckedBlockCount counts retained blocks, once for each root that names them.
+	// CheckedBlockCount counts retained blocks, once for each root or series of snapshots that names them.
 	CheckedBlockCount uint64
 	// CorruptCopyCount counts the copies on disk that did not match their hash.
 	CorruptCopyCount uint64
@@ -124,25 +124,51 @@ func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 	if err != nil {
 		return err
 	}
+	groups, references := groupIntoSeries(listRootReferences(roots))
+	isIntact := make([]bool, len(groups))
+	err = runConcurrently(ctx, len(groups), concurrency, func(ctx context.Context, index int) (err error) {
+		isIntact[index], err = c.scrubSeries(ctx, uint64(index), groups[index])
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, snapshots := range groups {
+		if !isIntact[index] {
+			references = append(references, snapshots...)
+		}
+	}
+	return runConcurrently(ctx, len(references), concurrency, func(ctx context.Context, index int) error {
+		return c.scrubRoot(ctx, uint64(index), references[index])
+	})
+}
+
+func runConcurrently(ctx context.Context, taskCount, concurrency int, runTask func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
-	for index, root := range listRootReferences(roots) {
-		root.PullsData = c.pullsData
-		group.Go(func() error {
-			return retry.UntilSuccess(ctx, func() error { return c.scrubRoot(ctx, uint64(index), root) })
-		})
+	for index := range taskCount {
+		group.Go(func() error { return runTask(ctx, index) })
 	}
 	return group.Wait()
 }
 
-func (c *clusterScrub) scrubRoot(ctx context.Context, shard uint64, root rootReference) error {
-	worker := cmp.Or(c.config.Members.GetSnapshot().SelectOwner(shard), c.self)
-	result, err := transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
-	if errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) || errors.Is(err, errPinExpired) {
-		return err // The worker has failed, is starting or was paused.
-	}
-	if err != nil {
+func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootReference) (result rootScrubResult, err error) {
+	root.PullsData = c.pullsData
+	err = retry.UntilSuccess(ctx, func() (err error) {
+		worker := cmp.Or(c.config.Members.GetSnapshot().SelectOwner(shard), c.self)
+		result, err = transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
+		if err == nil || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) || errors.Is(err, errPinExpired) {
+			return err // An error means that the worker has failed, is starting or was paused.
+		}
 		return retry.Permanent(fmt.Errorf("%s on node %s: %w", root.Description, worker, err))
+	})
+	return result, err
+}
+
+func (c *clusterScrub) scrubRoot(ctx context.Context, shard uint64, root rootReference) error {
+	result, err := c.requestWalk(ctx, shard, root)
+	if err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
 )
 
 const pinScrub catalog.PinPurpose = "scrub"
@@ -17,11 +16,12 @@ const pinScrub catalog.PinPurpose = "scrub"
 // maxLostHashes bounds the memory of a scrub and the size of its messages.
 const maxLostHashes = 100_000
 
-// rootReference names a snapshot, a pin or, with neither, the current root of a volume.
+// rootReference names a snapshot, a series, a pin or, with none of these, the current root of a volume.
 type rootReference struct {
 	Description string
 	Volume      id.Volume
 	Snapshot    *catalog.Snapshot
+	Series      *snapshotSeries
 	Pin         *catalog.Pin
 	// PullsData makes the walk store the remote blocks. Hydration does not return to a block that it
 	// has stored, so one that was lost since would be gone when the source is released.
@@ -57,11 +57,14 @@ func listRootReferences(roots catalog.Roots) []rootReference {
 	return references
 }
 
-// handleScrubRoot pins the root for the duration of its walk, so that a block that
+// handleScrubRoot pins a single root for the duration of its walk, so that a block that
 // the collector frees is never taken for a lost one.
 func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootReference) (rootScrubResult, error) {
 	if _, err := s.config.Tables.WaitForVersion(ctx, 1); err != nil {
 		return rootScrubResult{}, err
+	}
+	if root.Series != nil {
+		return s.checkRoots(ctx, root.Series.Roots, root.Series.Imports, root.PullsData), ctx.Err()
 	}
 	pinID := id.NewRandom[id.Pin]()
 	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
@@ -72,8 +75,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if err != nil {
 		return rootScrubResult{}, err
 	}
-	checker := &rootChecker{Service: s, imports: pin.Imports, pullsData: root.PullsData, visited: map[block.Hash]struct{}{}}
-	result := checker.checkRoot(pool.WithBackground(ctx), pin.Root)
+	result := s.checkRoots(ctx, []block.Hash{pin.Root}, pin.Imports, root.PullsData)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired
 	}

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +91,28 @@ func TestScrubReportsLostBlocksUntilTheyAreNotRetained(t *testing.T) {
 	require.NoError(t, f.Catalog.RemoveSnapshot(f.ctx, volume.ID, "kept"))
 	require.Equal(t, ScrubReport{}, f.scrubCluster())
 	f.waitUntilHealthy()
+}
+
+func TestSnapshotsOfAVolumeShareOneWalk(t *testing.T) {
+	const snapshotCount = 20
+	f := newFixture(t, pooltest.ClusterOptions{})
+	blocks := f.putBlocks(1, 100+snapshotCount)
+	for index := range snapshotCount {
+		image := append(slices.Clone(blocks[:100]), blocks[100+index])
+		root, _, err := timeindex.NewStore(timeindex.Config{}).StoreBlocks(f.ctx, f.ListNodes()[0].Client, image)
+		require.NoError(t, err)
+		require.NoError(t, f.Catalog.CreateSnapshot(f.ctx, catalog.Snapshot{Volume: 1, Name: fmt.Sprint("s", index), Root: root}))
+	}
+	f.waitUntilConverged()
+	report := f.scrubCluster()
+	require.Greater(t, int(report.CheckedBlockCount), len(blocks))
+	require.Less(t, int(report.CheckedBlockCount), 2*len(blocks))
+
+	f.deleteAllCopies(blocks[107].Hash)
+	report = f.scrubCluster()
+	require.EqualValues(t, 1, report.LostBlockCount)
+	require.Len(t, report.Problems, 1)
+	require.Contains(t, report.Problems[0], "snapshot s7 ")
 }
 
 func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
