@@ -58,7 +58,7 @@ func runRandomFaults(t *testing.T, cluster *testbed.Cluster, config verify.Confi
 	// A busy writer without failovers has long log tails, and must outlast every fault.
 	config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
 	busyWorkload := cluster.StartWorkload(config)
-	for injector.FaultCount < faultCount {
+	for isWithinMinDuration() || injector.FaultCount < faultCount {
 		injector.RunRound()
 		workload.RequireRunning()
 	}
@@ -77,11 +77,12 @@ func requireAllPromisesChecked(t *testing.T, report *verify.Report) {
 
 func TestNodeReplacementUnderFaults(t *testing.T) {
 	t.Parallel()
-	runCampaign(t, [2]int{8, 6}, *replacementCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, roundCount int) {
+	runCampaign(t, [2]int{8, 6}, *replacementCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, minRoundCount int) {
 		config.Retention, config.GCInterval = 20*time.Second, time.Second
 		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
 		injector.ReplacesNodes = true
-		for range roundCount {
+		roundCount := 0
+		for ; isWithinMinDuration() || roundCount < minRoundCount; roundCount++ {
 			injector.RunRound()
 			workload.RequireRunning()
 		}
@@ -96,7 +97,7 @@ func TestGarbageCollectionUnderFaults(t *testing.T) {
 		// About half of these contents are garbage at any time, so writes keep reviving blocks that a collection is about to delete.
 		config.Retention, config.SharedContentCount, config.GCInterval = 5*time.Second, 2000, time.Millisecond
 		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
-		for workload.CheckRecord().Requests[verify.KindGC].SuccessCount < cycleCount || injector.FaultCount == 0 {
+		for isWithinMinDuration() || workload.CheckRecord().Requests[verify.KindGC].SuccessCount < cycleCount || injector.FaultCount == 0 {
 			injector.RunRound()
 			workload.RequireRunning()
 		}
@@ -121,7 +122,7 @@ func TestDirectWritesUnderRandomFaultsAndGarbageCollection(t *testing.T) {
 		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
 		config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval, config.SharedContentCount = nil, 1, 500, 0, 2000
 		busyWorkload := cluster.StartWorkload(config)
-		for injector.FaultCount < faultCount {
+		for isWithinMinDuration() || injector.FaultCount < faultCount {
 			injector.RunRound()
 			workload.RequireRunning()
 		}

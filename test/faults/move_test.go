@@ -33,7 +33,7 @@ func TestMovesUnderFaults(t *testing.T) {
 	workload := clusters[0].StartWorkload(config)
 
 	injectedCount := 0
-	for round := 0; round < len(clusters) || injectedCount < *faultCount; round++ {
+	for round := 0; isWithinMinDuration() || round < len(clusters) || injectedCount < *faultCount; round++ {
 		index := round % len(clusters)
 		injectedCount -= injectors[index].FaultCount
 		injectors[index].RunRound()
