@@ -22,9 +22,17 @@ Open loop at 1,000 writes/s, 3,000 writes, in µs from the scheduled time:
 With four sends, p99 was 839 to 3,171 µs with two endpoints closed and 862 to 6,473 µs with two disks stalled. The quietest
 run of each shows no rise, but the noise is too large to establish a ratio.
 
-On one disk, the members' tails are correlated, so a fourth send gains nothing here and costs 30% more CPU. The default is
-still four for batches up to 32 KiB, on an argument that is **not yet measured**: with independent disks, three sends make
-p99 the p99.7 of one member, and a hedge cannot fire before 2 ms. Runs on separate machines should decide it.
+On one disk, the members' tails are correlated, so a fourth send gains nothing here and costs 30% more CPU.
+
+Separate machines decided it. Three clusters of five 4-core VMs each ran `varve bench` at 208 writes/s per node for 13 s per variant:
+
+| Sends | Commit p50 of each cluster, ms | p99 |
+| --- | --- | --- |
+| 3 | 6.8, 3.4, 4.7 | 20.0, 26.8, 17.3 |
+| **4** | 4.6, 3.2, 4.0 | 11.6, 23.3, 11.4 |
+| 5 | 4.1, 3.0, 4.7 | 10.6, 19.6, 19.8 |
+
+Four is the default for batches up to 32 KiB. On one shared disk it costs about 120 µs at p50. With two nodes down, three and four did not differ consistently.
 
 ## Pipeline depth and batch size
 
@@ -38,6 +46,7 @@ One volume at depth 128. Three fio jobs that sync 256 KiB writes reached 1,224 M
 | 16 | 34,000 to 53,000 | 73 to 82 |
 
 The first guess was 4. Two is as cheap as one, and a second write does not wait for the first one's round trip.
+The limit applies only above 16 queued records: see [write-latency.md](write-latency.md).
 
 The first version let a batch grow to 320 KiB. The whole queue then moved in lockstep, and the disk was idle during each
 transfer. Two runs each, at a busier time than the table above:

@@ -1,28 +1,29 @@
 # Write latency: roofline and tuning trials
 
+[docs/performance.md](../docs/performance.md) has the current figures.
+
 ## Problem
 
-Commit p99 under skewed load is several times the p99 at depth 1. **No trial below established a latency gain, and
-none was adopted.**
+At depth 1, p99 was 2.3 times p50. Under skewed load it was 10 to 18 ms, and with continuous GC up to seconds.
 
 ## Method
 
-Five `varve dev` nodes and the generator shared one otherwise idle 32-vCPU guest and one virtio disk. The code was that
-of shortly after the tag `baseline`: before the custom hash index, direct writes and paced destage. Temporary
-instrumentation on all nodes, behind one mutex per process, timed each stage; stage figures are from one node.
+Five `varve dev` nodes and the generator shared an otherwise idle 32-vCPU guest and one virtio disk.
 
 | Load | Definition |
 | --- | --- |
-| Depth 1 | fio, 4 KiB write and flush, 2 s. Figures are for the write; the flush adds 43 to 114 µs at p50. |
-| Low | `varve bench --volumes 50 --rate 1040 --seed 7`, 2 s |
-| High | The same at 10,400 writes/s: 4 s in series 1, and 3 s in series 2 |
+| Depth 1 | fio, 4 KiB write and flush, 2 to 4 s. Figures are for the write; the flush adds 25 to 70 µs at p50. |
+| Low | `varve bench --volumes 50 --rate 1040` |
+| High | The same at 10,400 writes/s, which is about 70 MB/s |
 
-Each variant ran **once**, in the order listed. The unchanged code gave a high-load p99 of 12.7 (while profiled), 15.1,
-17.2 and 47.6 ms. The host took up to 5 cores of steal time, and latency mostly followed that instead of the variant.
+The first twenty trials ran each variant once, and established nothing: unchanged code gave a high-load p99 of 13 to
+48 ms, following the host's steal time. Confining other jobs to other cores did not help, because the host then stole more.
+What worked was **interleaving**: temporary switches changed with the wall clock every 200 ms in all processes, and the generator kept a
+histogram per variant. A variant still inherits the queue of the one before, so differences below 10% of p99 mean little.
 
 ## Roofline at depth 1
 
-| Stage, p50 µs | Floor | Measured, series 1 | Source of the floor |
+| Stage, p50 µs | Floor | Before tuning | Source of the floor |
 | --- | --- | --- | --- |
 | NBD round trip of the write | 58 | 98 | The flush, which does no work |
 | Encoding, sequencing and completion | 5 | 31 | Compression of one block |
@@ -31,66 +32,63 @@ Each variant ran **once**, in the order listed. The unchanged code gave a high-l
 | NBD round trip of the flush | 58 | 58 | |
 | Total | 505 | 840 | |
 
-Stages are differences and sums of medians, so they are approximate. The disk's floor for write plus sync was 153, 251,
-287 and 317 µs with one, three, four and five jobs. With five jobs it was 398 µs at 64 KiB and 566 µs at 256 KiB.
+Stages are differences of medians. The disk's floor was 153, 251, 287 and 317 µs with one, three, four and five jobs.
+On ext4 without a journal, `fdatasync` also writes the inode whenever the modification time has changed: for a fifth of the commits at depth 1.
 
-## Trials
+At high load, a block trace showed about 17,000 requests and 640 MiB a second, on a disk with one queue and 1,280 MiB/s. Even on
+tmpfs, p99 was 4 ms. There, threads waited: 1% of wake-ups took over 0.5 ms, mostly behind a node's own long-running thread, although the cores were 70% idle.
 
-Cells are p50 / p99 in ms. CPU is µs per write, over all nodes.
+## Adopted
 
-| Series 1 | Depth 1 | High | CPU, high |
+| Change | Without | With | Runs |
 | --- | --- | --- | --- |
-| Unchanged | 0.78 / 2.2 | 4.2 / 17.2 | 837 |
-| `GOMAXPROCS=4` | 0.86 / 2.0 | 5.0 / 30.0 | 783 |
-| Three sends, hedge after at least 20 ms | 0.81 / 2.0 | 15.7 / 57.6 | 644 |
-| `GOGC=800` | 0.87 / 5.1 | 4.0 / 19.6 | 961 |
-| Buffered log writes | 0.83 / 2.0 | 2.0 / 11.6 | 852 |
-| Pipeline depth 8 | 0.77 / 1.8 | 2.0 / 10.6 | 906 |
-| Unchanged, profiled | | 2.2 / 12.7 | 927 |
-| Unchanged, on tmpfs (not durable) | 0.47 / 0.9 | 0.8 / 7.0 | 795 |
+| Log files created at the start, with paced destage | Depth 1 p99 1,890 to 2,410 µs | 1,140 to 1,170 | 3 each, on different guests |
+| Paced destage in small clusters, alone | Depth 1 p99 2,073, 1,532, 1,729 µs | 1,352, 1,335, 1,466 | Alternating |
+| Packs evicted from the page cache after their sync | High p99 7.9 and 11.8 ms | 6.4 and 7.5 | Interleaved |
+| No pipeline limit for up to 16 queued records | High p50 2.5, p99 9.5 ms | 2.2, 7.9 | Interleaved |
+| Large log writes from huge pages | High p99 9.4 ms | 7.9 | Interleaved |
+| Relocation of log files below 1/16 live, not 1/4 | High p50 2.7, p99 8.3 ms | 2.1, 7.3 | 1 each |
+| A processor held in a system call, so that sysmon backs off | Low p50 1,016 µs; CPU at depth 1 1,350 to 1,610 µs | 872; 960 to 1,110 | Interleaved; 3 alternating |
+| Spare processors (three in this run), on two cores, with that hold | Low p99 8.8 ms | 5.3; but depth 1 p99 rose from 0.9 to 2.2 | 1 each |
+| Heap ballast (256 MiB in this run; 64 MiB adopted) | Depth 1 p99 2,340 to 2,380 µs | 1,650 to 2,070 | 3 alternating |
+| Time slice of 100 µs, beside 32 spinning processes | Depth 1 p50 1,106, p99 6,586 µs | 725, 3,850 | 1 each |
+| One read for neighbouring copies that a put checks | High p99 with GC 12, 261 and 5,636 ms | 14 | 3 and 1 |
 
-In series 2 the settings also applied to the generator. Steal is in cores, during the high load.
+The block trace found most of these. A growing log wrote 90 chunks of zeros a second, each occupying the disk for 450 µs,
+which is 4% of the time and therefore inside p99. Relocation read 50 MiB/s in 2,200 requests. A raised GC floor made
+writers repeat their puts, and each repeated block cost a 4 KiB disk read once packs were evicted: 24,000 a second. That slowed
+destage until it was refused again. Destage is now also unpaced for a minute after such a refusal.
 
-| Series 2 | Depth 1 | Low | High | CPU, low | Steal |
-| --- | --- | --- | --- | --- | --- |
-| Unchanged | 0.96 / 2.2 | 1.7 / 7.3 | 3.2 / 15.1 | 2,493 | 1.9 |
-| A: Reno instead of the kernel's default, BBR | 0.83 / 2.0 | 1.3 / 5.9 | 2.1 / 14.4 | 1,948 | 0.2 |
-| B: scheduler slice of 100 µs | 0.91 / 1.9 | 1.4 / 4.5 | 3.4 / 15.9 | 2,130 | 2.3 |
-| C: raw socket calls and no clock system call, to let sysmon sleep | 0.89 / 1.8 | 1.7 / 6.1 | 4.6 / 26.0 | 2,477 | 3.2 |
-| ABC, `GOGC=400` | 1.16 / 2.4 | 1.9 / 5.5 | 5.5 / 26.8 | 2,705 | 4.5 |
-| ABC, a connection for large batches, local copy sent last | 1.11 / 2.6 | 1.8 / 4.6 | 6.7 / 34.8 | 2,557 | 5.0 |
-| ABC, three sends, pipeline depth 8 | 1.06 / 2.1 | 1.8 / 7.0 | 2.9 / 13.7 | 2,061 | 1.1 |
-| ABC, `GOMAXPROCS=8` | 1.12 / 2.1 | 1.8 / 6.0 | 4.9 / 21.0 | 2,476 | 4.3 |
-| Unchanged | 1.19 / 2.3 | 1.9 / 6.8 | 16.9 / 47.6 | 2,677 | 1.1 |
-| ABC; low profiled, high with `--shapes random` | | 2.2 / 25.0 | 14.1 / 848 | 2,980 | 3.8 |
-| ABC, on tmpfs (not durable) | 0.71 / 1.5 | 1.1 / 7.5 | 1.0 / 6.4 | 2,395 | 0.2 |
+Compaction, scrub and repair slowed down only beside the pool's requests, and so ran at full speed between two destage batches.
+They now count log appends too. That change was not measured alone.
 
-In the run with 848 ms, the log's `fdatasync` had a p99 of 30 ms and its commit queue one of 329 ms. The cause of that
-disk stall was not found.
+The costs: 256 MiB of disk and about 60 MB of memory on a busy node, and a disk read for recent data that is not in the writer's cache.
 
-## Findings
+## Not adopted
 
-- **Half of the tail remains without a disk.** On tmpfs, high-load p99 is still 6 to 7 ms.
-- **The generator is late.** At the high rate its send delay has a p99 of 2.5 to 4.8 ms, which the latencies include.
-- **Low rates are costly in wake-ups.** The guest made about 70 context switches per write, the generator's included,
-  and node threads spent 1.5 to 2 s per second in run queues. With ABC, Go's scheduler took 21% of the nodes' CPU,
-  sysmon 17% and the log committers 23%. On idle voters without volumes, sysmon took 49% of the samples.
-- **Wrong guess:** that raw socket calls would remove sysmon's wake-ups. Context switches stayed at 73,000/s, probably
-  because the committer's blocking calls keep it running.
-- **Wrong guess:** that a small heap makes the collector frequent. It ran at most three times per measurement.
-- **A pipeline depth of 2 appears to delay commits.** Between the NBD server's p50 and the quorum's p50 lay 400 to 450 µs
-  in the three quietest runs at depth 2, and 79 and 157 µs in the two at depth 8.
+| Trial | Result |
+| --- | --- |
+| Own poller threads with inline commits (`experiments/poller`) | 50 µs less at p50 and 150 at p99 at depth 1 than the sysmon hold alone. No gain under load, and 15% more CPU there. |
+| Three concurrent group commits | High p50 2 to 15% lower, p99 unchanged. It would weaken the test that separates a torn write from corruption. |
+| Reno instead of BBR | No difference in seven runs |
+| Pack writes of 64 KiB | Depth 1 p99 1.4 and 1.5 against 2.3 and 1.7 ms, but high p99 9.7 and 9.3 against 8.0 and 7.0 |
+| `sched_yield` in hash loops | High p99 5.6 against 6.0 ms. Beside busy containers it could starve destage. |
+| No hash check by the receiver of a put | 5.7 against 6.0 ms, which is not worth the protection |
+| Direct writes from 1 MiB | High p99 8.6 against 5.9 ms |
+| Log batches of 32 or 300 KiB, larger inline sends, a read buffer below TLS, a later hedge, put windows of 10 to 80 blocks | Within the noise |
+| The generator in `nanosleep` | No gain at high load; low p99 7 ms, because it holds its processor |
 
-## Next steps
+Eleven variants at depth 128 all gave 31,500 to 35,900 writes/s. The profile there is flat: copies take 10%, SHA-256 8%, AES-GCM 9%,
+Go's scheduler 11% and system calls 36%.
 
-None of these was measured.
+## Wrong guesses
 
-1. Switch variants every 200 to 500 ms inside one run, with a histogram for each, so that all see the same host noise.
-2. Reduce the generator's send delay, and use one generator for all versions under comparison.
-3. Allow a deeper pipeline while few records are in flight. A deep queue needs the low limit: see [log-send-policy.md](log-send-policy.md).
-4. Shorten 1 MiB writes and checkpoint bursts. Acknowledgements are in order, and by estimate 3 to 10% of a busy
-   volume's commits wait behind one, which is enough to set p99.
-5. Submit log writes asynchronously with `RWF_DSYNC`, together with C, so that no thread blocks in a commit.
-6. Compare three and four sends on separate machines. Three took about 20% less CPU in two of three comparisons.
+- That wake-ups in Go's scheduler set p99. They set CPU time and p50. The tail came from the disk's queue and from page allocation.
+- That raw socket calls would let sysmon sleep. It is cheaper to keep it from sleeping.
+- That the collector ran too rarely to matter.
 
-These trials did not cover garbage collection, node faults, neighbours of a hot volume or idle CPU with attached volumes.
+## Open problems
+
+- Repair raises p99 four to five times on the shared disk, and scrub up to 2.7 times. Smaller repair batches were not tried.
+- Acknowledgements are in order, so commits wait behind their own volume's checkpoints and 1 MiB writes.
+- Log writes through io_uring or AIO were not built.
