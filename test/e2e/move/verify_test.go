@@ -61,11 +61,11 @@ func verifyAtEachStep(t *testing.T, inject injectFault) {
 func TestResumedRecordCompletesAnInterruptedMove(t *testing.T) {
 	f := startFixture(t, "--clusters", "a,b")
 	firstPath, secondPath := filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")
-	release := f.holdPoint(t, defect.PointMoveSealed)
+	release := f.holdPoint(t, defect.PointMoveOffered) // The destination would finish a move that is held at the source.
 	recorder := f.a.NewCommand(harness.NewContext(t), t,
 		"verify", "record", "--peers", "b", "--volumes", "1", "--actions", "move", "--duration", "3m", "--out", firstPath)
 	require.NoError(t, recorder.Start())
-	f.waitForPoint(t, defect.PointMoveSealed)
+	f.waitForPoint(t, defect.PointMoveOffered)
 	require.NoError(t, recorder.Process.Kill())
 	require.Error(t, recorder.Wait())
 	release()
