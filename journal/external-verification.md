@@ -44,6 +44,12 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | After the loss of a log, the status said only that the writer had yet to publish. | The two-copies defect, when the nodes noticed the loss themselves | A problem in the status that names the volume and the next step. |
 | A move stayed in its hand-over for 3 minutes. The destination's import waited for index pages from its gateway, and no node logged a cause. It began just after three destination nodes had restarted. | `TestMovesUnderFaults` | The first demand read of an unused shard computed its delay from the zero time, which overflowed. `TestUnusedBudgetDelaysNothing` covers it. |
 | `GetBlock` returned `NOT_FOUND` when the node named for the lookup had just been removed. A caller cannot distinguish that from a lost block, and the checker reported a violation of `durability`. No data was lost. | `TestNodeReplacementUnderFaults` | `FAILED_PRECONDITION`, as for a node that is down. The checker is unchanged. `TestGetBlockOnUnknownNodeDoesNotReportMissingBlock` covers it. |
+| A drained voter crashed: its etcd had closed the database before the forced commit of the new configuration. | `TestNodeReplacementUnderFaults`, seed 8122 | The commit runs as a task that etcd waits for. |
+| `cluster salvage` of a crashed voter silently lacked up to 30 s of commits, after the database's commit interval was raised. | Asking who reads the database without the log | The salvage applies the log to a copy. |
+| A scrub checked each snapshot in full, and exceeded 3 minutes with 10,000 of them. | The full-size snapshot scenario | A volume's snapshots share a walk: 162,000 checks instead of about 100 million. Repair and scrub took 6 s and, under overload, 35 s. |
+| `verify --resume` never read back a volume that was moving when its machine failed. | A rehearsal of the power loss | The record has the destination, and the resumed run completes the move. |
+| The block that `volume map` builds for a patch could be collected seconds after its node restarted. | Rereading the caveats | Its pin outlives the process by 10 minutes. |
+| A timeout reported a missing quorum that had returned a minute earlier. | The same rehearsal | The last ping decides the message. |
 
 No campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
 milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.
@@ -62,11 +68,28 @@ at once on 16 cores of a shared machine (load average up to 570), with data in m
 | Direct writes | 7141: 48 faults | 7241: 84 faults |
 | Total | 555 faults | 1,067 faults |
 
-The first commit still had the `GetBlock` bug above, and 18 replacements did not trigger it. Later commits, which include
-small changes to node removal, the membership cache and the admission of moves, were not part of these rounds.
+The first commit still had the `GetBlock` bug above, and 18 replacements did not trigger it.
+
+Two more rounds followed the heartbeats, patches, paced puts and direct reads, with `-full-size` and load averages up to 700. Neither found a violation.
+
+| Commit | Faults | Failed tests |
+| --- | --- | --- |
+| `c5f3d07`; paced puts and a second replacement run on later commits | 1,740, seeds 8101 to 8161 | The voter crash and the slow scrub above. Seed 8101 filled its disks (see below), so its record has no final check. |
+| `4753769` | 1,830, [seeds 8201 to 8263](../docs/guarantees.md#fault-campaigns) | The scrub of `TestCorruptBlocksAreNamedAndRepaired` exceeded its 3 minutes. |
+
+That last failure is open. The nodes were still discarding copies, 95,000 in all, 6 s before the timeout. At a load average near 200 the whole
+test took 97 s. Side by side near 400, neither commit finished within 400 s, and the older one got further, so the stronger throttling of background
+work may contribute. Each corrupt copy is discarded and logged singly.
+
+The whole suite took 38 minutes on two shared cores. One new test failed, because it held a move at the source, and the destination finished it.
+
+The review of those protocols found no violation of an invariant. Without the tick reset, the slow-disk election test fails, so an etcd upgrade cannot
+disable the backoff unnoticed. An undetected disk image of the last 5 s endangers no promise: every restart compares all partitions,
+and the detection only starts the walk after three losses.
 
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
 - A scrub after every five faults makes one long run quadratic, because the history grows: under load a scrub of 340,000 blocks took minutes. Many clusters of 25 faults each are faster.
 - `TestInterruptedRepairResumes` waited for an erased node to regain two thirds of its former size, and timed out on an overloaded disk. The logs show that the placement table had shrunk to three nodes around the fill, and a node's size includes the copies that it took for others. With two nodes killed during the fill, the node had 138 MB before and 83 MB after a complete repair, below the threshold of 92 MB. The test now caps the former size at the node's share of the volume, which also tightens its limit on bytes copied again.
+- Seed 8101 wrote 4.4 GiB in 49 minutes at a retention of an hour, onto five disks of 2 GiB. The full pool could not be repaired, and said so.
