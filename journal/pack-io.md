@@ -36,8 +36,9 @@ Only the quietest run stays within 1.5 times the idle p99 throughout. Three more
 That disk has no journal. On a journaled ext4 on a loop device, 100 commits caused 198 device flushes with buffered, direct or
 preallocated appends, and 99 with overwrites. We had expected preallocation to save the journal commit, but converting unwritten extents needs one too.
 
-Packs stay buffered, with 256 KiB writes. Direct I/O would save 2 µs per copy, but every get of a recent block and every
-deduplicated put would go to the disk. Recycling has the best throughput and halves the flushes, but a growing store has nothing to recycle, writing zeros first
+Packs stay buffered, with 256 KiB writes. Direct I/O would save 2 µs per copy, but needs padded groups. Packs are evicted
+from the page cache after their sync ([write-latency.md](write-latency.md)). On an idle machine, three rounds gave a log p99 of 500 µs
+without pack writes, and 656, 991 and 1,406 µs beside buffered writes of 64, 256 and 1,024 KiB (direct: 682, 886 and 1,125). Recycling has the best throughput and halves the flushes, but a growing store has nothing to recycle, writing zeros first
 doubles its writes, and GC is to return space to the file system. Aligning writes to 256 KiB and not sorting the batch
 changed the CPU per put from 8.6, 8.8, 7.9 to 8.1, 8.0, 8.1 µs, which is within the noise.
 

@@ -52,6 +52,7 @@ tmpfs, p99 was 4 ms. There, threads waited: 1% of wake-ups took over 0.5 ms, mos
 | Spare processors (three in this run), on two cores, with that hold | Low p99 8.8 ms | 5.3; but depth 1 p99 rose from 0.9 to 2.2 | 1 each |
 | Heap ballast (256 MiB in this run; 64 MiB adopted) | Depth 1 p99 2,340 to 2,380 µs | 1,650 to 2,070 | 3 alternating |
 | Time slice of 100 µs, beside 32 spinning processes | Depth 1 p50 1,106, p99 6,586 µs | 725, 3,850 | 1 each |
+| The same, on an idle machine | High p99 6.6, 6.3, 6.8 ms | 5.4, 5.9, 5.8 | Alternating |
 | One read for neighbouring copies that a put checks | High p99 with GC 12, 261 and 5,636 ms | 14 | 3 and 1 |
 
 The block trace found most of these. A growing log wrote 90 chunks of zeros a second, each occupying the disk for 450 µs,
