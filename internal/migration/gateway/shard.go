@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
@@ -148,10 +149,7 @@ func (s *shard) wakeDispatcher() {
 		s.isDispatching = true
 		go s.runDispatcher()
 	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	notify.Send(s.wake)
 }
 
 func (s *shard) runDispatcher() {
