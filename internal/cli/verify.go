@@ -156,6 +156,9 @@ func (app *application) recordWorkload(ctx context.Context, cluster *client.Clie
 	if err != nil {
 		return "", err
 	}
+	if options.outputPath != "" {
+		config.SyncRecord = output.Sync
+	}
 	fmt.Fprintf(app.stderr, "Recording to %s for %s (seed %d)\n", output.Name(), options.duration, config.Seed)
 	stop := make(chan struct{})
 	defer time.AfterFunc(options.duration, func() { close(stop) }).Stop()

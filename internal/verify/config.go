@@ -44,6 +44,9 @@ type Config struct {
 	Resume []Record
 	// KeepVolumes leaves the volumes in place for a later run to resume.
 	KeepVolumes bool
+	// SyncRecord, if set, makes the record durable before requests are sent. A record that lacks
+	// a request after a power loss would give false violations when it is resumed.
+	SyncRecord func() error
 	// Seed determines the choice of actions and ranges. Volume names and unshared content are always new.
 	Seed uint64
 }

@@ -22,8 +22,8 @@ const attemptTimeout = 5 * time.Second
 type volumeState struct {
 	name    string
 	cluster Cluster
-	// resumedDestination is the destination of a move during which the resumed records end, or nil.
-	resumedDestination *Cluster
+	// resumed is nil for a volume that this run creates.
+	resumed *remainingVolume
 	// knownSince is the oldest instant that the driver selects.
 	knownSince    Time
 	session       *session
@@ -40,7 +40,7 @@ type volumeDriver struct {
 
 func (d *volumeDriver) driveVolume(ctx context.Context, stop <-chan struct{}) error {
 	err := d.prepareVolume(ctx)
-	for err == nil {
+	for err == nil && d.session != nil {
 		select {
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -58,22 +58,18 @@ func (d *volumeDriver) driveVolume(ctx context.Context, stop <-chan struct{}) er
 }
 
 func (d *volumeDriver) prepareVolume(ctx context.Context) error {
-	isResumed := len(d.config.Resume) > 0
-	if !isResumed {
-		_, err := callUntilSuccess(ctx, d, Request{Kind: KindCreate, SectorCount: growthSectorCount}, d.cluster.Client.CreateVolume,
-			&varvev1.CreateVolumeRequest{
-				Name: d.name, SizeBytes: growthSectorCount * sectorSize, Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
-			})
-		if err != nil {
-			return err
-		}
-	} else if d.resumedDestination != nil {
-		if err := d.completeMove(ctx, *d.resumedDestination); err != nil {
-			return err
-		}
+	if d.resumed != nil {
+		return d.resumeVolume(ctx)
+	}
+	_, err := callUntilSuccess(ctx, d, Request{Kind: KindCreate, SectorCount: growthSectorCount}, d.cluster.Client.CreateVolume,
+		&varvev1.CreateVolumeRequest{
+			Name: d.name, SizeBytes: growthSectorCount * sectorSize, Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
+		})
+	if err != nil {
+		return err
 	}
 	d.knownSince = d.recorder.readClock()
-	return d.startSession(ctx, d.selectLocalNode(), isResumed)
+	return d.startSession(ctx, d.selectLocalNode(), false)
 }
 
 // finishVolume reads the last writes through a new writer, and then detaches or deletes the volume.

@@ -14,6 +14,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"google.golang.org/grpc/codes"
 )
 
 // Time is an instant in nanoseconds since the Unix epoch.
@@ -115,6 +117,11 @@ type Operation struct {
 }
 
 func (o *Operation) isSuccessful() bool { return o.ReceivedAt != never && o.Code == "" }
+
+// hasRemovedObject reports whether a deletion has certainly left no volume or snapshot.
+func (o *Operation) hasRemovedObject() bool {
+	return o.isSuccessful() || o.Code == codes.NotFound.String()
+}
 
 func (o *Operation) String() string {
 	outcome := "no response"

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type Record struct {
 // It is safe for concurrent use.
 type recorder struct {
 	startTime time.Time
+	// syncOutput is Config.SyncRecord.
+	syncOutput func() error
 
 	mutex     sync.Mutex
 	encoder   *json.Encoder
@@ -58,8 +61,22 @@ func (r *recorder) readClock() Time {
 
 // recordRequest must precede the sending of request. It returns the function that records the response.
 func (r *recorder) recordRequest(request Request) func(Response) {
-	lineNumber := r.writeLine(recordLine{Request: &request})
-	return func(response Response) { r.writeLine(recordLine{RequestLine: lineNumber, Response: &response}) }
+	return r.recordRequests([]Request{request})[0]
+}
+
+// recordRequests is recordRequest for several requests that share one sync.
+func (r *recorder) recordRequests(requests []Request) (recordResponses []func(Response)) {
+	for _, request := range requests {
+		lineNumber := r.writeLine(recordLine{Request: &request})
+		recordResponses = append(recordResponses, func(response Response) { r.writeLine(recordLine{RequestLine: lineNumber, Response: &response}) })
+	}
+	if r.syncOutput != nil {
+		err := r.syncOutput()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.err = cmp.Or(r.err, err)
+	}
+	return recordResponses
 }
 
 func (r *recorder) writeLine(line recordLine) (lineNumber int) {

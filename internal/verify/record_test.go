@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,4 +73,22 @@ func TestDecodingDetectsFlippedBitsAndMisplacedSectors(t *testing.T) {
 		data[bit/8] ^= 1 << (bit % 8)
 		require.Equal(t, []Run{{corruptToken, 1}, {token, 1}}, decodeContent(data, sector))
 	})
+}
+
+func TestRequestsAreDurableBeforeTheyAreSent(t *testing.T) {
+	var output bytes.Buffer
+	var durable string
+	r := newRecorder(&output, 1, time.Hour)
+	r.syncOutput = func() error {
+		durable = output.String()
+		return nil
+	}
+	r.recordRequests([]Request{{Kind: KindTrim}, {Kind: KindZero}})
+	record, err := parseRecord(strings.NewReader(durable+"\x00\x00"), "file")
+	require.NoError(t, err)
+	require.Len(t, record.Operations, 2)
+
+	r.syncOutput = func() error { return syscall.EIO }
+	r.recordRequest(Request{Kind: KindTrim})
+	require.ErrorIs(t, r.getError(), syscall.EIO)
 }

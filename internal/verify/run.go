@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +38,7 @@ func RecordWorkload(ctx context.Context, config Config, output io.Writer, stop <
 	r := &run{config: config, id: fmt.Sprintf("%012x", rand.Uint64N(1<<48))}
 	r.lastToken.Store(MaxSharedContentCount + rand.Int64N(tokenLimit/2))
 	r.recorder = newRecorder(output, config.Seed, config.Retention)
+	r.recorder.syncOutput = config.SyncRecord
 	volumes, err := r.planVolumes()
 	if err != nil {
 		return err
@@ -67,59 +65,13 @@ func (r *run) newVolumeName() string {
 }
 
 func (r *run) planVolumes() (volumes []volumeState, err error) {
-	clusters := r.config.Clusters
-	if len(r.config.Resume) == 0 {
-		for index := range r.config.VolumeCount {
-			volumes = append(volumes, volumeState{name: r.newVolumeName(), cluster: clusters[index%len(clusters)]})
-		}
-		return volumes, nil
+	if len(r.config.Resume) > 0 {
+		return r.planResumedVolumes()
 	}
-	locations := findRemainingVolumes(r.config.Resume)
-	for _, name := range slices.Sorted(maps.Keys(locations)) {
-		location := locations[name]
-		cluster, destination := r.findCluster(location.cluster), r.findCluster(location.destination)
-		if cluster == nil || !strings.HasPrefix(name, runLabel+"-") {
-			return nil, fmt.Errorf("volume %q of cluster %q is not a test volume in a selected cluster", name, location.cluster)
-		}
-		if destination == nil && location.destination != "" {
-			return nil, fmt.Errorf("volume %q was moving to cluster %q; add that cluster to --peers", name, location.destination)
-		}
-		volumes = append(volumes, volumeState{name: name, cluster: *cluster, resumedDestination: destination})
-	}
-	if len(volumes) == 0 {
-		return nil, errors.New("the records leave no volume to resume; record with --keep")
+	for index := range r.config.VolumeCount {
+		volumes = append(volumes, volumeState{name: r.newVolumeName(), cluster: r.config.Clusters[index%len(r.config.Clusters)]})
 	}
 	return volumes, nil
-}
-
-func (r *run) findCluster(name string) *Cluster {
-	if index := slices.IndexFunc(r.config.Clusters, func(cluster Cluster) bool { return cluster.Name == name }); index >= 0 {
-		return &r.config.Clusters[index]
-	}
-	return nil
-}
-
-// volumeLocation is the cluster of a volume's last scan, and the destination of any later move.
-type volumeLocation struct{ cluster, destination string }
-
-// findRemainingVolumes returns each volume that was scanned and certainly not deleted since.
-func findRemainingVolumes(records []Record) map[string]volumeLocation {
-	attachedIn, remaining := map[string]string{}, map[string]volumeLocation{}
-	for _, record := range sortRecords(records) {
-		for _, operation := range record.Operations {
-			switch operation.Kind {
-			case KindAttach:
-				attachedIn[operation.Volume] = operation.Cluster
-			case KindScan:
-				remaining[operation.Volume] = volumeLocation{cluster: attachedIn[operation.Volume]}
-			case KindMove:
-				remaining[operation.Volume] = volumeLocation{operation.Cluster, operation.Destination}
-			case KindDelete:
-				delete(remaining, operation.Volume)
-			}
-		}
-	}
-	return remaining
 }
 
 func (r *run) collectGarbage(ctx context.Context, cluster Cluster) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,17 +149,30 @@ func (c *regionClient) sendUntilFailure() {
 func (c *regionClient) sendRequests(requests []Request) <-chan struct{} {
 	done := make(chan struct{})
 	var endedCount atomic.Int64
-	for _, request := range requests {
-		c.sendRequest(request, func() {
-			if endedCount.Add(1) == int64(len(requests)) {
-				close(done)
-			}
-		})
+	for index := range requests {
+		requests[index].Volume, requests[index].Session = c.volume, c.id
+	}
+	batchLength := 1
+	if c.run.recorder.syncOutput != nil {
+		batchLength = len(requests) // A sync between two requests would empty the pipeline.
+	}
+	for batch := range slices.Chunk(requests, batchLength) {
+		for index, recordResponse := range c.run.recorder.recordRequests(batch) {
+			c.sendRequest(batch[index], func(response Response) {
+				if recordResponse(response); response.Code != "" {
+					c.hasFailed.Store(true)
+					c.hasIOError.CompareAndSwap(false, response.Code == codeIOError)
+				}
+				if endedCount.Add(1) == int64(len(requests)) {
+					close(done)
+				}
+			})
+		}
 	}
 	return done
 }
 
-func (c *regionClient) sendRequest(request Request, onEnd func()) {
+func (c *regionClient) sendRequest(request Request, handleResponse func(Response)) {
 	var payload, readBuffer []byte
 	switch request.Kind {
 	case KindWrite:
@@ -166,17 +180,7 @@ func (c *regionClient) sendRequest(request Request, onEnd func()) {
 	case KindRead:
 		readBuffer = make([]byte, request.SectorCount*sectorSize)
 	}
-	request.Volume, request.Session = c.volume, c.id
-	recordResponse := c.run.recorder.recordRequest(request)
-	done := func(err error) {
-		response := newResponse(decodeContent(readBuffer, request.Sector), err)
-		recordResponse(response)
-		if err != nil {
-			c.hasFailed.Store(true)
-			c.hasIOError.CompareAndSwap(false, response.Code == codeIOError)
-		}
-		onEnd()
-	}
+	done := func(err error) { handleResponse(newResponse(decodeContent(readBuffer, request.Sector), err)) }
 	connection, offset, length := c.connections[c.region], block.Offset(request.Sector*sectorSize), uint64(request.SectorCount*sectorSize)
 	switch request.Kind {
 	case KindWrite:

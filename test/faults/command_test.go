@@ -43,6 +43,11 @@ func TestRecordOfFailedMachineIsResumedOnAnother(t *testing.T) {
 	require.Error(t, recorder.Wait())
 
 	cluster.CLI.Run(t, "verify", "record", "--node", "a-1", "--duration", "1s", "--resume", firstPath, "--out", secondPath)
+	for _, kind := range []string{"volume", "snapshot"} {
+		var remaining []any
+		cluster.CLI.RunJSON(t, &remaining, kind, "list")
+		require.Empty(t, remaining)
+	}
 	var merged, first verify.Report
 	cluster.CLI.RunJSON(t, &first, "verify", "check", firstPath)
 	cluster.CLI.RunJSON(t, &merged, "verify", "check", "--clock-uncertainty", "1ms", secondPath, firstPath)
