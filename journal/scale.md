@@ -99,5 +99,5 @@ partitions, which doubles the time; ties now go to the nodes that have gained no
 
 1. **p99 at 400 nodes** is 1.5 to 2 times that at 10, at equal CPU time and syncs. Messages are still three times as many, and a readahead still asks hundreds of peers at once.
    Above 256 machines, the test network also delays packets to a peer that was idle for 30 s. These causes were not separated.
-2. **A status asks every node**, with a timeout of 1.5 s. It is cheap (0.2 to 0.5 s at 400 nodes), but during a read-back it showed up to 283 running nodes as down.
+2. **A status asks every node**, with a timeout of 1.5 s. It is cheap (0.2 to 0.5 s at 400 nodes), but during a read-back up to 283 running nodes missed it. It now shows those as `unresponsive` instead of `down`, and still cannot confirm their health.
 3. **Comparisons find paced blocks** that have reached only some owners, so fewer ranges compare as equal. The cost of those scans was not measured on a large index.

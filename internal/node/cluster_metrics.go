@@ -41,7 +41,7 @@ var statusGauges = []statusGauge{
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.UniqueBytes) }),
 	newStatusGauge("varve_cluster_down_nodes", "Nodes that do not answer this voter.", func(s *varvev1.ClusterStatus) (count float64) {
 		for _, node := range s.Nodes {
-			count += convertBool(node.State == stateDown)
+			count += convertBool(node.State == stateDown || node.State == stateUnresponsive)
 		}
 		return count
 	}),

@@ -17,7 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/version"
 )
 
-// reportTimeout is the silence after which a status counts a node as down.
+// reportTimeout is how long a status waits for each node.
 const reportTimeout = 1500 * time.Millisecond
 
 var reportMethod = transport.Method{Code: 0x0701, Lane: transport.LaneRead, Name: "node.report"}

@@ -113,8 +113,10 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	})
 	status.PhysicalBytes += report.FileBytes
 	switch {
+	case state == stateUnresponsive:
+		addFinding(&status.Problems, "node %s did not answer within %s; it is overloaded, or the catalog has yet to record its failure", node.Name, reportTimeout)
 	case node.Up && !report.IsStarted:
-		// Membership has not noticed yet, so the health of the logs is out of date.
+		// Membership has not noticed the restart yet, so the health of the logs is out of date.
 		addFinding(&status.Problems, "node %s is %s", node.Name, state)
 	case state == stateDown:
 		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s --destroyed` if its disk is gone", node.Name, node.Name)
@@ -136,17 +138,20 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 
 // The values of NodeStatus.State.
 const (
-	stateUp        = "up"
-	stateStarting  = "starting"
-	stateDown      = "down"
-	stateDraining  = "draining"
-	stateDestroyed = "destroyed"
+	stateUp           = "up"
+	stateStarting     = "starting"
+	stateUnresponsive = "unresponsive"
+	stateDown         = "down"
+	stateDraining     = "draining"
+	stateDestroyed    = "destroyed"
 )
 
 func getNodeState(node membership.Node, report report, hasAnswered bool) string {
 	switch {
 	case node.State == membership.Destroyed:
 		return stateDestroyed
+	case !hasAnswered && node.Up:
+		return stateUnresponsive
 	case !hasAnswered:
 		return stateDown
 	case !report.IsStarted:

@@ -353,7 +353,8 @@ func (x *ClusterStatus) GetPlacementVersion() uint64 {
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One of "up", "starting", "down", "draining" and "destroyed".
+	// One of "up", "starting", "unresponsive", "down", "draining" and "destroyed". A node that did not
+	// answer is "down" if the catalog has recorded the end of its heartbeats, and otherwise "unresponsive".
 	State   string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`

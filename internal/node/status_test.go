@@ -1,0 +1,21 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+func TestSilentNodeIsDownOnlyAfterItsHeartbeatsHaveEnded(t *testing.T) {
+	o := &observation{volumes: &volume.Health{}, nodes: []membership.Node{{Name: "slow", Up: true}, {Name: "failed"}}}
+	status := o.computeStatus()
+	require.Equal(t, stateUnresponsive, status.Nodes[0].State)
+	require.Equal(t, stateDown, status.Nodes[1].State)
+	require.Len(t, status.Problems, 1)
+	require.Contains(t, status.Problems[0], "node slow did not answer")
+	require.Len(t, status.Warnings, 1)
+	require.Contains(t, status.Warnings[0], "node failed is down")
+}
