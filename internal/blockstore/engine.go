@@ -41,7 +41,6 @@ type engine struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 	users    sync.WaitGroup
-	replaced chan struct{}
 
 	compactionLock *semaphore.Weighted
 	hashLocks      hashLocks
@@ -82,7 +81,6 @@ func newEngine(s *Store) *engine {
 		hasWriteFailure:  s.hasWriteFailure,
 		disks:            s.disks,
 		truncatedSizes:   map[packID]uint32{},
-		replaced:         make(chan struct{}),
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},

@@ -54,7 +54,7 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, store.Compact(t.Context()))
 	}
-	require.NoError(t, store.RebuildIndex(t.Context()))
+	rebuildIndex(t, store)
 	require.NoError(t, store.Close())
 	require.Greater(t, len(images), 100)
 	for i, image := range images {
@@ -86,7 +86,7 @@ func TestCorruptRecordIsDiscardedAndReported(t *testing.T) {
 			require.Equal(t, ScrubResult{VerifiedCount: 99, CorruptCount: 1}, result)
 		},
 		"compact": func(t *testing.T, store *Store, _ block.Block) { require.NoError(t, store.Compact(t.Context())) },
-		"rebuild": func(t *testing.T, store *Store, _ block.Block) { require.NoError(t, store.RebuildIndex(t.Context())) },
+		"rebuild": func(t *testing.T, store *Store, _ block.Block) { rebuildIndex(t, store) },
 	}
 	for name, detect := range detectors {
 		for field, offset := range map[string]int{"length": 8, "stamp": 19, "hash": 30, "payload": recordHeaderSize + 100} {
@@ -306,7 +306,7 @@ func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
 		}
 		return nil
 	})
-	require.NoError(t, store.RebuildIndex(t.Context()))
+	rebuildIndex(t, store)
 	require.InDelta(t, 2.5, len(listMissing(t, store, blocks, 1)), 1.5)
 }
 

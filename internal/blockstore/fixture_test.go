@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -199,4 +200,18 @@ func (i *faultInjector) wrapFS(fs vfs.FS) vfs.FS {
 		}
 		return nil
 	}))
+}
+
+// rebuildIndex reports the index as corrupt, and waits for the engine that has rebuilt it from the packs.
+func rebuildIndex(t testingT, store *Store) {
+	failed, err := store.acquireEngine()
+	require.NoError(t, err)
+	failed.fail(hashindex.ErrCorrupt)
+	failed.release()
+	require.ErrorIs(t, context.Cause(failed.lifetime), hashindex.ErrCorrupt)
+	require.Eventually(t, func() bool {
+		store.mutex.RLock()
+		defer store.mutex.RUnlock()
+		return store.engine != nil && store.engine != failed
+	}, testTimeout, pollInterval)
 }

@@ -35,7 +35,7 @@ func evictPack(t *testing.T, p *pack) {
 func TestTryGetReturnsTheBlockOrNothing(t *testing.T) {
 	store, blocks := openStoreOnDisk(t), makeBlocks(0, 100)
 	putBlocks(t, store, blocks[1:], 1)
-	require.NoError(t, store.RebuildIndex(t.Context()))
+	rebuildIndex(t, store)
 	entry, err := store.engine.findEntry(blocks[1].Hash)
 	require.NoError(t, err)
 	p := store.engine.getPack(entry.location.pack)

@@ -38,7 +38,7 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 		store.engine.appenders.sealPacks(store.engine.listPacks())
 		putBlocks(t, store, blocks, 7)
 		require.NoError(t, store.Compact(t.Context())) // Removes the pack of stamp records.
-		require.NoError(t, store.RebuildIndex(t.Context()))
+		rebuildIndex(t, store)
 		return checkBlocks(store, blocks, 7)
 	},
 	defect.SkipRelocatedRead: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {

@@ -101,28 +101,6 @@ func (s *Store) Close() error {
 	return s.closeError
 }
 
-// RebuildIndex discards the index and rebuilds it from the packs. Other calls
-// fail with ErrUnavailable meanwhile. The rebuild continues if ctx ends.
-func (s *Store) RebuildIndex(ctx context.Context) error {
-	e, err := s.acquireEngine()
-	if err != nil {
-		return err
-	}
-	e.fail(fmt.Errorf("%w: rebuild requested", hashindex.ErrCorrupt))
-	e.release()
-	if cause := context.Cause(e.lifetime); !errors.Is(cause, hashindex.ErrCorrupt) {
-		return cause
-	}
-	select {
-	case <-e.replaced:
-		return nil
-	case <-s.lifetime.Done():
-		return ErrClosed
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // acquireEngine returns the engine, which stays open until its release method is called.
 func (s *Store) acquireEngine() (*engine, error) {
 	s.mutex.RLock()
@@ -197,10 +175,7 @@ func (s *Store) superviseEngine(e *engine) {
 		}
 		s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
 		s.metrics.recoveries.Inc()
-		failed := e
-		if e = s.restartEngine(errors.Is(cause, hashindex.ErrCorrupt)); e != nil {
-			close(failed.replaced)
-		}
+		e = s.restartEngine(errors.Is(cause, hashindex.ErrCorrupt))
 	}
 	s.setEngine(nil, ErrClosed)
 	s.probes.Wait()

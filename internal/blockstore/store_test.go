@@ -178,7 +178,7 @@ func TestOperationsAndCrashesMatchModel(t *testing.T) {
 			},
 			"recover": func(t *rapid.T) {
 				if rapid.IntRange(0, 3).Draw(t, "kind") == 3 {
-					require.NoError(t, store.RebuildIndex(t.Context()))
+					rebuildIndex(t, store)
 					return
 				}
 				random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
