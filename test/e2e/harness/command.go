@@ -17,6 +17,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,7 +28,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	_ "github.com/varve-storage/varve/internal/cli" // A change to the product invalidates cached test results.
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
@@ -38,9 +38,15 @@ var buildDirectory string
 
 var buildBinary = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("VARVE_TEST_BINARY"); path != "" {
+		if _, err := os.Stat(path); err != nil { // As in registerProductFiles.
+			return "", err
+		}
 		return filepath.Abs(path)
 	}
-	var err error
+	err := registerProductFiles()
+	if err != nil {
+		return "", err
+	}
 	if buildDirectory, err = os.MkdirTemp("", "varve-build-"); err != nil {
 		return "", err
 	}
@@ -50,6 +56,20 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	}
 	return path, nil
 })
+
+// registerProductFiles makes a change to the product invalidate cached test results. `go test` does not see
+// what a child process reads, but compares the sizes and times of the files in each directory that a test opens.
+func registerProductFiles() error {
+	output, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return fmt.Errorf("go env GOMOD: %w", err)
+	}
+	root := filepath.Dir(string(bytes.TrimSpace(output)))
+	for _, name := range []string{"go.mod", "api", "cmd", "deploy", "internal"} {
+		err = errors.Join(err, filepath.WalkDir(filepath.Join(root, name), func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
+}
 
 // RunTests runs the tests of a package, removes the binary and exits.
 func RunTests(m *testing.M) {
