@@ -32,3 +32,20 @@ func TestElectionTimeoutGrowsOnlyWhileTermsRepeat(t *testing.T) {
 	}
 	require.Equal(t, 1, observeFor(current, 3*time.Minute))
 }
+
+// An etcd upgrade could keep the private ticker, but take Raft's ticks from elsewhere.
+func TestPrivateTickerOfEtcdDrivesElections(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2, 0) // The observer is the third voter.
+	c.startNodes(0, 1)
+	c.waitUntilUp(0, 1, 2)
+	running := c.service.running.Load()
+	running.raftTicker.Stop()
+	c.killNodes(0, 1)
+	leader := running.getLeader()
+	time.Sleep(4 * electionTimeout)
+	require.Equal(t, leader, running.getLeader())
+
+	running.raftTicker.Reset(heartbeatInterval)
+	c.waitUntil("the voter knows of no leader", func() bool { return running.getLeader() == 0 })
+}
