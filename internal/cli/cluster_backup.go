@@ -85,9 +85,10 @@ func newClusterSalvageCommand(app *application) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	path, dataDirectory := addBackupOutputFlag(command), addStoppedVoterFlag(command)
+	acceptDamagedLog := command.Flags().Bool("accept-damaged-log", false, "if the voter's log is unreadable, salvage without its last 30 s of commits")
 	command.RunE = func(*cobra.Command, []string) error {
 		return node.UseCatalogDirectory(*dataDirectory, func(directory string) error {
-			backup, err := voter.SalvageReplica(directory, clock.System{}.ReadWall())
+			backup, err := voter.SalvageReplica(directory, clock.System{}.ReadWall(), *acceptDamagedLog)
 			if err != nil {
 				return err
 			}

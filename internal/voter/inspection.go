@@ -68,8 +68,7 @@ func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Ent
 	}
 	snapshot := snapshots[len(snapshots)-1]
 	if appliedIndex < snapshot.GetIndex() {
-		// etcd completes an interrupted installation of a received snapshot.
-		if _, err := snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(snapshot.GetIndex()); err != nil {
+		if _, err := findReceivedDatabase(directory, snapshot.GetIndex()); err != nil {
 			return nil, nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
 		}
 	}
@@ -92,6 +91,11 @@ func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Ent
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
 	return position, entries, nil
+}
+
+// findReceivedDatabase returns the path of a Raft snapshot whose installation was interrupted. etcd completes that at its start.
+func findReceivedDatabase(directory string, index uint64) (string, error) {
+	return snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(index)
 }
 
 // inspectDatabase verifies the page structure and every record's checksum. It calls visit

@@ -1,13 +1,18 @@
 package voter
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
@@ -82,14 +87,44 @@ func checkSalvage(t *testing.T, stopSurvivor func(c *testCluster, survivor int))
 	c.stopObserver()
 	c.killNodes(lost...)
 	stopSurvivor(c, survivor)
-	_, err := SalvageReplica(c.settings[lost[0]].Directory, 1)
+	_, err := SalvageReplica(c.settings[lost[0]].Directory, 1, false)
 	require.ErrorIs(t, err, os.ErrNotExist)
-	backup, err := SalvageReplica(c.settings[survivor].Directory, 1)
+	backup, err := SalvageReplica(c.settings[survivor].Directory, 1, false)
 	require.NoError(t, err)
 	c.stageRestore(backup, c.listIndexes()...)
 	c.startNodes(c.listIndexes()...)
 	c.startObserver()
 	c.requireVolumes("kept")
+}
+
+func TestSalvageReadsAnUninstalledSnapshotAndRefusesADamagedLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 0)
+	directory := c.settings[0].Directory
+	replica, olderPath := filepath.Join(directory, replicaDirectoryName), filepath.Join(directory, "older")
+	databasePath := datadir.ToBackendFileName(replica)
+	c.killNodes(0)
+	require.NoError(t, vfs.Copy(vfs.Default, databasePath, olderPath))
+	c.createVolume("in-snapshot")
+	c.startNodes(0)
+	c.waitUntilUp(0)
+	c.killNodes(0)
+
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(replica))
+	require.NoError(t, err)
+	receivedName := fmt.Sprintf("%016x.snap.db", snapshots[len(snapshots)-1].GetIndex())
+	require.NoError(t, os.Rename(databasePath, filepath.Join(datadir.ToSnapDir(replica), receivedName)))
+	require.NoError(t, os.Rename(olderPath, databasePath))
+	backup, err := SalvageReplica(directory, 1, false)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, backup.CountVolumes())
+
+	require.NoError(t, os.RemoveAll(datadir.ToWALDir(replica)))
+	_, err = SalvageReplica(directory, 1, false)
+	require.ErrorIs(t, err, errDamagedLog)
+	backup, err = SalvageReplica(directory, 1, true)
+	require.NoError(t, err)
+	require.Zero(t, backup.CountVolumes())
 }
 
 func TestStageRestoreRefusesInvalidFileWithoutChanges(t *testing.T) {

@@ -27,14 +27,17 @@ import (
 // salvageFileName is the temporary copy of the database to which a salvage applies the log.
 const salvageFileName = "salvage.partial"
 
-// SalvageReplica returns the records of a stopped voter, for a cluster that has
-// lost its quorum for good. Write logs and attachments are kept.
-func SalvageReplica(directory string, now clock.Timestamp) (catalog.Backup, error) {
+var errDamagedLog = errors.New("the log is damaged, and the database alone lacks the last commits; " +
+	"salvage another voter, or pass --accept-damaged-log if none has survived")
+
+// SalvageReplica returns the records of a stopped voter, for a cluster that has lost its quorum for good.
+// Write logs and attachments are kept. With acceptDamagedLog, it ignores a log that it cannot read.
+func SalvageReplica(directory string, now clock.Timestamp, acceptDamagedLog bool) (catalog.Backup, error) {
 	if err := completeReplacement(directory); err != nil {
 		return catalog.Backup{}, err
 	}
 	entries := map[string]catalog.Entry{}
-	err := visitReplicaChanges(directory, func(change catalog.Entry) {
+	err := visitReplicaChanges(directory, acceptDamagedLog, func(change catalog.Entry) {
 		if entries[change.Key] = change; change.Value == nil {
 			delete(entries, change.Key)
 		}
@@ -47,16 +50,28 @@ func SalvageReplica(directory string, now clock.Timestamp) (catalog.Backup, erro
 
 // visitReplicaChanges includes the log, because the database of a crashed
 // member lacks the commits of up to databaseCommitInterval.
-func visitReplicaChanges(directory string, visit func(catalog.Entry)) (err error) {
+func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(catalog.Entry)) (err error) {
 	replica, copyPath := filepath.Join(directory, replicaDirectoryName), filepath.Join(directory, salvageFileName)
 	databasePath := datadir.ToBackendFileName(replica)
 	summary, err := inspectDatabase(databasePath, func(catalog.Entry) {})
 	if err != nil {
 		return err
 	}
-	transactions, err := listUnappliedTransactions(replica, summary.index)
+	end, entries, err := readLog(replica, summary.index)
+	if err != nil && !acceptDamagedLog {
+		return fmt.Errorf("%w: %w", err, errDamagedLog)
+	}
+	if err == nil && summary.index < end.Index-uint64(len(entries)) {
+		if databasePath, err = findReceivedDatabase(replica, end.Index-uint64(len(entries))); err != nil {
+			return err
+		}
+		if summary, err = inspectDatabase(databasePath, func(catalog.Entry) {}); err != nil {
+			return err
+		}
+	}
+	transactions, err := listUnappliedTransactions(entries, summary.index)
 	if err != nil {
-		slog.Warn("the catalog's log is unreadable, so the salvaged records may lack its last commits", "error", err)
+		return err
 	}
 	if len(transactions) > 0 {
 		defer func() { err = errors.Join(err, os.RemoveAll(copyPath)) }()
@@ -73,14 +88,7 @@ func visitReplicaChanges(directory string, visit func(catalog.Entry)) (err error
 }
 
 // listUnappliedTransactions includes those beyond the local commit index, which other voters may have committed.
-func listUnappliedTransactions(replica string, appliedIndex uint64) (transactions []*etcdserverpb.TxnRequest, err error) {
-	end, entries, err := readLog(replica, appliedIndex)
-	if err != nil {
-		return nil, err
-	}
-	if start := end.Index - uint64(len(entries)); appliedIndex < start {
-		return nil, fmt.Errorf("the installation of the Raft snapshot at index %d was interrupted", start)
-	}
+func listUnappliedTransactions(entries []*raftpb.Entry, appliedIndex uint64) (transactions []*etcdserverpb.TxnRequest, err error) {
 	for _, entry := range entries {
 		if entry.GetIndex() <= appliedIndex || entry.GetType() != raftpb.EntryNormal {
 			continue
