@@ -14,6 +14,7 @@ The method was to read the code. Only the faults were tested; the rest is reason
 | `cluster salvage` with a damaged log succeeded without the last 30 s of commits | It only logged a warning, although another voter may have had them. | It refuses, unless `--accept-damaged-log` is given. |
 | A record of `varve verify` could lack writes after its machine lost power, which a resumed run would report as violations | The file was never synced. This was found by reading, and not reproduced with a power loss. | A record that `--out` names is synced once before each burst. A sync before each request would have ended the pipelining. |
 | `verify --resume` left volumes and snapshots behind | It knew only the volumes with a scan and no later delete request, and none of their snapshots. | It deletes the others, and all inherited snapshots. |
+| A timeout blamed the catalog's quorum when the node had only stopped answering | A failed ping counted as a ping that reports no quorum. | The message distinguishes them. |
 | `go test` reported process-level tests as cached after a change to the product | The harness imported the product, but the linker drops unused code, and the cache also matches on the test binary's content. | The harness opens the product's directories. |
 
 Pinging an unlisted writer was rejected: the address comes from the same view, so the ping would always fail.

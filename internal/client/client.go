@@ -105,8 +105,8 @@ func (c *Client) Close() error {
 // attemptState is shared by one attempt of a request and the pings that accompany it.
 type attemptState struct {
 	requestStart time.Time
-	// isNodeReady is the result of the last ping of the attempt's node.
-	isNodeReady atomic.Bool
+	// lastPing is nil until the attempt has selected its node.
+	lastPing atomic.Pointer[pingResult]
 }
 
 // Invoke implements grpc.ClientConnInterface.
@@ -128,7 +128,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 				return c.newInterruptionError(status.FromContextError(ctx.Err()).Code(), lastFailure)
 			}
 		case codes.DeadlineExceeded, codes.Canceled:
-			if state.isNodeReady.Load() {
+			if ping := state.lastPing.Load(); ping != nil && ping.response.GetReady() {
 				lastFailure = nil
 			}
 			return c.newInterruptionError(status.Code(err), lastFailure)
@@ -154,17 +154,21 @@ func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method str
 	}
 	callCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	state.isNodeReady.Store(selected.response.GetReady())
+	state.lastPing.Store(selected)
 	go func() { cancel(c.waitForFailover(callCtx, selected, state)) }()
 
 	err = selected.endpoint.Invoke(callCtx, method, request, response, options...)
 	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {
 		return cause
 	}
-	if status.Code(err) == codes.DeadlineExceeded && !state.isNodeReady.Load() {
+	switch ping := state.lastPing.Load(); {
+	case status.Code(err) != codes.DeadlineExceeded || ping.response.GetReady():
+		return err
+	case ping.err != nil:
+		return status.Errorf(codes.Unavailable, "node %s stopped answering", selected.response.GetNode())
+	default:
 		return status.Errorf(codes.Unavailable, "node %s reached no catalog quorum (see `varve cluster status`)", selected.response.GetNode())
 	}
-	return err
 }
 
 func (c *Client) newInterruptionError(code codes.Code, lastFailure error) error {

@@ -173,6 +173,7 @@ func TestSlowRequestFinishesWhenEveryNodeIsIntermittentlyUnready(t *testing.T) {
 }
 
 func TestTimeoutIsNotAttributedToAnOutageThatHasEnded(t *testing.T) {
+	t.Parallel()
 	cluster := startFakeCluster(t)
 	for _, node := range cluster.nodes {
 		node.isUnready.Store(true)
@@ -185,4 +186,19 @@ func TestTimeoutIsNotAttributedToAnOutageThatHasEnded(t *testing.T) {
 	defer cancel()
 	_, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{}})
 	require.ErrorContains(t, err, "did not finish the request before the timeout")
+}
+
+func TestTimeoutOfSilentNodeIsNotAttributedToTheQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t)
+	cluster.beforeAttach.Store(new(func(*fakeNode) {
+		for _, node := range cluster.nodes {
+			node.isPaused.Store(true)
+		}
+		<-cluster.ctx.Done()
+	}))
+	ctx, cancel := context.WithTimeout(cluster.ctx, 15*time.Second)
+	defer cancel()
+	_, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{}})
+	require.ErrorContains(t, err, "stopped answering")
 }

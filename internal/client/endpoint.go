@@ -127,7 +127,7 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 		if ctx.Err() != nil {
 			return nil
 		}
-		if state.isNodeReady.Store(current.response.GetReady()); current.response.GetReady() {
+		if state.lastPing.Store(current); current.response.GetReady() {
 			lastReadyAt = current.receivedAt
 			continue
 		}
