@@ -82,6 +82,8 @@ test took 97 s. Side by side near 400, neither commit finished within 400 s, and
 work may contribute. Each corrupt copy is discarded and logged singly.
 
 The whole suite took 38 minutes on two shared cores. One new test failed, because it held a move at the source, and the destination finished it.
+That time is CPU time of the nodes, and no test dominates it. `test/faults` used 19 CPU minutes, and its longest test took 107 of about 700 s.
+`test/e2e/move` used 15, with a flat profile. A shorter suite would need fewer faults or nodes, so it was left unchanged.
 
 The review of those protocols found no violation of an invariant. Without the tick reset, the slow-disk election test fails, so an etcd upgrade cannot
 disable the backoff unnoticed. An undetected disk image of the last 5 s endangers no promise: every restart compares all partitions,

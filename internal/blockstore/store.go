@@ -31,6 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/hashindex"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // reopenInterval separates attempts to recover from a disk or index failure.
@@ -190,10 +191,8 @@ func (s *Store) restartEngine(discardIndex bool) *engine {
 			return e
 		}
 		s.setEngine(nil, fmt.Errorf("%w: %w", ErrUnavailable, err))
-		select {
-		case <-s.lifetime.Done():
+		if retry.Sleep(s.lifetime, reopenInterval) != nil {
 			return nil
-		case <-time.After(reopenInterval):
 		}
 		for _, d := range s.disks {
 			d.setReadFailure(nil)

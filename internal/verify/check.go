@@ -94,7 +94,7 @@ func (c *checker) checkResponses(session *sessionHistory) {
 		if request.ReceivedAt < session.fenceSentAt {
 			c.report.countCheck(PromiseNoIOErrors)
 			if request.Code == codeIOError {
-				c.report.addViolation(PromiseNoIOErrors, request, "got an error from a writer that was not fenced")
+				c.report.addViolation(PromiseNoIOErrors, request, "received an error from a writer that was not fenced")
 			}
 		}
 	}
@@ -209,7 +209,7 @@ func (c *checker) checkCalls(volume *volumeHistory) {
 		case isLost:
 			c.report.addViolation(PromiseDurability, call, "did not find retained data")
 		case call.Code == codeIOError:
-			c.report.addViolation(PromiseNoIOErrors, call, "got an error from an export that was not fenced")
+			c.report.addViolation(PromiseNoIOErrors, call, "received an error from an export that was not fenced")
 		case call.Code == codes.OutOfRange.String() && isRetained:
 			c.report.addViolation(PromiseRetention, call, fmt.Sprintf("refused an instant that a snapshot or the retention of %s keeps", volume.retention))
 		}
