@@ -3,24 +3,28 @@ package blockstore
 import (
 	"context"
 	"time"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
-	// Within idleTimeout of a foreground request, background work runs for backgroundTimeSlice and then
-	// sleeps backgroundSleepRatio times as long as it ran, up to maxBackgroundSleep.
-	backgroundTimeSlice  = 2 * time.Millisecond
+	// Within idleTimeout of a foreground request, background work runs for one step or backgroundTimeSlice,
+	// and then sleeps a multiple of that time, up to maxBackgroundSleep.
+	backgroundTimeSlice = 300 * time.Microsecond
+	maxBackgroundSleep  = 100 * time.Millisecond
+	idleTimeout         = 200 * time.Millisecond
+	// backgroundSleepRatio is the multiple for work that must keep up with the writes.
 	backgroundSleepRatio = 3
-	maxBackgroundSleep   = 100 * time.Millisecond
-	idleTimeout          = 200 * time.Millisecond
+	// scrubSleepRatio is the multiple for a scrub, which has a week.
+	scrubSleepRatio = 15
 )
 
-// backgroundTask paces a sweep, a compaction or a scrub. On an idle store it never sleeps.
+// backgroundTask paces a sweep, a compaction, an index write or a scrub. On an idle node it never sleeps.
 type backgroundTask struct {
-	ctx           context.Context
-	engine        *engine
-	sliceStart    time.Time
-	requestCount  uint64
-	lastRequestAt time.Time
+	ctx        context.Context
+	node       *scheduling.IdleDetector
+	sleepRatio int
+	sliceStart time.Time
 }
 
 func (s *Store) runBackgroundTask(ctx context.Context, run func(*engine, *backgroundTask) error) error {
@@ -35,24 +39,15 @@ func (s *Store) runBackgroundTask(ctx context.Context, run func(*engine, *backgr
 }
 
 func (e *engine) newBackgroundTask(ctx context.Context) *backgroundTask {
-	return &backgroundTask{ctx: ctx, engine: e, sliceStart: time.Now(), requestCount: e.countRequests()}
-}
-
-func (e *engine) countRequests() uint64 {
-	if e.config.CountNodeRequests == nil {
-		return e.foregroundCallCount.Load()
-	}
-	return e.foregroundCallCount.Load() + e.config.CountNodeRequests()
+	node := scheduling.NewIdleDetector(e.config.CountNodeRequests, idleTimeout)
+	return &backgroundTask{ctx: ctx, node: node, sleepRatio: backgroundSleepRatio, sliceStart: time.Now()}
 }
 
 // yield is called between steps. It returns an error when the task must stop.
 func (t *backgroundTask) yield() error {
 	if elapsed := time.Since(t.sliceStart); elapsed >= backgroundTimeSlice {
-		if count := t.engine.countRequests(); count != t.requestCount {
-			t.requestCount, t.lastRequestAt = count, time.Now()
-		}
-		if time.Since(t.lastRequestAt) < idleTimeout {
-			time.Sleep(min(elapsed*backgroundSleepRatio, maxBackgroundSleep))
+		if !t.node.IsIdle() {
+			time.Sleep(min(elapsed*time.Duration(t.sleepRatio), maxBackgroundSleep))
 		}
 		t.sliceStart = time.Now()
 	}

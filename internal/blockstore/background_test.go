@@ -1,11 +1,16 @@
 package blockstore
 
 import (
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
 )
 
 func TestBackgroundWorkSleepsOnlyAfterRecentRequestsOfTheNode(t *testing.T) {
@@ -26,4 +31,50 @@ func TestBackgroundWorkSleepsOnlyAfterRecentRequestsOfTheNode(t *testing.T) {
 		}
 		require.Zero(t, measureSleep(idleTimeout))
 	})
+}
+
+func TestCompactLeavesToleratedGarbageOnBusyNode(t *testing.T) {
+	var requestCount, requestsPerCall atomic.Uint64
+	config, blocks := makeConfig(vfs.NewMem()), makeBlocks(0, 500)
+	config.CountNodeRequests = func() uint64 { return requestCount.Add(requestsPerCall.Load()) }
+	store := openStore(t, config)
+	putBlocks(t, store, blocks, 1)
+	measureGarbageAfterDrop := func(dropped []block.Block) uint64 {
+		dropBlocks(t, store, dropped, 1)
+		require.NoError(t, store.Compact(t.Context()))
+		return store.GetUsage().GarbageBytes
+	}
+	requestsPerCall.Store(1)
+	require.Positive(t, measureGarbageAfterDrop(blocks[:10]))
+	require.LessOrEqual(t, measureGarbageAfterDrop(blocks[10:250]), store.GetUsage().FileBytes/toleratedGarbageDivisor)
+	requestsPerCall.Store(0)
+	require.Zero(t, measureGarbageAfterDrop(blocks[250:260]))
+	require.NoError(t, checkBlocks(store, blocks[260:], 1))
+}
+
+func TestToleratedGarbageIsRelativeToRemainingData(t *testing.T) {
+	store := openStore(t, makeConfig(vfs.NewMem()))
+	for batch := range slices.Chunk(makeBlocks(0, 1000), 10) {
+		putBlocks(t, store, batch, 1)
+		dropBlocks(t, store, batch[1:], 1)
+	}
+	require.NoError(t, store.ReclaimSpace(t.Context()))
+	usage := store.GetUsage()
+	require.LessOrEqual(t, usage.GarbageBytes, usage.FileBytes/toleratedGarbageDivisor)
+}
+
+func TestScrubOnDiskReportsExactlyTheCorruptHashes(t *testing.T) {
+	store, blocks := openStoreOnDisk(t), makeBlocks(0, 500)
+	var expected, reported []Loss
+	store.engine.config.OnLoss = func(loss Loss) { reported = append(reported, loss) }
+	putBlocks(t, store, blocks, 1)
+	for index := 0; index < len(blocks); index += 25 {
+		corruptRecord(t, store, blocks[index].Hash, recordHeaderSize+1)
+		prefix := GetPrefix(blocks[index].Hash)
+		expected = append(expected, Loss{Range: HashRange{prefix, prefix}, BlockCount: 1})
+	}
+	result, err := store.Scrub(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, ScrubResult{VerifiedCount: 480, CorruptCount: 20}, result)
+	require.ElementsMatch(t, expected, reported)
 }

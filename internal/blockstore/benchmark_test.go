@@ -99,7 +99,11 @@ func BenchmarkLogSync(b *testing.B) {
 	b.Run("idle", func(b *testing.B) {
 		measureLogSyncs(b, func(ctx context.Context) error { return retry.Sleep(ctx, time.Hour) })
 	})
-	store := openStore(b, Config{Directories: []string{b.TempDir()}})
+	// A count that always changes makes the background work paced.
+	openBusyStore := func() *Store {
+		return openStore(b, Config{Directories: []string{b.TempDir()}, CountNodeRequests: rand.Uint64})
+	}
+	store := openBusyStore()
 	putGeneratedBlocks(b, store, 0, blockCount, batchCount, payload)
 	newWriter := func(limit rate.Limit, payload block.Encoded, count int) func(context.Context) error {
 		limiter, batch := rate.NewLimiter(limit, count), make([]block.Block, count)
@@ -115,24 +119,24 @@ func BenchmarkLogSync(b *testing.B) {
 		measureLogSyncs(b, func(ctx context.Context) error {
 			_, err := store.Sweep(ctx, AllHashes, 2, func(Entry) (bool, error) { return rand.IntN(8) > 0, nil })
 			return errors.Join(err, store.Compact(ctx))
-		}, store)
+		})
 	})
 	// One-byte blocks at ten times the rate give ten times the index flushes and merges.
 	b.Run("merges", func(b *testing.B) {
 		measureLogSyncs(b, newWriter(10*putsPerSecond, block.New([]byte{1}).Encoded, maxBatchCount))
 	})
-	valid := openStore(b, Config{Directories: []string{b.TempDir()}})
+	valid := openBusyStore()
 	require.NoError(b, valid.Put(b.Context(), makeBlocks(0, 30_000), 1, PutOptions{}))
 	b.Run("scrub", func(b *testing.B) {
 		measureLogSyncs(b, func(ctx context.Context) error {
 			_, err := valid.Scrub(ctx)
 			return err
-		}, valid)
+		})
 	})
 }
 
-// measureLogSyncs repeats load meanwhile. Each sync is followed by a get from busyStores, so their background work is paced.
-func measureLogSyncs(b *testing.B, load func(context.Context) error, busyStores ...*Store) {
+// measureLogSyncs repeats load meanwhile.
+func measureLogSyncs(b *testing.B, load func(context.Context) error) {
 	logFile, err := vfs.Default.Create(b.TempDir()+"/log", vfs.WriteCategoryUnspecified)
 	require.NoError(b, err)
 	require.NoError(b, fileio.EnableDirectIO(logFile))
@@ -153,9 +157,6 @@ func measureLogSyncs(b *testing.B, load func(context.Context) error, busyStores 
 		_, err := logFile.WriteAt(page, 0)
 		require.NoError(b, errors.Join(err, logFile.SyncData()))
 		latencies = append(latencies, time.Since(scheduled))
-		for _, store := range busyStores {
-			require.NoError(b, store.GetMany(nil, nil))
-		}
 	}
 	cancel()
 	require.ErrorIs(b, loader.Wait(), context.Canceled)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// toleratedGarbageDivisor lets ReclaimSpace leave 1/8 of the pack bytes as garbage.
+	// toleratedGarbageDivisor lets ReclaimSpace leave 1/8 of the remaining pack bytes as garbage.
 	toleratedGarbageDivisor = 8
 	// reclaimDelay collects the drops of a handoff before packs are rewritten.
 	reclaimDelay = time.Minute
@@ -24,11 +24,14 @@ const (
 	maxSmallPackCount = 16
 )
 
-// Compact rewrites every pack that contains garbage, the active one included,
-// and returns when that space is back with the file system.
+// Compact is ReclaimSpace, and then rewrites the other packs that contain garbage, the active
+// one included, for as long as the node is idle. It returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		if err := e.compactPacks(task, 0); err != nil {
+		if err := e.reclaimSpace(task); err != nil || !task.node.IsIdle() {
+			return err
+		}
+		if err := e.compactPacks(task, 0, task.node.IsIdle); err != nil {
 			return err
 		}
 		return e.mergeIndex(task)
@@ -42,8 +45,12 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 }
 
 func (e *engine) reclaimSpace(task *backgroundTask) error {
-	tolerated := min(uint64(e.packBytes.Load())/toleratedGarbageDivisor, e.getAvailableBytes(e.limits.reserveBytes))
-	return e.compactPacks(task, tolerated)
+	var liveBytes uint64
+	for _, usage := range e.listPackUsage() {
+		liveBytes += usage.size - usage.garbageBytes
+	}
+	tolerated := min(liveBytes/(toleratedGarbageDivisor-1), e.getAvailableBytes(e.limits.reserveBytes))
+	return e.compactPacks(task, tolerated, func() bool { return true })
 }
 
 // runCompactions purges the packs that recovery found missing or truncated, and reclaims the space of dropped blocks.
@@ -64,16 +71,17 @@ func (e *engine) runCompactions() {
 	}
 }
 
-func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64) error {
+// compactPacks calls shouldContinue before each pack.
+func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
 	if e.compactionLock.Acquire(task.ctx, 1) != nil {
 		return context.Cause(task.ctx)
 	}
 	defer notify.Send(e.reserveSignal)
 	defer e.compactionLock.Release(1)
-	return e.retryWithReserveFiles(func() error { return e.rewritePacks(task, toleratedGarbageBytes) })
+	return e.retryWithReserveFiles(func() error { return e.rewritePacks(task, toleratedGarbageBytes, shouldContinue) })
 }
 
-func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64) error {
+func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
 	// The barrier keeps records that the index does not have yet from counting as garbage.
 	e.checkpointBarrier.Lock()
 	selected := e.selectPacks(toleratedGarbageBytes)
@@ -83,6 +91,9 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 	var emptied, damaged []*pack
 	var copiedBytes uint64
 	for _, p := range selected {
+		if !shouldContinue() {
+			break
+		}
 		// Removing emptied packs in batches bounds both the checkpoints and the temporary space.
 		liveBytes := e.getLiveTotals(p).StoredBytes
 		if liveBytes > 0 && copiedBytes+liveBytes > min(4*e.limits.packBytes, e.getAvailableBytes(e.limits.reserveBytes)) {

@@ -9,9 +9,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
@@ -67,8 +69,8 @@ type engine struct {
 	packBytes, indexBytes atomic.Int64
 	// replayBytes is the size of the records since the last checkpoint.
 	replayBytes atomic.Uint64
-	// foregroundCallCount counts gets and puts, so that background work can yield to them.
-	foregroundCallCount atomic.Uint64
+	// discardLog limits the log lines of a failing disk. The metrics count every copy.
+	discardLog rate.Sometimes
 
 	checkpointSignal, mergeSignal, reserveSignal, deletionSignal chan struct{}
 }
@@ -80,6 +82,7 @@ func newEngine(s *Store) *engine {
 		metrics:          s.metrics,
 		hasWriteFailure:  s.hasWriteFailure,
 		disks:            s.disks,
+		discardLog:       rate.Sometimes{First: 10, Interval: time.Second},
 		truncatedSizes:   map[packID]uint32{},
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},

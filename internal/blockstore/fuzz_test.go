@@ -30,7 +30,7 @@ func FuzzPackScanner(f *testing.F) {
 }
 
 func scanContent(t *testing.T, content []byte, salt uint32, visit func(scannedRecord)) {
-	p := &pack{salt: salt, file: vfs.NewMemFile(content)}
+	p := &pack{salt: salt, disk: &disk{fs: vfs.NewMem()}, file: vfs.NewMemFile(content)}
 	p.size.Store(uint32(len(content)))
 	for scanner := newPackScanner(p, 0); !scanner.isDone(); {
 		records, err := scanner.readChunk()

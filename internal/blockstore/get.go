@@ -3,7 +3,6 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
@@ -17,7 +16,6 @@ func (s *Store) Get(hash block.Hash, buffer []byte) (block.Encoded, error) {
 		return nil, err
 	}
 	defer e.release()
-	e.foregroundCallCount.Add(1)
 	e.metrics.gets.Inc()
 	err = e.readBlock(hash, func(payload block.Encoded) error {
 		buffer = append(buffer, payload...)
@@ -143,8 +141,13 @@ func (e *engine) discardEntries(entries []indexEntry) {
 		}
 	}
 	e.deleteEntries(entries)
-	first, last := slices.MinFunc(entries, compareEntryHashes), slices.MaxFunc(entries, compareEntryHashes)
-	e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", first.Hash, "pack", first.location.pack)
+	e.discardLog.Do(func() {
+		e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", entries[0].Hash, "pack", entries[0].location.pack)
+	})
 	e.metrics.lostBlocks.Add(float64(len(entries)))
-	e.config.OnLoss(Loss{Range: HashRange{GetPrefix(first.Hash), GetPrefix(last.Hash)}, BlockCount: uint64(len(entries))})
+	// One range for all entries would make repair compare every partition between them.
+	for _, entry := range entries {
+		prefix := GetPrefix(entry.Hash)
+		e.config.OnLoss(Loss{Range: HashRange{prefix, prefix}, BlockCount: 1})
+	}
 }

@@ -25,7 +25,6 @@ func (s *Store) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
 		return err
 	}
 	defer e.release()
-	e.foregroundCallCount.Add(1)
 	e.metrics.gets.Add(float64(len(hashes)))
 	for batch := range slices.Chunk(hashes, maxReadCount) {
 		if err := e.readBlocks(batch, visit); err != nil {
@@ -95,8 +94,7 @@ func (e *engine) planSpans(entries []indexEntry) (spans []readSpan, totalSize in
 			end = next.getRecordEnd()
 		}
 		if p := e.getPack(start.pack); p != nil {
-			span := readSpan{pack: p, start: start.offset, end: end, indexes: order[:count]}
-			span.aligned.Offset = int64(span.start - span.start%sectorSize)
+			span := newReadSpan(p, start.offset, end, order[:count])
 			spans, totalSize = append(spans, span), totalSize+span.getAlignedLength()
 		}
 		order = order[count:]

@@ -165,11 +165,9 @@ func (s *packScanner) isDone() bool { return s.offset >= s.end }
 // readChunk returns the next records, which are valid until the next call.
 func (s *packScanner) readChunk() ([]scannedRecord, error) {
 	length := min(scanChunkSize, s.end-s.offset)
-	if s.buffer == nil {
-		s.buffer = make([]byte, length)
-	}
-	data, isLastChunk := s.buffer[:length], s.offset+length == s.end
-	if err := s.readSectors(data); err != nil && isDiskFault(err) {
+	isLastChunk := s.offset+length == s.end
+	data, err := s.readBytes(length)
+	if err != nil && isDiskFault(err) {
 		return nil, s.pack.disk.markUnreadable(err)
 	} else if err != nil {
 		return nil, err
@@ -193,6 +191,23 @@ func (s *packScanner) readChunk() ([]scannedRecord, error) {
 		data = data[step:]
 		s.offset += uint32(step)
 	}
+}
+
+// readBytes returns length bytes from s.offset. It prefers direct I/O, which allocates no page cache.
+func (s *packScanner) readBytes(length uint32) ([]byte, error) {
+	if s.buffer == nil { // The first chunk is the longest.
+		s.buffer = fileio.AllocateAligned(int(length) + 2*sectorSize)
+	}
+	span := newReadSpan(s.pack, s.offset, s.offset+length, nil)
+	span.aligned.Buffer = s.buffer[:span.getAlignedLength()]
+	done := make(chan struct{})
+	s.pack.startDirectReads([]*fileio.DirectRead{&span.aligned}, func() { close(done) })
+	<-done
+	data := span.getBytes(span.start, span.end)
+	if span.isRead() {
+		return data, nil
+	}
+	return data, s.readSectors(data)
 }
 
 // readSectors fills data from s.offset. Isolated unreadable sectors read as zeros.

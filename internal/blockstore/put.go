@@ -74,7 +74,6 @@ func (s *Store) putItems(ctx context.Context, items []putItem, options PutOption
 		return nil, err
 	}
 	defer e.release()
-	e.foregroundCallCount.Add(1)
 
 	items = mergeDuplicates(items)
 	var highestStamp id.Generation

@@ -21,6 +21,10 @@ type readSpan struct {
 	aligned fileio.DirectRead
 }
 
+func newReadSpan(p *pack, start, end uint32, indexes []int) readSpan {
+	return readSpan{pack: p, start: start, end: end, indexes: indexes, aligned: fileio.DirectRead{Offset: int64(start - start%sectorSize)}}
+}
+
 func (s *readSpan) getAlignedLength() int {
 	return int((s.end+sectorSize-1)/sectorSize-s.start/sectorSize) * sectorSize
 }

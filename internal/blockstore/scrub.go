@@ -2,7 +2,7 @@ package blockstore
 
 import (
 	"context"
-	"errors"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
@@ -12,6 +12,7 @@ import (
 // against its hash, and discards the corrupt copies.
 func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
 	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		task.sleepRatio = scrubSleepRatio
 		for _, d := range e.disks { // A disk without packs can fail too.
 			if err := e.probeDisk(d); err != nil {
 				return err
@@ -31,11 +32,8 @@ func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
 				damaged = append(damaged, p)
 			}
 		}
-		return e.visitReferences(task, damaged, func(entries []indexEntry) (err error) {
-			for i := 0; i < len(entries) && err == nil; i++ {
-				err = e.scrubBlock(entries[i].Hash, &result)
-			}
-			return err
+		return e.visitReferences(task, damaged, func(entries []indexEntry) error {
+			return e.discardCorruptCopies(collectHashes(entries, func(entry *indexEntry) block.Hash { return entry.Hash }), &result)
 		})
 	})
 	return result, err
@@ -55,30 +53,48 @@ func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (
 		e.fail(err)
 		return false, context.Cause(e.lifetime)
 	}
+	// Without direct I/O, a scrub would otherwise verify the page cache, and displace the index from it.
 	fileio.EvictRange(p.file, 0, 0)
-	defer fileio.EvictRange(p.file, 0, 0) // Otherwise a scrub would displace the cached index pages.
-	return e.visitRecords(task, p, func(records []scannedRecord) (err error) {
-		for i := 0; i < len(records) && err == nil; i++ {
+	defer fileio.EvictRange(p.file, 0, 0)
+	return e.visitRecords(task, p, func(records []scannedRecord) error {
+		var suspected []block.Hash
+		for i := range records {
 			switch r := &records[i]; {
 			case len(r.payload) == 0:
 			case r.isPayloadIntact() && verifyPayload(r.hash, r.payload) == nil:
 				result.VerifiedCount++
 			default:
-				err = e.scrubBlock(r.hash, result)
+				suspected = append(suspected, r.hash)
 			}
 		}
-		return err
+		return e.discardCorruptCopies(suspected, result)
 	})
 }
 
-// scrubBlock verifies the copy that the index references, if there is one.
-func (e *engine) scrubBlock(hash block.Hash, result *ScrubResult) error {
-	err := e.verifyBlock(hash)
-	if errors.Is(err, block.ErrCorrupt) {
-		result.CorruptCount++
-	}
-	if errors.Is(err, ErrNotFound) {
+// discardCorruptCopies verifies the copies that the index references for hashes, and discards the corrupt ones together.
+func (e *engine) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) error {
+	if len(hashes) == 0 {
 		return nil
 	}
-	return err
+	slices.SortFunc(hashes, block.Hash.Compare)
+	hashes = slices.Compact(hashes)
+	items := make([]putItem, len(hashes))
+	for i, hash := range hashes {
+		items[i].Hash = hash
+	}
+	return e.updateEntries(hashes, func(current []indexEntry) error {
+		isIntact, err := e.checkCopies(items, current)
+		if err != nil {
+			return err
+		}
+		var corrupt []indexEntry
+		for i, entry := range current {
+			if entry.exists() && !isIntact[i] {
+				corrupt = append(corrupt, entry)
+			}
+		}
+		e.discardEntries(corrupt)
+		result.CorruptCount += uint64(len(corrupt))
+		return nil
+	})
 }

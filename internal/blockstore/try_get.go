@@ -28,7 +28,6 @@ func (s *Store) TryGet(hash block.Hash, done func(block.Encoded)) {
 		defer buffer.Release()
 		payload := extractPayloads(spans, entries)[0]
 		if payload != nil {
-			e.foregroundCallCount.Add(1)
 			e.metrics.gets.Inc()
 		}
 		done(payload)

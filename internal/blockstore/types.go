@@ -40,7 +40,7 @@ type Config struct {
 	PackBytes uint64
 	// CheckpointChangeCount is the number of index changes after which a checkpoint is due. The default is 131,072.
 	CheckpointChangeCount int
-	// CountNodeRequests, if set, counts the node's other foreground requests, such as log appends.
+	// CountNodeRequests, if set, counts the node's foreground requests. Background work slows down while it rises.
 	CountNodeRequests func() uint64
 	// OnLoss is called after the store discarded corrupt or unreadable copies. It must not block.
 	OnLoss     func(Loss)
@@ -138,7 +138,7 @@ type Usage struct {
 	Totals
 	// FileBytes is the size of all packs and of the index.
 	FileBytes uint64
-	// GarbageBytes is the part of the packs that Compact would free.
+	// GarbageBytes is the part of the packs that compaction can free.
 	GarbageBytes uint64
 	// AvailableBytes is what ordinary puts can still use of CapacityBytes.
 	CapacityBytes, AvailableBytes uint64

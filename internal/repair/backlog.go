@@ -59,10 +59,6 @@ func newBacklog(self id.Node, tables *placement.Cache, members membership.View) 
 	}
 }
 
-func sendSignal(signal chan<- struct{}) {
-	notify.Send(signal)
-}
-
 // getView returns the newest view, after canceling the tasks that it invalidates.
 func (b *backlog) getView() *view {
 	b.lockAndRefresh()
@@ -78,8 +74,8 @@ func (b *backlog) lockAndRefresh() {
 		return
 	}
 	b.view, b.queue = newView(table, members), nil
-	sendSignal(b.hasWork)
-	sendSignal(b.hasProgress)
+	notify.Send(b.hasWork)
+	notify.Send(b.hasProgress)
 	if previous != nil && previous.table == table {
 		for _, partition := range table.ListPartitions(b.self) {
 			b.applyChange(previous, partition)
@@ -113,7 +109,7 @@ func (b *backlog) requestWork(partition id.Partition, isDegraded bool, delay tim
 	if item == nil {
 		item = &workItem{notBefore: time.Now().Add(delay)}
 		b.items[partition] = item
-		sendSignal(b.hasWork)
+		notify.Send(b.hasWork)
 	}
 	if isDegraded {
 		b.lossToken.Store(rand.Uint64())

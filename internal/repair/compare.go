@@ -32,14 +32,14 @@ func (s *Service) pullPartition(ctx context.Context, current task) error {
 	var failure error
 	for _, source := range slices.Concat(current.holders[placement.OwnerCount:], owners) {
 		if source.isUp && source.name != s.self {
-			failure = cmp.Or(failure, s.pullRange(ctx, current.partition, source.name, current.view.getRange(current.partition), 1))
+			failure = cmp.Or(failure, s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1))
 		}
 	}
 	return failure
 }
 
 // pullRange visits each range once, so it ends under any rate of puts.
-func (s *Service) pullRange(ctx context.Context, partition id.Partition, source id.Node, hashes blockstore.HashRange, partCount int) error {
+func (s *Service) pullRange(ctx context.Context, current task, source id.Node, hashes blockstore.HashRange, partCount int) error {
 	summaries, err := s.summarizeParts(hashes, partCount)
 	if err != nil {
 		return err
@@ -53,7 +53,8 @@ func (s *Service) pullRange(ctx context.Context, partition id.Partition, source 
 	if err != nil {
 		return err
 	}
-	if _, err := s.copyEntries(ctx, copySource{node: source, version: version, partition: partition}, response.Entries); err != nil {
+	origin := copySource{node: source, version: version, partition: current.partition, isBusy: response.IsBusy && !current.mayHaveSingleCopy()}
+	if _, err := s.copyEntries(ctx, origin, response.Entries); err != nil {
 		return err
 	}
 	for _, part := range response.Unlisted {
@@ -62,7 +63,7 @@ func (s *Service) pullRange(ctx context.Context, partition id.Partition, source 
 				return err
 			}
 		}
-		if err := s.pullRange(ctx, partition, source, part.Range, selectPartCount(part)); err != nil {
+		if err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); err != nil {
 			return err
 		}
 	}
@@ -154,5 +155,6 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 			return response, err
 		}
 	}
+	response.IsBusy = !s.throttle.node.IsIdle()
 	return response, s.requireTable(ctx, from, request.Version)
 }

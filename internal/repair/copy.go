@@ -28,6 +28,8 @@ type copySource struct {
 	node      id.Node
 	version   id.TableVersion
 	partition id.Partition
+	// isBusy limits an idle node to the rate of a busy one, to protect the foreground requests of the source.
+	isBusy bool
 }
 
 // copyEntries durably gives this node each entry, with at least its stamp. It
@@ -140,5 +142,5 @@ func (s *Service) copyBlocks(
 	}
 	s.copiedBlockCount.Add(uint64(len(copies)))
 	s.copiedBytes.Add(size)
-	return len(copies), s.throttle.waitForBytes(ctx, size)
+	return len(copies), s.throttle.waitForCopy(ctx, source, size)
 }

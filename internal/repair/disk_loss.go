@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -62,7 +63,7 @@ func (d *diskLosses) storeIfNewer(record catalog.Record[[]id.Node]) {
 	defer d.mutex.Unlock()
 	if record.Revision > d.record.Revision {
 		d.record = record
-		sendSignal(d.hasNewRecord)
+		notify.Send(d.hasNewRecord)
 	}
 }
 
@@ -83,7 +84,7 @@ func (d *diskLosses) watchRecord(ctx context.Context) error {
 
 func (d *diskLosses) addLocalLoss() {
 	d.unrecordedCount.Add(1)
-	sendSignal(d.hasLocalLoss)
+	notify.Send(d.hasLocalLoss)
 }
 
 func (d *diskLosses) recordLocalLosses(ctx context.Context) error {

@@ -51,6 +51,8 @@ type compareRequest struct {
 type compareResponse struct {
 	Entries  []stampedHash
 	Unlisted []countedRange
+	// IsBusy means that the responder serves foreground requests.
+	IsBusy bool
 }
 
 type countedRange struct {
@@ -65,6 +67,8 @@ type offerRequest struct {
 	Entries   []stampedHash
 	// IsDegraded means that the sender may have lost copies that an owner lacks.
 	IsDegraded bool
+	// IsBusy means that the sender serves foreground requests.
+	IsBusy bool
 }
 
 func callPeer[Response, Request any](

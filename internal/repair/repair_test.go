@@ -245,6 +245,7 @@ func TestPartitionsWithFewestCopiesStartFirst(t *testing.T) {
 	startedCount := 0
 	work.startTasks(f.ctx, func(_ context.Context, started task) {
 		require.Subset(t, started.view.table.ListHolders(started.partition)[:3], []id.Node{"n0", "n3", "n4"})
+		require.True(t, started.mayHaveSingleCopy())
 		startedCount++
 	})
 	require.Equal(t, maxRunningTasks, startedCount)
@@ -275,4 +276,27 @@ func TestRepairOfOnePartitionOverlapsItsGets(t *testing.T) {
 		time.Sleep(getCount / 2 * roundTrip)
 		require.EqualValues(t, len(blocks), f.getService("n2").copiedBlockCount.Load())
 	})
+}
+
+func TestBusySourceLimitsRateOfIdleNode(t *testing.T) {
+	for _, isSourceBusy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1})
+			blocks := f.putBlocks(1, 3000)
+			if !isSourceBusy {
+				time.Sleep(2 * idleTimeout)
+			}
+			f.CrashNode("n2")
+			f.StartNode("n2", nil)
+			waitUntilCopied := func(count int) time.Time {
+				for f.getService("n2").copiedBlockCount.Load() < uint64(count) {
+					require.NoError(t, retry.Sleep(f.ctx, time.Millisecond))
+				}
+				return time.Now()
+			}
+			start := waitUntilCopied(1)
+			bytesPerSecond := float64(len(blocks)*block.Size) / waitUntilCopied(len(blocks)).Sub(start).Seconds()
+			require.Equal(t, isSourceBusy, bytesPerSecond < 2*DefaultBytesPerSecond, "%.0f bytes per simulated second", bytesPerSecond)
+		})
+	}
 }

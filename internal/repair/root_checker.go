@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	hashesPerCheck = 16384
+	// A check grows with the cluster, so that each holder makes only a few hundred lookups at a time.
+	checkedHashesPerNode = 64
+	maxHashesPerCheck    = 16384
 	// maxVisitedHashes bounds the set that suppresses repeated checks.
 	maxVisitedHashes = 1 << 19
 	hashesPerRepair  = 512
@@ -48,6 +50,7 @@ type rootChecker struct {
 func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, pullsData bool) rootScrubResult {
 	ctx = pool.WithBackground(ctx)
 	c := &rootChecker{Service: s, imports: imports, pullsData: pullsData, visited: map[block.Hash]struct{}{}}
+	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
 	visitData := func(hash block.Hash) {
 		if _, isVisited := c.visited[hash]; isVisited {
 			return
@@ -129,7 +132,7 @@ func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map
 
 // handleLookup returns the hashes that are in this node's index.
 func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Hash) ([]block.Hash, error) {
-	if err := s.throttle.waitForBytes(ctx, uint64(len(hashes))*lookupCost); err != nil {
+	if err := s.throttle.waitForBytes(ctx, uint64(len(hashes))*scrubLookupCost); err != nil {
 		return nil, err
 	}
 	// A store that is unavailable has no copy that counts. Only a get can prove a loss.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -34,6 +35,11 @@ type task struct {
 	view       *view
 	holders    []holder
 	isDegraded bool
+}
+
+// mayHaveSingleCopy reports whether the partition is degraded with two owners or former holders down.
+func (t task) mayHaveSingleCopy() bool {
+	return computeUrgency(t.holders, t.isDegraded) >= placement.OwnerCount
 }
 
 func (s *Service) runTasks(ctx context.Context) error {
@@ -137,11 +143,11 @@ func (b *backlog) finishTask(finished task, err error) {
 	item.cancel, item.failure = nil, nil
 	item.isAwaited = item.isAwaited && !item.startedAfterAwait
 	b.runningCount--
-	sendSignal(b.hasWork)
+	notify.Send(b.hasWork)
 	switch {
 	case err == nil && !item.isRequested:
 		delete(b.items, finished.partition)
-		sendSignal(b.hasProgress)
+		notify.Send(b.hasProgress)
 	case err == nil:
 		item.isDegraded, item.notBefore = item.hasNewLoss, time.Now().Add(minRetryDelay)
 	case errors.Is(err, errOwnerDown):

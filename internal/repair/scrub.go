@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -58,13 +59,14 @@ type damageRecord struct {
 type clusterScrub struct {
 	*Service
 	pullsData bool
+	walkSlot  scheduling.StaggerSlot
 	mutex     sync.Mutex
 	report    ScrubReport
 	lost      map[block.Hash]bool
 }
 
 func (s *Service) newClusterScrub(pullsData bool) *clusterScrub {
-	return &clusterScrub{Service: s, pullsData: pullsData, lost: map[block.Hash]bool{}}
+	return &clusterScrub{Service: s, pullsData: pullsData, walkSlot: scheduling.NewStaggerSlot(), lost: map[block.Hash]bool{}}
 }
 
 // ScrubCluster verifies that every retained block has three intact copies, and
@@ -155,8 +157,12 @@ func runConcurrently(ctx context.Context, taskCount, concurrency int, runTask fu
 func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootReference) (result rootScrubResult, err error) {
 	root.PullsData = c.pullsData
 	err = retry.UntilSuccess(ctx, func() (err error) {
-		worker := cmp.Or(c.config.Members.GetSnapshot().SelectOwner(shard), c.self)
-		result, err = transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
+		members := c.config.Members.GetSnapshot()
+		worker := cmp.Or(members.SelectOwner(shard), c.self)
+		err = c.walkSlot.RunOperation(ctx, members.CountNodes(), func() (err error) {
+			result, err = transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
+			return err
+		})
 		if err == nil || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) || errors.Is(err, errPinExpired) {
 			return err // An error means that the worker has failed, is starting or was paused.
 		}

@@ -135,7 +135,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
-		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials,
+		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
 	} {
 		group.Go(func() error { return run(groupContext) })
 	}

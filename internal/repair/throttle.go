@@ -2,10 +2,11 @@ package repair
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -16,26 +17,31 @@ const (
 	// Index work counts against the limit as this many bytes per entry.
 	scannedEntryCost = 16
 	lookupCost       = 256
+	// The walk of a scrub consists of lookups alone, which this cost limits to 50,000 per second at the default rate.
+	scrubLookupCost = 1024
 )
 
-// throttle limits the bytes that a node copies. A byte costs one token on an idle
-// node and idleRateFactor tokens beside foreground requests.
+// throttle limits the bytes that a node copies. A byte costs one token between idle
+// nodes and idleRateFactor tokens beside foreground requests.
 type throttle struct {
-	limiter       *rate.Limiter
-	countRequests func() uint64
-
-	mutex         sync.Mutex
-	requestCount  uint64
-	lastRequestAt time.Time
+	limiter *rate.Limiter
+	node    *scheduling.IdleDetector
 }
 
 func newThrottle(bytesPerSecond int, countRequests func() uint64) *throttle {
-	return &throttle{limiter: rate.NewLimiter(rate.Limit(bytesPerSecond)*idleRateFactor, burstTokens), countRequests: countRequests}
+	return &throttle{
+		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond)*idleRateFactor, burstTokens),
+		node:    scheduling.NewIdleDetector(countRequests, idleTimeout),
+	}
 }
 
 func (t *throttle) waitForBytes(ctx context.Context, size uint64) error {
+	return t.waitForCopy(ctx, copySource{}, size)
+}
+
+func (t *throttle) waitForCopy(ctx context.Context, source copySource, size uint64) error {
 	tokens := size
-	if !t.isIdle() {
+	if !t.node.IsIdle() || source.isBusy {
 		tokens *= idleRateFactor
 	}
 	for ; tokens > 0; tokens -= min(tokens, burstTokens) {
@@ -46,13 +52,9 @@ func (t *throttle) waitForBytes(ctx context.Context, size uint64) error {
 	return nil
 }
 
-func (t *throttle) isIdle() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if count := t.countRequests(); count != t.requestCount {
-		t.requestCount, t.lastRequestAt = count, time.Now()
-	}
-	return time.Since(t.lastRequestAt) >= idleTimeout
+// pollRequests keeps old requests from counting as recent when a repair starts.
+func (t *throttle) pollRequests(ctx context.Context) error {
+	return runPeriodically(ctx, idleTimeout, func() { t.node.IsIdle() })
 }
 
 func (c Config) countRequests() uint64 {

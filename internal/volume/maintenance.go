@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
@@ -114,25 +113,25 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)
 		switch {
 		case hasOrphanedLog(volume, members):
-			t.startTask(ctx, &t.recoveries, volume, 0)
+			t.startTask(ctx, &t.recoveries, volume.ID, func() error { return t.manager.maintainVolume(ctx, volume, 0) })
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
-			t.startTask(ctx, &t.trims, volume, horizon)
+			t.startTask(ctx, &t.trims, volume.ID, func() error { return t.manager.applyVolumeRetention(ctx, volume, horizon) })
 		}
 	}
 	return len(volumes), err
 }
 
-func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume catalog.Volume, horizon clock.Timestamp) {
-	if _, isQueued := queue.queued.LoadOrStore(volume.ID, nil); isQueued {
+func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume id.Volume, run func() error) {
+	if _, isQueued := queue.queued.LoadOrStore(volume, nil); isQueued {
 		return
 	}
 	t.tasks.Go(func() {
-		defer queue.queued.Delete(volume.ID)
+		defer queue.queued.Delete(volume)
 		if queue.slots.Acquire(ctx, 1) != nil {
 			return
 		}
 		defer queue.slots.Release(1)
-		t.manager.logFailure(ctx, t.manager.maintainVolume(ctx, volume, horizon), "volume maintenance failed and will be retried")
+		t.manager.logFailure(ctx, run(), "volume maintenance failed and will be retried")
 	})
 }
 

@@ -30,6 +30,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -85,6 +86,7 @@ type Manager struct {
 	destage   *destage.Service
 	retention *retention.Clock
 	tailSlots *semaphore.Weighted
+	trimSlot  scheduling.StaggerSlot
 	views     viewSet
 
 	// ctx outlives requests and Run. It ends in Close.
@@ -121,6 +123,7 @@ func NewManager(config Config) *Manager {
 		destage:     service,
 		retention:   retention.NewClock(config.Catalog, config.Clock, config.Local),
 		tailSlots:   semaphore.NewWeighted(maxTailCount),
+		trimSlot:    scheduling.NewStaggerSlot(),
 		views:       newViewSet(config.Catalog),
 		started:     make(chan struct{}),
 		attachments: map[id.Volume]*localAttachment{},

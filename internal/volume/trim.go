@@ -24,7 +24,7 @@ func (m *Manager) ApplyRetention(ctx context.Context) error {
 		return err
 	}
 	err = runForEach(volumes, func(volume catalog.Volume) error {
-		return m.maintainVolume(ctx, volume, state.GetHorizon(volume.Retention))
+		return m.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
 	})
 	return errors.Join(err, m.expireSnapshots(ctx, volumes, state))
 }
@@ -37,6 +37,12 @@ func (m *Manager) PublishDirectWrites(ctx context.Context) error {
 	}
 	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return volume.GCHold == nil })
 	return runForEach(volumes, func(volume catalog.Volume) error { return m.maintainVolume(ctx, volume, 0) })
+}
+
+// applyVolumeRetention is maintainVolume, staggered with the calls for other volumes.
+func (m *Manager) applyVolumeRetention(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
+	nodeCount := m.config.Members.GetSnapshot().CountNodes()
+	return m.trimSlot.RunOperation(ctx, nodeCount, func() error { return m.maintainVolume(ctx, volume, horizon) })
 }
 
 // maintainVolume publishes the log of a volume and expires what is before horizon.
