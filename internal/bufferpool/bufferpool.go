@@ -31,6 +31,13 @@ func Get(length int) *Buffer {
 	return &Buffer{Bytes: make([]byte, length, 1<<class)}
 }
 
+// Join returns a buffer with the concatenation of parts.
+func Join(parts [][]byte) *Buffer {
+	joined := Get(0)
+	joined.Append(parts...)
+	return joined
+}
+
 // Append appends parts, moving the content to a larger pooled array if necessary.
 func (b *Buffer) Append(parts ...[]byte) {
 	if required := len(b.Bytes) + SumLengths(parts); required > cap(b.Bytes) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ func newNodeCommand(app *application) *cobra.Command {
 func newNodeRunCommand(app *application) *cobra.Command {
 	var options node.Options
 	var level slog.Level
+	var busyPollDuration time.Duration
 	command := &cobra.Command{
 		Use:   "run --join FILE --data-dir DIR --advertise HOST:PORT",
 		Short: "Run one node in the foreground",
@@ -40,9 +42,11 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
     --advertise n6:7400 --zone rack-2 --metrics-address 127.0.0.1:9740`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if text := os.Getenv("VARVE_LOG_PREALLOCATION"); text != "" && !command.Flags().Changed("log-preallocation") {
-				if err := command.Flags().Set("log-preallocation", text); err != nil {
-					return usageError{fmt.Errorf("VARVE_LOG_PREALLOCATION: %w", err)}
+			for name, variable := range map[string]string{"log-preallocation": "VARVE_LOG_PREALLOCATION", "busy-poll": "VARVE_BUSY_POLL"} {
+				if text := os.Getenv(variable); text != "" && !command.Flags().Changed(name) {
+					if err := command.Flags().Set(name, text); err != nil {
+						return usageError{fmt.Errorf("%s: %w", variable, err)}
+					}
 				}
 			}
 			if err := options.Normalize(); err != nil {
@@ -52,7 +56,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			if err := os.Setenv("NO_PROXY", "*"); err != nil {
 				return err
 			}
-			scheduling.ConfigureProcess()
+			scheduling.ConfigureProcess(busyPollDuration)
 			reload := make(chan os.Signal, 1)
 			signal.Notify(reload, syscall.SIGHUP)
 			defer signal.Stop(reload)
@@ -87,6 +91,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 		"write log files to create at the start, up to 1% of the free space (or VARVE_LOG_PREALLOCATION)")
 	flags.IntVar(&options.LogSendPolicy.SmallSendCount, "log-send-count", 0,
 		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 4)")
+	addDurationFlag(command, &busyPollDuration, "busy-poll", "500us",
+		"longest time that one thread polls instead of sleeping, while cores are idle; 0s saves that CPU (or VARVE_BUSY_POLL)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")
 	requireFlags(command, "join", "data-dir", "advertise")
 	return command

@@ -1,5 +1,9 @@
 // Package fileio has the file operations that the stores need and vfs.FS lacks.
 // The hints to the kernel do nothing on a file without a descriptor.
+//
+// Invariants:
+//   - The kernel owns the buffer of an asynchronous operation until its callback runs.
+//   - A synced write reports success only after all of its data is durable.
 package fileio
 
 import (

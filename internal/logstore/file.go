@@ -17,12 +17,13 @@ const (
 
 // logFile is one pre-written file. It cycles through the states spare, active and retired.
 type logFile struct {
-	path   string
-	handle vfs.File
-	size   int64
-	salt   salt
+	path                 string
+	handle               vfs.File
+	size                 int64
+	salt                 salt
+	supportsSyncedWrites bool
 
-	// Only the current committer uses these fields of the active file.
+	// Only the current commit uses these fields of the active file.
 	writeOffset int64
 	entryCount  uint32
 
@@ -33,15 +34,17 @@ type logFile struct {
 
 func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }
 
-// writeAt first copies large data to contiguous memory, which saves the disk more time than the copy takes.
-func (f *logFile) writeAt(data []byte, offset int64) error {
-	if len(data) >= fileio.MinContiguousLength {
-		contiguous := fileio.GetDirectBuffer(len(data))
-		defer contiguous.Release()
-		data = append(contiguous.Bytes[:0], data...)
+// makeContiguous copies large data to contiguous memory, which saves the disk more time than the copy takes.
+func makeContiguous(data []byte) (contiguous []byte, release func()) {
+	if len(data) < fileio.MinContiguousLength {
+		return data, func() {}
 	}
-	_, err := f.handle.WriteAt(data, offset)
-	return err
+	buffer := fileio.GetDirectBuffer(len(data))
+	return append(buffer.Bytes[:0], data...), buffer.Release
+}
+
+func (f *logFile) hasRoomFor(length int) bool {
+	return f != nil && f.writeOffset+int64(alignUp(length)) <= f.size
 }
 
 // resetHeader durably gives the file a new salt, which invalidates all its entries.
@@ -49,6 +52,7 @@ func (f *logFile) resetHeader() error {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	f.salt, f.writeOffset, f.entryCount = salt(byteOrder.Uint64(random[:])), pageSize, 0
+	f.supportsSyncedWrites = fileio.SupportsSyncedWrites(f.handle)
 	page := fileio.AllocateAligned(pageSize)
 	encodeFileHeader(page, f.salt)
 	if _, err := f.handle.WriteAt(page, 0); err != nil {

@@ -59,6 +59,7 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 		target := s.ensureSegmentLocked(volume, segmentID)
 		target.isWritable = true
 		s.enqueueBatchLocked(target, Batch{}, func(err error) { result <- err })
+		s.wakeCommitterLocked()
 	}
 	s.mutex.Unlock()
 	if err != nil {
@@ -70,26 +71,35 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 	return err
 }
 
-// Append queues a copy of batch without blocking. If the result is nil, done runs
-// once, after the sync, and must not block. acknowledged is the last sequence
+// Append queues a copy of batch, and blocks only as fileio.StartSyncedWrite does. If the result
+// is nil, done runs once, after the sync, and must not block. acknowledged is the last sequence
 // that the writer knows to be durable. Batches may arrive in any order, and again.
 func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) error {
 	if err := batch.validateSize(); err != nil {
 		return err
 	}
+	next, err := s.enqueueAppend(segmentID, batch, acknowledged, done)
+	if next != nil {
+		s.startAsyncCommit(next)
+	}
+	return err
+}
+
+// enqueueAppend returns the result of scheduleCommitLocked.
+func (s *Store) enqueueAppend(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) (*group, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target := s.segments[segmentID]
 	if target == nil || !target.isWritable {
-		return ErrSealed
+		return nil, ErrSealed
 	}
 	if err := s.checkAdmissionLocked(s.config.MaxLiveBytes); err != nil {
-		return err
+		return nil, err
 	}
 	target.isUsed = true
 	target.acknowledged = max(target.acknowledged, acknowledged)
 	s.enqueueBatchLocked(target, batch, done)
-	return nil
+	return s.scheduleCommitLocked(), nil
 }
 
 // IsWritable reports whether a segment is open and not sealed.

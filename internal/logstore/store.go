@@ -1,7 +1,7 @@
 // Package logstore keeps one node's copies of write log segments on disk.
 //
 // The batches of all volumes are group-committed into pre-written files, so a
-// commit is one overwrite and one fdatasync. Memory holds only their locations.
+// commit is one overwrite and one sync. Memory holds only their locations.
 //
 // Invariants:
 //   - A batch is acknowledged, listed and readable only after it is synced.
@@ -91,7 +91,9 @@ type Store struct {
 	queue        []*group
 	idleGroups   []*group
 	isCommitting bool
-	groupQueued  sync.Cond
+	// canCommitAsync is true while activeFile accepts fileio.StartSyncedWrite.
+	canCommitAsync bool
+	groupQueued    sync.Cond
 
 	activeFile    *logFile
 	spareFiles    []*logFile

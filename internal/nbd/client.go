@@ -79,6 +79,7 @@ func Dial(ctx context.Context, uri string) (*Client, error) {
 }
 
 func newClient(ctx context.Context, socket net.Conn, exportName string) (*Client, error) {
+	socket = wrapSocket(socket)
 	c := &Client{
 		socket:      socket,
 		reader:      bufio.NewReaderSize(socket, 64<<10),

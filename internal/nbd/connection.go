@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -26,7 +27,7 @@ const (
 )
 
 // connection is the server's side of one socket. One goroutine receives requests and starts
-// writes; workers run reads; whichever goroutine completes a request sends its reply.
+// writes and serial reads; workers run the other reads; whichever goroutine completes a request sends its reply.
 type connection struct {
 	socket   net.Conn
 	backend  Backend
@@ -50,6 +51,7 @@ type connection struct {
 }
 
 func newConnection(socket net.Conn, backend Backend, metrics *Metrics) *connection {
+	socket = wrapSocket(socket)
 	c := &connection{
 		socket:       socket,
 		backend:      backend,
@@ -102,7 +104,7 @@ func (c *connection) serve(options Options) error {
 			return err
 		}
 	}
-	err := c.receiveRequests()
+	err := poller.Serve(c.socket, c.receiveRequests)
 	c.dispatchWrites()
 	close(c.readQueue)
 	if err == nil {
@@ -126,9 +128,10 @@ func (c *connection) receiveRequests() error {
 		if err != nil {
 			return err
 		}
-		scheduling.NoteRequest()
+		isSerial := len(c.freeRequests) == c.requestCount-1 && header.length <= poller.MaxSerialLength
+		scheduling.NoteRequest(isSerial)
 		r.requestHeader, r.receivedAt = header, time.Now()
-		if err := c.startRequest(r); err != nil {
+		if err := c.startRequest(r, isSerial); err != nil {
 			return err
 		}
 	}
@@ -176,7 +179,7 @@ func (c *connection) waitForReplies() {
 }
 
 // startRequest returns an error only if the connection cannot continue.
-func (c *connection) startRequest(r *request) error {
+func (c *connection) startRequest(r *request, isSerial bool) error {
 	if invalid := c.validateRequest(r.requestHeader); invalid != nil {
 		if r.command == commandWrite {
 			if _, err := io.CopyN(io.Discard, c.reader, int64(r.length)); err != nil {
@@ -194,6 +197,8 @@ func (c *connection) startRequest(r *request) error {
 	case r.command == commandTrim || r.command == commandWriteZeroes:
 		c.countWrite()
 		c.backend.StartZero(block.Offset(r.offset), uint64(r.length), r.completeWriteFunc)
+	case r.command == commandRead && isSerial && c.reader.Buffered() == 0:
+		poller.RunDetached(c.socket, r.tryRead)
 	default:
 		c.queueRead(r)
 	}

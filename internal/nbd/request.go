@@ -62,12 +62,39 @@ func (r *request) completeWrite(err error) {
 
 func (r *request) serveRead() {
 	buffer, err := r.acquirePayload(int(r.length))
-	if err == nil {
-		err = r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer)
-	}
-	switch {
-	case err != nil:
+	if err != nil {
 		r.sendError(err)
+		return
+	}
+	r.readPayload(buffer)
+}
+
+// tryRead is serveRead for a goroutine that should not wait.
+func (r *request) tryRead() {
+	buffer, err := r.acquirePayload(int(r.length))
+	if err != nil {
+		r.sendError(err)
+		return
+	}
+	r.connection.backend.TryRead(block.Offset(r.offset), buffer, func(isRead bool) {
+		if isRead {
+			r.sendData(buffer)
+		} else {
+			go r.readPayload(buffer)
+		}
+	})
+}
+
+func (r *request) readPayload(buffer []byte) {
+	if err := r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer); err != nil {
+		r.sendError(err)
+		return
+	}
+	r.sendData(buffer)
+}
+
+func (r *request) sendData(buffer []byte) {
+	switch {
 	case r.connection.features.structuredReplies:
 		header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkOffsetData, 8+len(buffer))
 		r.sendSuccess(wire.AppendUint64(header, r.offset), buffer, true)

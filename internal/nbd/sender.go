@@ -3,9 +3,8 @@ package nbd
 import (
 	"net"
 	"sync"
-	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
@@ -27,32 +26,32 @@ type message struct {
 // sender writes messages to a socket in order, and never blocks its caller.
 // Callers bound the queue by limiting the requests in flight.
 type sender struct {
-	socket    net.Conn
-	rawSocket syscall.RawConn // nil if socket has no file descriptor
-	onError   func(error)
-
-	// Method values, bound once so that sending does not allocate.
-	drainQueueFunc   func()
-	writeInlinedFunc func(descriptor uintptr) bool
+	socket  net.Conn
+	polled  *poller.Socket // nil if socket has no file descriptor
+	onError func(error)
+	// drainQueueFunc is bound once, so that sending does not allocate.
+	drainQueueFunc func()
 
 	mutex   sync.Mutex
 	queue   []*message
 	writing bool // a goroutine owns the socket and the fields below; true whenever queue is not empty
 
-	inlined   *message
-	batch     []*message
-	vectors   net.Buffers
-	unwritten net.Buffers
+	batch   []*message
+	vectors [][]byte
+}
+
+// wrapSocket prepares socket for a sender.
+func wrapSocket(socket net.Conn) net.Conn {
+	if unixSocket, ok := socket.(*net.UnixConn); ok {
+		_ = unixSocket.SetWriteBuffer(socketBufferSize) // It fails only on a closed socket, which the first write reports.
+	}
+	return poller.WrapConn(socket)
 }
 
 func newSender(socket net.Conn, onError func(error)) *sender {
 	s := &sender{socket: socket, onError: onError}
-	s.drainQueueFunc, s.writeInlinedFunc = s.drainQueue, s.writeInlined
-	if unixSocket, ok := socket.(*net.UnixConn); ok {
-		// Both calls fail only on a closed socket, which the first write reports.
-		_ = unixSocket.SetWriteBuffer(socketBufferSize)
-		s.rawSocket, _ = unixSocket.SyscallConn()
-	}
+	s.polled, _ = socket.(*poller.Socket)
+	s.drainQueueFunc = s.drainQueue
 	return s
 }
 
@@ -61,7 +60,7 @@ func (s *sender) send(m *message, inline bool) {
 	s.mutex.Lock()
 	wasWriting := s.writing
 	s.writing = true
-	if wasWriting || !inline || s.rawSocket == nil {
+	if wasWriting || !inline || s.polled == nil {
 		s.queue = append(s.queue, m)
 		s.mutex.Unlock()
 		if !wasWriting {
@@ -71,9 +70,7 @@ func (s *sender) send(m *message, inline bool) {
 	}
 	s.mutex.Unlock()
 
-	s.inlined = m
-	_ = s.rawSocket.Write(s.writeInlinedFunc) // After an error m is incomplete, and drainQueue reports it.
-	if len(m.parts[0])+len(m.parts[1]) > 0 {
+	if remainder, _ := s.polled.TryWrite(m.parts[:]); len(remainder) > 0 { // drainQueue reports an error.
 		s.batch = append(s.batch, m)
 		go s.drainQueueFunc()
 		return
@@ -82,20 +79,6 @@ func (s *sender) send(m *message, inline bool) {
 		go s.drainQueueFunc()
 	}
 	m.onSent()
-}
-
-// writeInlined makes one write attempt and removes the written bytes from the message.
-func (s *sender) writeInlined(descriptor uintptr) bool {
-	written, err := unix.Writev(int(descriptor), s.inlined.parts[:])
-	if err != nil {
-		return true
-	}
-	for index, part := range s.inlined.parts {
-		consumed := min(written, len(part))
-		s.inlined.parts[index] = part[consumed:]
-		written -= consumed
-	}
-	return true
 }
 
 // takeBatch moves the queue to the empty batch. If the queue is empty, it gives up the socket.
@@ -112,8 +95,7 @@ func (s *sender) drainQueue() {
 		for _, m := range s.batch {
 			s.vectors = append(s.vectors, m.parts[:]...)
 		}
-		s.unwritten = s.vectors // WriteTo consumes its receiver.
-		if _, err := s.unwritten.WriteTo(s.socket); err != nil {
+		if err := s.writeVectors(s.vectors); err != nil {
 			s.onError(err)
 		}
 		for _, m := range s.batch {
@@ -121,4 +103,12 @@ func (s *sender) drainQueue() {
 		}
 		s.vectors, s.batch = s.vectors[:0], s.batch[:0]
 	}
+}
+
+func (s *sender) writeVectors(vectors [][]byte) error {
+	if s.polled != nil {
+		return s.polled.WriteParts(vectors)
+	}
+	_, err := new(net.Buffers(vectors)).WriteTo(s.socket)
+	return err
 }

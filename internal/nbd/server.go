@@ -44,6 +44,9 @@ type Backend interface {
 	Dispatch()
 	// Read fills all of buffer. Calls are concurrent.
 	Read(ctx context.Context, offset block.Offset, buffer []byte) error
+	// TryRead is a Read that needs no waiting goroutine. done runs once and does not block. After false,
+	// the server calls Read. The call itself may block, provided that this does not delay done.
+	TryRead(offset block.Offset, buffer []byte, done func(isRead bool))
 	// ListExtents visits consecutive extents from offset until visit returns false.
 	// An extent that is not allocated reads as zeros.
 	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error

@@ -21,6 +21,8 @@ type fetch struct {
 	isShared bool
 	// isProbe ends the fetch at the first holder that lacks the block.
 	isProbe bool
+	// mayReadInline means that nothing waits for the goroutine that advances the fetch, so it may submit a local disk read.
+	mayReadInline bool
 
 	// The mutex of the hash's fetchShard guards the remaining fields.
 	isFinished       bool

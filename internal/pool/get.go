@@ -53,6 +53,19 @@ func (c *Client) TryGetMany(
 	return c.fetchBlocks(ctx, hashes, true, false, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
+// StartGetMany is TryGetMany for a few blocks, with a callback in place of the wait. done runs once, after the
+// last deliver, and must not block. The call itself can block on the local disk, which does not delay done.
+func (c *Client) StartGetMany(hashes []block.Hash, deliver func(index int, content []byte), done func(isComplete bool)) {
+	routing := c.router.getRouting()
+	if routing == nil || len(hashes) == 0 {
+		done(len(hashes) == 0)
+		return
+	}
+	call := &getCall{deliver: func(index int, _ block.Encoded, content []byte) { deliver(index, content) }, mayReadInline: true}
+	call.done = func() { done(len(call.missing) == 0) }
+	c.startFetches(routing, call, hashes, 0, true, false)
+}
+
 // AddToCache caches content, which the caller has verified against hash.
 func (c *Client) AddToCache(hash block.Hash, content []byte) { c.cache.addContent(hash, content) }
 
@@ -71,7 +84,8 @@ func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bo
 
 // fetchBlocks is the fast path. It returns the indexes that it did not deliver.
 func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache, isProbe bool, deliver deliverFunc) ([]int, error) {
-	call := &getCall{deliver: deliver, isProbe: isProbe, done: make(chan struct{}, 1)}
+	finished := make(chan struct{}, 1)
+	call := &getCall{deliver: deliver, isProbe: isProbe, done: func() { finished <- struct{}{} }}
 	for first := 0; first < len(hashes); first += maxFetchesPerCall {
 		routing, err := c.waitForRouting(ctx)
 		if err != nil {
@@ -79,7 +93,7 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 		}
 		c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache, IsBackground(ctx))
 		select {
-		case <-call.done:
+		case <-finished:
 		case <-ctx.Done():
 			call.cancelDelivery()
 			return nil, fmt.Errorf("get %d blocks: %w", len(hashes), context.Cause(ctx))
@@ -103,7 +117,7 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 			}
 		}
 		if created := c.joinFetch(routing, hashes[index], useCache && !isBackground, waiter{call, index}); created != nil {
-			created.isProbe = call.isProbe
+			created.isProbe, created.mayReadInline = call.isProbe, call.mayReadInline && len(hashes) == 1
 			started = append(started, created)
 		}
 	}
@@ -117,8 +131,9 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 // getCall collects the outcomes of one caller's fetches.
 type getCall struct {
 	remainingCount atomic.Int32
-	done           chan struct{}
-	isProbe        bool
+	done           func()
+	// These are copied to the fetches that the call starts.
+	isProbe, mayReadInline bool
 
 	mutex   sync.RWMutex // Held for reading during deliver.
 	deliver deliverFunc  // Nil after the caller has returned.
@@ -143,7 +158,7 @@ func (g *getCall) reportMissing(index int) {
 
 func (g *getCall) finishBlock() {
 	if g.remainingCount.Add(-1) == 0 {
-		g.done <- struct{}{}
+		g.done()
 	}
 }
 

@@ -89,7 +89,11 @@ func (r *getRequest) send() {
 	r.timer = time.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
 	r.mutex.Unlock()
 	if r.isLocal {
-		r.client.config.Local.selectReaders(r.isBackground).startRead(hashes.Bytes, r)
+		if readers := r.client.config.Local.selectReaders(r.isBackground); r.fetches[0].mayReadInline {
+			readers.startInlineRead(hashes.Bytes, r)
+		} else {
+			readers.startRead(hashes.Bytes, r)
+		}
 		return
 	}
 	method := getMethod
@@ -102,7 +106,15 @@ func (r *getRequest) send() {
 }
 
 // Reply implements readResponder for a local request.
-func (r *getRequest) Reply(parts ...[]byte) { r.handleReply(parts[0], nil) }
+func (r *getRequest) Reply(parts ...[]byte) {
+	if len(parts) == 1 {
+		r.handleReply(parts[0], nil)
+		return
+	}
+	joined := bufferpool.Join(parts)
+	defer joined.Release()
+	r.handleReply(joined.Bytes, nil)
+}
 
 // Fail implements readResponder.
 func (r *getRequest) Fail(err error) { r.handleReply(nil, err) }

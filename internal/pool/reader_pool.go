@@ -62,6 +62,8 @@ func newReaderPool(store Store, maxReaders int32) *readerPool {
 	return &readerPool{store: store, maxReaders: maxReaders, tasks: make(chan *readTask, maxQueuedReadTasks)}
 }
 
+func (p *readerPool) isIdle() bool { return p.inlineCount.Load() == 0 && p.taskCount.Load() == 0 }
+
 // startInlineRead is startRead, but first tries to read a single block without the two hand-offs to and from a reader.
 func (p *readerPool) startInlineRead(hashes hashList, responder readResponder) {
 	if len(hashes) != block.HashSize || p.inlineCount.Load() >= maxInlineReads {

@@ -59,7 +59,7 @@ func NewServer(config ServerConfig) *Server {
 		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
 	}
 	config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
-		scheduling.NoteRequest()
+		scheduling.NoteRequest(len(body) == block.HashSize && s.foregroundReaders.isIdle())
 		s.selectReaders(false).startInlineRead(body, responder)
 	})
 	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {

@@ -9,11 +9,14 @@ package scheduling
 import (
 	"runtime"
 	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
 	// spareProcessorCount is added to GOMAXPROCS. A goroutine in fdatasync keeps its processor
-	// for up to 10 ms, and the log, the pool and the catalog can all be syncing at once.
+	// for up to 10 ms, the log, the pool and the catalog can all be syncing at once, and the poller holds one.
 	spareProcessorCount = 4
 	// ballastBytes is the least allocation between two collections, at the default GOGC.
 	ballastBytes = 64 << 20
@@ -27,13 +30,13 @@ var (
 )
 
 // ConfigureProcess applies the settings of a node for the rest of the process's life.
-func ConfigureProcess() {
+func ConfigureProcess(busyPollDuration time.Duration) {
 	configureOnce.Do(func() {
 		ballast = make([]byte, ballastBytes)
 		runtime.KeepAlive(ballast)
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
 		shortenTimeSlices()
-		go runProcessorHolder()
+		poller.EnableBusyPolling(busyPollDuration, coreCount)
 	})
 }
 

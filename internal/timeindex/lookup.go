@@ -38,6 +38,11 @@ func (v *View) Lookup(ctx context.Context, first block.Index, hashes []block.Has
 	}
 }
 
+// TryLookup is a Lookup that uses only cached pages. hashes are correct only if it returns true.
+func (v *View) TryLookup(first block.Index, hashes []block.Hash) bool {
+	return len(v.lookupCached(first, hashes, nil)) == 0
+}
+
 // lookupCached searches the cache and fetched, which guarantees progress when
 // the cache evicts. hashes are correct only if it returns no missing page.
 func (v *View) lookupCached(first block.Index, hashes []block.Hash, fetched map[block.Hash]runPage) (missing []runRef) {

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 // Lane selects one of the connections to a peer, so that large transfers do not
@@ -34,8 +36,8 @@ type Method struct {
 // or disconnects. body is valid until the handler returns; the reply may alias it.
 type Handler func(ctx context.Context, from id.Node, body []byte) ([]byte, error)
 
-// InlineHandler serves a request on the connection's reader goroutine, and must
-// not block. body is valid only during the call.
+// InlineHandler serves a request on the connection's reader goroutine. It may submit disk I/O, which
+// makes a node with a stalled disk look paused, and must not block otherwise. body is valid only during the call.
 type InlineHandler func(from id.Node, body []byte, responder Responder)
 
 // Config configures an Endpoint.
@@ -124,32 +126,36 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		ctx, cancel := context.WithCancel(context.WithValue(e.lifetime, connectionKey{}, conn))
 		defer cancel()
 		stream := newStream()
-		defer e.attachStream(stream, conn)()
 		server := newInbound(e, stream)
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)
 		}
-		for {
-			header, body, err := stream.reader.readFrame()
-			if err != nil {
-				e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)
-				return
-			}
-			server.handleFrame(ctx, header, body)
-		}
+		err := e.receiveFrames(stream, conn, func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
+		e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)
 	})
 }
 
-// attachStream connects stream until the endpoint closes or detach is called.
-func (e *Endpoint) attachStream(stream *stream, conn net.Conn) (detach func()) {
-	stream.connect(conn)
-	e.connectionCount.Add(1)
-	stop := context.AfterFunc(e.lifetime, stream.close)
-	return func() {
-		stop()
-		stream.close()
-		e.connectionCount.Add(-1)
+// receiveFrames connects stream, and passes its frames to handle until conn fails or the endpoint closes.
+func (e *Endpoint) receiveFrames(stream *stream, conn net.Conn, handle func(frameHeader, *bufferpool.Buffer)) error {
+	receive := func() error {
+		stream.connect(conn)
+		e.connectionCount.Add(1)
+		defer e.connectionCount.Add(-1)
+		defer stream.close()
+		defer context.AfterFunc(e.lifetime, stream.close)()
+		for {
+			header, body, err := stream.reader.readFrame()
+			if err != nil {
+				return err
+			}
+			handle(header, body)
+		}
 	}
+	if underlying, ok := getUnderlyingConn(conn).(*socket); ok {
+		extendKeepAlive(underlying.Conn)
+		return poller.Serve(underlying.Socket, receive)
+	}
+	return receive()
 }
 
 // Close fails all outstanding calls, and waits for all handlers and callbacks.
@@ -206,13 +212,8 @@ func (e *Endpoint) receiveReplies(peer id.Node, stream *stream, caller *outbound
 	if err != nil {
 		return err
 	}
-	defer e.attachStream(stream, conn)()
-	for {
-		header, body, err := stream.reader.readFrame()
-		if err != nil {
-			return err
-		}
+	return e.receiveFrames(stream, conn, func(header frameHeader, body *bufferpool.Buffer) {
 		caller.handleFrame(header, body.Bytes)
 		body.Release()
-	}
+	})
 }

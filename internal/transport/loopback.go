@@ -24,7 +24,7 @@ func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueL
 	if l.queuedBytes.Load() >= int64(queueLimit) {
 		return ErrQueueFull
 	}
-	body := joinParts(parts)
+	body := bufferpool.Join(parts)
 	length := len(body.Bytes)
 	select {
 	case l.frames <- loopbackFrame{header: header, body: body}:
@@ -43,19 +43,13 @@ type loopbackReplies struct {
 }
 
 func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) error {
-	body := joinParts(parts)
+	body := bufferpool.Join(parts)
 	l.caller.handleFrame(header, body.Bytes)
 	body.Release()
 	return nil
 }
 
 func (loopbackReplies) close() {}
-
-func joinParts(parts [][]byte) *bufferpool.Buffer {
-	joined := bufferpool.Get(0)
-	joined.Append(parts...)
-	return joined
-}
 
 // connectLoopback returns a connection from the endpoint to itself.
 func (e *Endpoint) connectLoopback() *outbound {

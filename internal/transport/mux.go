@@ -98,10 +98,11 @@ func (m *Mux) acceptConnections() {
 			}
 			continue
 		}
+		conn = wrapSocket(conn)
 		pending <- struct{}{}
 		go func() {
 			defer func() { <-pending }()
-			if err := m.routeConnection(tls.Server(wrapSocket(conn), m.config)); err != nil {
+			if err := m.routeConnection(tls.Server(conn, m.config)); err != nil {
 				m.logger.Debug("connection refused", "address", conn.RemoteAddr(), "error", err)
 				_ = conn.Close()
 			}

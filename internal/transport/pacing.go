@@ -20,8 +20,8 @@ func PaceReplies(ctx context.Context, bytesPerSecond float64) {
 		return
 	}
 	if paced, hasDescriptor := secured.NetConn().(*socket); hasDescriptor {
-		_ = paced.raw.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(max(bytesPerSecond, 1), math.MaxInt32)))
+		_, _ = paced.UseDescriptor(func(descriptor int) (int, error) {
+			return 0, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, int(min(max(bytesPerSecond, 1), math.MaxInt32)))
 		})
 	}
 }

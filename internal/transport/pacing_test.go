@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,13 +37,15 @@ func TestPaceRepliesSetsRateOfRequestSocket(t *testing.T) {
 	_, err := client.Call(t.Context(), "server", method)
 	require.NoError(t, err)
 
-	raw, err := (<-accepted).(*tls.Conn).NetConn().(syscall.Conn).SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, raw.Control(func(descriptor uintptr) {
-		actual, err := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
-		if err != nil {
-			t.Skipf("the kernel has no pacing: %v", err)
-		}
-		require.Equal(t, bytesPerSecond, actual)
-	}))
+	socket := (<-accepted).(*tls.Conn).NetConn().(interface {
+		UseDescriptor(func(int) (int, error)) (int, error)
+	})
+	actual, err := socket.UseDescriptor(func(descriptor int) (int, error) {
+		return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+	})
+	require.NotErrorIs(t, err, net.ErrClosed)
+	if err != nil {
+		t.Skipf("the kernel has no pacing: %v", err)
+	}
+	require.Equal(t, bytesPerSecond, actual)
 }

@@ -5,12 +5,10 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
@@ -22,8 +20,7 @@ const (
 // can capture the ciphertext instead and write it afterwards: without blocking,
 // and with one system call for many TLS records.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
+	*poller.Socket
 
 	mutex    sync.Mutex
 	captured *bufferpool.Buffer // Non-nil from startCapture until all of it is written.
@@ -31,16 +28,11 @@ type socket struct {
 
 // wrapSocket returns conn itself if it has no file descriptor.
 func wrapSocket(conn net.Conn) net.Conn {
-	if system, ok := conn.(syscall.Conn); ok {
-		if raw, err := system.SyscallConn(); err == nil {
-			return &socket{Conn: conn, raw: raw}
-		}
+	if polled, ok := poller.WrapConn(conn).(*poller.Socket); ok {
+		return &socket{Socket: polled}
 	}
 	return conn
 }
-
-// SyscallConn implements syscall.Conn, so that a service can set socket options.
-func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
 
 // DialTLS connects to address and completes the TLS handshake.
 func DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
@@ -78,7 +70,7 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.captured == nil {
-		return s.Conn.Write(ciphertext)
+		return s.Socket.Write(ciphertext)
 	}
 	s.captured.Append(ciphertext)
 	return len(ciphertext), nil
@@ -89,18 +81,12 @@ func (s *socket) Write(ciphertext []byte) (int, error) {
 func (s *socket) tryFlush() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.raw.Write(s.writeWithoutBlocking) != nil || len(s.captured.Bytes) > 0 {
+	parts := [][]byte{s.captured.Bytes}
+	if remainder, err := s.TryWrite(parts); err != nil || len(remainder) > 0 {
+		s.captured.Bytes = s.captured.Bytes[:copy(s.captured.Bytes, parts[0])]
 		return false
 	}
 	s.endCapture()
-	return true
-}
-
-func (s *socket) writeWithoutBlocking(descriptor uintptr) bool {
-	pending := s.captured.Bytes
-	if written, err := unix.Write(int(descriptor), pending); err == nil {
-		s.captured.Bytes = pending[:copy(pending, pending[written:])]
-	}
 	return true
 }
 
@@ -112,7 +98,7 @@ func (s *socket) flush() error {
 		return nil
 	}
 	defer s.endCapture()
-	_, err := s.Conn.Write(s.captured.Bytes)
+	_, err := s.Socket.Write(s.captured.Bytes)
 	return err
 }
 

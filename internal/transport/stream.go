@@ -47,9 +47,7 @@ func (s *stream) connect(conn net.Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.conn, s.reader.source = conn, s
-	if s.socket, _ = getUnderlyingConn(conn).(*socket); s.socket != nil {
-		extendKeepAlive(s.socket.Conn)
-	}
+	s.socket, _ = getUnderlyingConn(conn).(*socket)
 	if s.isClosed {
 		_ = getUnderlyingConn(conn).Close()
 	}

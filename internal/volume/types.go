@@ -23,6 +23,8 @@ type Backend interface {
 	// Dispatch sends the started writes.
 	Dispatch()
 	Read(ctx context.Context, offset block.Offset, buffer []byte) error
+	// TryRead is a Read without a waiting goroutine. After done(false), the caller uses Read.
+	TryRead(offset block.Offset, buffer []byte, done func(isRead bool))
 	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -53,8 +54,8 @@ func NewServer(config ServerConfig) *Server {
 }
 
 func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Responder) {
-	scheduling.NoteRequest()
 	durable, batch, err := decodeAppendRequest(message)
+	scheduling.NoteRequest(batch.First == durable.sequence+1 && len(message) <= poller.MaxSerialLength)
 	if err == nil {
 		err = s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
 			switch {

@@ -61,7 +61,7 @@ func (s *Server) Serve(backend nbd.Backend) {
 			s.logger.Debug("FUSE server stopped", "cause", err)
 			return
 		}
-		scheduling.NoteRequest()
+		scheduling.NoteRequest(false)
 		s.startRequest(request.Bytes)
 		request.Release()
 	}

@@ -72,6 +72,9 @@ func (m *Memory) Read(_ context.Context, offset block.Offset, buffer []byte) err
 	return nil
 }
 
+// TryRead implements nbd.Backend. It leaves every read to Read, which a test may replace.
+func (m *Memory) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
+
 // ListExtents implements nbd.Backend with one extent per block.
 func (m *Memory) ListExtents(_ context.Context, offset block.Offset, length uint64, visit func(uint64, bool) bool) error {
 	m.mutex.RLock()

@@ -44,6 +44,9 @@ func (v *PastView) Read(ctx context.Context, offset block.Offset, buffer []byte)
 	return tail.NewRead(offset, buffer).Finish(ctx, v.image)
 }
 
+// TryRead always leaves the read to Read.
+func (v *PastView) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
+
 // ListExtents is as for Writer.
 func (v *PastView) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
 	if err := checkRange(offset, length, v.GetSize()); err != nil {

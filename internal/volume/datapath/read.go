@@ -17,14 +17,35 @@ func (w *Writer) Read(ctx context.Context, offset block.Offset, buffer []byte) e
 	}
 	w.heat.RecordRead(offset, len(buffer))
 	return w.readUnderLease(ctx, func() (tail.Image, error) {
-		read := tail.NewRead(offset, buffer)
-		w.mutex.Lock()
-		read.AddBatch(w.active)
-		image := w.image
-		w.mutex.Unlock()
+		read, image := w.startRead(offset, buffer)
 		w.readahead.observeRead(w.ctx, image, offset, len(buffer))
 		return image, read.Finish(ctx, image)
 	})
+}
+
+// TryRead is a Read without a waiting goroutine. done runs once; after false, the caller uses Read.
+func (w *Writer) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
+	if checkRange(offset, uint64(len(buffer)), w.GetSize()) != nil || len(buffer) == 0 {
+		done(false)
+		return
+	}
+	read, image := w.startRead(offset, buffer)
+	read.TryFinish(image, func(isRead bool) {
+		// As in checkLease, the test of w.ctx follows that of the lease.
+		isRead = isRead && w.log.HasLease() && w.ctx.Err() == nil
+		if done(isRead); isRead {
+			w.heat.RecordRead(offset, len(buffer))
+			w.readahead.observeRead(w.ctx, image, offset, len(buffer))
+		}
+	})
+}
+
+func (w *Writer) startRead(offset block.Offset, buffer []byte) (*tail.Read, tail.Image) {
+	read := tail.NewRead(offset, buffer)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	read.AddBatch(w.active)
+	return read, w.image
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.

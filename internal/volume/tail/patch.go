@@ -102,9 +102,7 @@ func (r *Read) readPatchedBlocks(ctx context.Context, image Image) error {
 // content. The result is valid whether the batches of the image publish patches or contents.
 func (i Image) collectPatch(ctx context.Context, target block.Index) (*patch, error) {
 	r := Read{offset: target.Offset(), isCovered: []bool{false}}
-	for _, batch := range slices.Backward(i.Batches) {
-		r.AddBatch(batch)
-	}
+	r.addBatches(i)
 	published, err := i.readPatches(ctx, target, r.isCovered)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,7 @@ func NewRead(offset block.Offset, buffer []byte) *Read {
 	blockCount := int((offset+block.Offset(len(buffer))-1).Index()-offset.Index()) + 1
 	r.offset, r.buffer = offset, buffer
 	r.isCovered = append(r.isCovered[:0], make([]bool, blockCount)...)
+	r.hashes = append(r.hashes[:0], make([]block.Hash, blockCount)...)
 	return r
 }
 
@@ -74,12 +75,37 @@ func (r *Read) AddBatch(batch *Batch) {
 // Finish fills the buffer from the collected writes and image, which precedes them.
 func (r *Read) Finish(ctx context.Context, image Image) error {
 	defer r.release()
-	for _, batch := range slices.Backward(image.Batches) {
-		r.AddBatch(batch)
-	}
+	r.addBatches(image)
 	if err := r.readPatchedBlocks(ctx, image); err != nil {
 		return err
 	}
+	return r.applySources()
+}
+
+// TryFinish is a Finish without a waiting goroutine. It fails if an index page is not cached or a block needs
+// a search. done runs once. See pool.Client.StartGetMany for what may block.
+func (r *Read) TryFinish(image Image, done func(isRead bool)) {
+	finish := func(hasPoolBlocks bool) {
+		isRead := hasPoolBlocks && r.applySources() == nil
+		r.release()
+		done(isRead)
+	}
+	r.addBatches(image)
+	reader, isAsync := image.Reader.(pool.AsyncReader)
+	if !isAsync || image.View.MayHavePatches() || r.needsLookup() && !image.View.TryLookup(r.offset.Index(), r.hashes) {
+		finish(false)
+		return
+	}
+	reader.StartGetMany(r.selectPoolBlocks(), r.copyPoolBlock, finish)
+}
+
+func (r *Read) addBatches(image Image) {
+	for _, batch := range slices.Backward(image.Batches) {
+		r.AddBatch(batch)
+	}
+}
+
+func (r *Read) applySources() error {
 	for _, source := range slices.Backward(r.sources) {
 		if err := r.applySource(source); err != nil {
 			return err
@@ -96,12 +122,21 @@ func (r *Read) release() {
 
 // readPoolBlocks reads the blocks that the view or a reference names.
 func (r *Read) readPoolBlocks(ctx context.Context, image Image) error {
-	r.hashes = append(r.hashes[:0], make([]block.Hash, len(r.isCovered))...)
-	if slices.Contains(r.isCovered, false) {
+	if r.needsLookup() {
 		if err := image.View.Lookup(ctx, r.offset.Index(), r.hashes); err != nil {
 			return err
 		}
 	}
+	if hashes := r.selectPoolBlocks(); len(hashes) > 0 {
+		return image.Reader.GetMany(ctx, hashes, r.copyPoolBlock)
+	}
+	return nil
+}
+
+func (r *Read) needsLookup() bool { return slices.Contains(r.isCovered, false) }
+
+// selectPoolBlocks follows the lookup. It fills the blocks of zeros, and returns the hashes to get.
+func (r *Read) selectPoolBlocks() []block.Hash {
 	for _, source := range r.sources {
 		if index := source.target - r.offset.Index(); source.extent.IsReference() {
 			r.hashes[index], _ = source.extent.GetReference(source.payload)
@@ -119,12 +154,12 @@ func (r *Read) readPoolBlocks(ctx context.Context, image Image) error {
 			r.targets = append(r.targets, target)
 		}
 	}
-	if len(r.targets) == 0 {
-		return nil
-	}
-	return image.Reader.GetMany(ctx, r.hashes[:len(r.targets)], func(index int, content []byte) {
-		r.copyOverlap(r.targets[index].Offset(), content)
-	})
+	return r.hashes[:len(r.targets)]
+}
+
+// copyPoolBlock takes an index into the result of selectPoolBlocks.
+func (r *Read) copyPoolBlock(index int, content []byte) {
+	r.copyOverlap(r.targets[index].Offset(), content)
 }
 
 func (r *Read) applySource(source source) error {

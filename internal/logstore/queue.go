@@ -1,0 +1,103 @@
+package logstore
+
+import (
+	"context"
+	"time"
+
+	"github.com/varve-storage/varve/internal/fileio"
+)
+
+const (
+	// groupCapacity is the largest group that fits in any file.
+	groupCapacity   = MinFileSize - pageSize
+	maxQueuedGroups = 64
+	maxIdleGroups   = 8
+)
+
+// group is a set of entries that share one write and one sync.
+type group struct {
+	buffer  []byte
+	entries []queuedEntry
+	waiters []func(error)
+	// startTime is the start of the write.
+	startTime time.Time
+}
+
+// queuedEntry has a location with no file, whose offset is relative to the group.
+type queuedEntry struct {
+	segment  *segment
+	location location
+}
+
+func (s *Store) checkAdmissionLocked(maxLiveBytes int64) error {
+	switch {
+	case s.isClosed:
+		return ErrClosed
+	case s.liveBytes >= maxLiveBytes:
+		return ErrFull
+	case len(s.queue) >= maxQueuedGroups:
+		return ErrBusy
+	}
+	return nil
+}
+
+// reserveGroupLocked returns the last queued group, after adding one if it has less than size bytes free.
+func (s *Store) reserveGroupLocked(size int) *group {
+	if count := len(s.queue); count > 0 && len(s.queue[count-1].buffer)+size <= groupCapacity {
+		return s.queue[count-1]
+	}
+	var added *group
+	if count := len(s.idleGroups); count > 0 {
+		added, s.idleGroups = s.idleGroups[count-1], s.idleGroups[:count-1]
+	} else {
+		added = &group{buffer: fileio.AllocateAligned(groupCapacity)[:0]}
+	}
+	s.queue = append(s.queue, added)
+	return added
+}
+
+func (s *Store) enqueueBatchLocked(target *segment, batch Batch, done func(error)) {
+	added := entry{volume: target.volume, segment: target.id, batch: batch}
+	last := s.reserveGroupLocked(added.getSize())
+	last.entries = append(last.entries, queuedEntry{target, newLocation(batch, nil, len(last.buffer))})
+	last.buffer = appendEntry(last.buffer, added)
+	last.waiters = append(last.waiters, done)
+}
+
+// enqueueBarrierLocked runs done after all queued entries are indexed or have failed.
+func (s *Store) enqueueBarrierLocked(done func(error)) {
+	last := s.reserveGroupLocked(0)
+	last.waiters = append(last.waiters, done)
+	s.wakeCommitterLocked()
+}
+
+// commitBatches stores batches in target and waits for their sync.
+func (s *Store) commitBatches(ctx context.Context, target *segment, batches []Batch, maxLiveBytes int64) error {
+	results := make(chan error, len(batches))
+	done := func(err error) { results <- err }
+	s.mutex.Lock()
+	if err := s.checkAdmissionLocked(maxLiveBytes); err != nil {
+		s.mutex.Unlock()
+		return err
+	}
+	for _, batch := range batches {
+		s.enqueueBatchLocked(target, batch, done)
+	}
+	s.wakeCommitterLocked()
+	s.mutex.Unlock()
+	return waitForResults(ctx, results, len(batches))
+}
+
+func waitForResults(ctx context.Context, results <-chan error, count int) error {
+	for range count {
+		select {
+		case err := <-results:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package poller
+
+import (
+	"cmp"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxVectorCount is IOV_MAX.
+const maxVectorCount = 1024
+
+// TryWrite writes as much of parts as the kernel accepts without blocking, and returns the
+// remainder. It removes the written bytes from the elements of parts.
+func (s *Socket) TryWrite(parts [][]byte) (remainder [][]byte, err error) {
+	remainder = parts
+	_, err = s.UseDescriptor(func(descriptor int) (_ int, err error) {
+		remainder, err = s.writeVectors(descriptor, parts)
+		return 0, err
+	})
+	return remainder, err
+}
+
+func (s *Socket) writeVectors(descriptor int, parts [][]byte) (remainder [][]byte, err error) {
+	for len(parts) > 0 {
+		vectors := s.vectors[:0]
+		for _, part := range parts[:min(len(parts), maxVectorCount)] {
+			vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))})
+		}
+		result, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+		clear(vectors)
+		if s.vectors = vectors; errno == unix.EAGAIN {
+			break
+		} else if errno != 0 {
+			return parts, os.NewSyscallError("writev", errno)
+		}
+		written := int(result)
+		for len(parts) > 0 && len(parts[0]) <= written {
+			written -= len(parts[0])
+			parts[0], parts = nil, parts[1:]
+		}
+		if written > 0 {
+			parts[0] = parts[0][written:]
+		}
+	}
+	return parts, nil
+}
+
+func (s *Socket) Write(data []byte) (int, error) {
+	if s.suspend == nil {
+		return s.Conn.Write(data)
+	}
+	parts := [][]byte{data}
+	err := s.WriteParts(parts)
+	return len(data) - len(parts[0]), err
+}
+
+// WriteParts is TryWrite, but waits until everything is written.
+func (s *Socket) WriteParts(parts [][]byte) error {
+	remainder, err := s.TryWrite(parts)
+	if err != nil || len(remainder) == 0 {
+		return err
+	}
+	return s.writeBlocking(remainder)
+}
+
+func (s *Socket) writeBlocking(parts [][]byte) (err error) {
+	raw := s.raw
+	if s.suspend != nil {
+		file, err := s.openBlockedWriter()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }() // Socket.Close may have closed it.
+		if raw, err = file.SyscallConn(); err != nil {
+			return err
+		}
+	}
+	waitErr := raw.Write(func(descriptor uintptr) bool {
+		parts, err = s.writeVectors(int(descriptor), parts)
+		return err != nil || len(parts) == 0
+	})
+	return cmp.Or(waitErr, err)
+}
+
+func (s *Socket) openBlockedWriter() (*os.File, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	duplicate, err := s.duplicateLocked()
+	if err != nil {
+		return nil, err
+	}
+	s.blockedWriter = os.NewFile(uintptr(duplicate), "socket")
+	return s.blockedWriter, nil
+}
