@@ -23,6 +23,7 @@ import (
 // its server before the error of a stopped backend reaches the kernel.
 type session struct {
 	nbd.Backend
+	writes *discardFilter
 	config Config
 	device kernel.Device
 	logger *slog.Logger
@@ -35,7 +36,10 @@ type session struct {
 
 func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
 	ctx, cancel := context.WithCancel(s.ctx)
-	return &session{Backend: backend, config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel}
+	return &session{
+		Backend: backend, writes: &discardFilter{Backend: backend, ctx: ctx},
+		config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
+	}
 }
 
 // stop leaves the requests in flight unanswered.
@@ -66,12 +70,12 @@ func (s *session) checkResult(err error) error {
 
 // StartWrite implements nbd.Backend.
 func (s *session) StartWrite(offset block.Offset, data []byte, done func(error)) {
-	s.Backend.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
+	s.writes.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
 }
 
 // StartZero implements nbd.Backend.
 func (s *session) StartZero(offset block.Offset, length uint64, done func(error)) {
-	s.Backend.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
+	s.writes.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
 }
 
 // Read implements nbd.Backend.

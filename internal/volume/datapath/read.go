@@ -56,7 +56,9 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 	return visitExtents(offset, length, visit, func(offset, end block.Offset) (extents []extent, err error) {
 		err = w.readUnderLease(ctx, func() (image tail.Image, err error) {
 			w.mutex.Lock()
-			image = w.image.Extend(w.active)
+			if image = w.image; w.active.OverlapsRange(offset.Index(), (end-1).Index()+1) {
+				image = image.Extend(w.active)
+			}
 			w.mutex.Unlock()
 			extents, err = collectExtents(ctx, image, offset, end)
 			return image, err

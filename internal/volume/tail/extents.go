@@ -17,6 +17,16 @@ func (i Image) Extend(batch *Batch) Image {
 	return i
 }
 
+// OverlapsRange reports whether the batch writes any of the blocks [first, end).
+func (b *Batch) OverlapsRange(first, end block.Index) bool {
+	for index := range b.writes {
+		if write := &b.writes[index]; write.Block < end && first < write.Block+block.Index(write.Count) {
+			return true
+		}
+	}
+	return false
+}
+
 // ListExtents visits consecutive allocated and unallocated ranges that cover the blocks
 // [first, end), until visit returns false. Adjacent ranges may have the same state.
 func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit func(end block.Index, isAllocated bool) bool) error {
@@ -46,6 +56,9 @@ func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit fu
 func (i Image) listBoundaries(first, end block.Index) []block.Index {
 	boundaries := []block.Index{end}
 	for _, batch := range i.Batches {
+		if !batch.OverlapsRange(first, end) {
+			continue
+		}
 		for _, write := range batch.writes {
 			for _, boundary := range [...]block.Index{write.Block, write.GetEndBlock()} {
 				if first < boundary && boundary < end {
