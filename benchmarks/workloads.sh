@@ -103,12 +103,13 @@ measure_background() {
   record_bench "Mean load" "${load[@]}"
   record_bench_beside gc "Mean load with GC" "${load[@]}"
   record_bench_beside scrub "Mean load with scrub" "${load[@]}"
-  start_time=$((EPOCHSECONDS + 6))
-  record_bench "Mean load with repair" "${load[@]}" --warmup 2s --start-at "@$start_time" &
-  sleep $((start_time - EPOCHSECONDS))
+  # The removal and the node's start precede the measurement, because they would not use the other machines' disks.
   kill -KILL "$(list_server_pids | tail -n 1)"
   sleep 1
   rm -r "$data_directory/nodes/a-4/data"
+  start_time=$((EPOCHSECONDS + 8))
+  record_bench "Mean load with repair" "${load[@]}" --warmup 3s --start-at "@$start_time" &
+  sleep $((start_time - EPOCHSECONDS))
   run_varve dev start --dir "$data_directory" a-4 >/dev/null
   wait $!
   wait_until_healthy
