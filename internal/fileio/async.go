@@ -1,6 +1,7 @@
 package fileio
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -52,13 +53,25 @@ func StartDirectReads(file vfs.File, reads []*DirectRead, done func()) {
 	}
 }
 
-// SupportsSyncedWrites reports whether file is in direct mode, on a file system that is known to
+// SupportsSyncedWrites reports whether file is in direct mode, on a kernel and file system that are known to
 // complete an asynchronous write only after its sync, and not to wait for the disk in the submission.
 func SupportsSyncedWrites(file vfs.File) bool {
+	var system unix.Utsname
+	if unix.Uname(&system) != nil || !hasSafeSyncFlag(unix.ByteSliceToString(system.Release[:])) {
+		return false
+	}
 	var fileSystem unix.Statfs_t
 	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
 	return err == nil && flags&unix.O_DIRECT != 0 && unix.Fstatfs(int(file.Fd()), &fileSystem) == nil &&
 		slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.TMPFS_MAGIC}, fileSystem.Type)
+}
+
+// hasSafeSyncFlag reports whether release is Linux 4.16 or later. From 4.13 until commit d9c10e5b8863,
+// ext4 accepts RWF_DSYNC but syncs in interrupt context, which can hang the machine.
+func hasSafeSyncFlag(release string) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(release, "%d.%d", &major, &minor)
+	return err == nil && (major > 4 || major == 4 && minor >= 16)
 }
 
 // StartSyncedWrite starts the equivalent of WriteAt and SyncData on a file that SupportsSyncedWrites. If it returns true, done runs

@@ -31,13 +31,26 @@ func (s *Store) dequeueGroupLocked() *group {
 // scheduleCommitLocked returns a group that the caller must pass to startAsyncCommit, or else
 // leaves the queue to the current commit or to a committer.
 func (s *Store) scheduleCommitLocked() *group {
-	if s.canCommitAsync && !s.isCommitting && len(s.queue) > 0 {
-		if length := len(s.queue[0].buffer); length > 0 && s.activeFile.hasRoomFor(length) {
-			return s.dequeueGroupLocked()
-		}
+	if s.canStartAsyncCommitLocked() {
+		return s.dequeueGroupLocked()
 	}
 	s.wakeCommitterLocked()
 	return nil
+}
+
+func (s *Store) canStartAsyncCommitLocked() bool {
+	return s.canCommitAsync && !s.isCommitting && len(s.queue) > 0 &&
+		len(s.queue[0].buffer) > 0 && s.activeFile.hasRoomFor(len(s.queue[0].buffer))
+}
+
+// StartCommit submits the queued appends. It blocks as fileio.StartSyncedWrite does, in at most one call at a time.
+func (s *Store) StartCommit() {
+	s.mutex.Lock()
+	next := s.scheduleCommitLocked()
+	s.mutex.Unlock()
+	if next != nil {
+		s.startAsyncCommit(next)
+	}
 }
 
 // startAsyncCommit commits a group with no thread waiting for the disk. If the

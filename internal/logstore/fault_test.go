@@ -46,7 +46,7 @@ func TestPowerLossBeforeAnySyncKeepsAcknowledgedBatches(t *testing.T) {
 		assert.NoError(t, store.OpenSegment(t.Context(), testVolume, testSegment))
 		assert.NoError(t, store.OpenSegment(t.Context(), testVolume, otherSegment))
 		for sequence := id.Sequence(1); sequence <= 40; sequence++ {
-			assert.NoError(t, store.Append(otherSegment, newBatch(sequence, 300<<10), 0, func(error) {}))
+			assert.NoError(t, store.startAppend(otherSegment, newBatch(sequence, 300<<10), 0, func(error) {}))
 			assert.NoError(t, store.appendBatch(testSegment, newBatch(sequence, int(sequence)*200)))
 			acknowledged.Store(uint64(sequence))
 			store.Trim(otherSegment, sequence)
@@ -71,7 +71,7 @@ func TestSealWaitsForAcceptedAppends(t *testing.T) {
 		delaySync := func() error { time.Sleep(time.Second); return nil }
 		store := openStore(t, addSyncHook(vfs.NewMem(), delaySync), firstBoot, testSegment)
 		for sequence := id.Sequence(1); sequence <= 2; sequence++ {
-			require.NoError(t, store.Append(testSegment, newBatch(sequence, 10), sequence-1, func(error) {}))
+			require.NoError(t, store.startAppend(testSegment, newBatch(sequence, 10), sequence-1, func(error) {}))
 			synctest.Wait()
 		}
 		require.Equal(t, SealState{[]Run{{1, 3, 3}}, IntegrityComplete, 1}, store.sealAndVerify(testSegment))

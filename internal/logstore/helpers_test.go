@@ -51,9 +51,17 @@ func newBatch(sequence id.Sequence, size int) Batch {
 	return Batch{First: sequence, Count: 1, Body: body}
 }
 
+func (s testStore) startAppend(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) error {
+	mustStartCommit, err := s.Append(segmentID, batch, acknowledged, done)
+	if mustStartCommit {
+		s.StartCommit()
+	}
+	return err
+}
+
 func (s testStore) appendBatch(segmentID id.Segment, batch Batch) error {
 	result := make(chan error, 1)
-	if err := s.Append(segmentID, batch, 0, func(err error) { result <- err }); err != nil {
+	if err := s.startAppend(segmentID, batch, 0, func(err error) { result <- err }); err != nil {
 		return err
 	}
 	return <-result

@@ -71,35 +71,32 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 	return err
 }
 
-// Append queues a copy of batch, and blocks only as fileio.StartSyncedWrite does. If the result
-// is nil, done runs once, after the sync, and must not block. acknowledged is the last sequence
-// that the writer knows to be durable. Batches may arrive in any order, and again.
-func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) error {
+// Append queues a copy of batch and does not block. If err is nil, done runs once,
+// after the sync, and must not block. acknowledged is the last sequence that the
+// writer knows to be durable. Batches may arrive in any order, and again.
+// If mustStartCommit is true, a call of StartCommit must follow.
+func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) (mustStartCommit bool, err error) {
 	if err := batch.validateSize(); err != nil {
-		return err
+		return false, err
 	}
-	next, err := s.enqueueAppend(segmentID, batch, acknowledged, done)
-	if next != nil {
-		s.startAsyncCommit(next)
-	}
-	return err
-}
-
-// enqueueAppend returns the result of scheduleCommitLocked.
-func (s *Store) enqueueAppend(segmentID id.Segment, batch Batch, acknowledged id.Sequence, done func(error)) (*group, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target := s.segments[segmentID]
 	if target == nil || !target.isWritable {
-		return nil, ErrSealed
+		return false, ErrSealed
 	}
 	if err := s.checkAdmissionLocked(s.config.MaxLiveBytes); err != nil {
-		return nil, err
+		return false, err
 	}
 	target.isUsed = true
 	target.acknowledged = max(target.acknowledged, acknowledged)
+	isScheduled := len(s.queue) > 0
 	s.enqueueBatchLocked(target, batch, done)
-	return s.scheduleCommitLocked(), nil
+	if s.canStartAsyncCommitLocked() {
+		return !isScheduled, nil
+	}
+	s.wakeCommitterLocked()
+	return false, nil
 }
 
 // IsWritable reports whether a segment is open and not sealed.

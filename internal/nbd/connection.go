@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,14 +41,17 @@ type connection struct {
 	freeRequests  chan *request
 	pendingWrites atomic.Int32
 	pendingReads  atomic.Int32
-	readQueue     chan *request
 	readMemory    *semaphore.Weighted
+
+	readMutex         sync.Mutex
+	readQueue         chan *request
+	isReadQueueClosed bool
+	workerCount       int32
 
 	// Only the receiving goroutine uses these fields.
 	reader        *bufio.Reader
 	needsDispatch bool
 	requestCount  int // allocated request objects
-	workerCount   int32
 }
 
 func newConnection(socket net.Conn, backend Backend, metrics *Metrics) *connection {
@@ -106,7 +110,7 @@ func (c *connection) serve(options Options) error {
 	}
 	err := poller.Serve(c.socket, c.receiveRequests)
 	c.dispatchWrites()
-	close(c.readQueue)
+	defer c.closeReadQueue() // A failed TryRead still needs a worker.
 	if err == nil {
 		c.waitForReplies()
 	}
@@ -229,12 +233,25 @@ func (c *connection) countWrite() {
 }
 
 // queueRead passes a read or block status request to a worker. It never blocks.
+// It discards the request if the connection has ended.
 func (c *connection) queueRead(r *request) {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	if c.isReadQueueClosed {
+		return
+	}
 	if c.pendingReads.Add(1) > c.workerCount && c.workerCount < maxReadWorkers {
 		c.workerCount++
 		go c.runReadWorker()
 	}
 	c.readQueue <- r
+}
+
+func (c *connection) closeReadQueue() {
+	c.readMutex.Lock()
+	defer c.readMutex.Unlock()
+	c.isReadQueueClosed = true
+	close(c.readQueue)
 }
 
 func (c *connection) runReadWorker() {

@@ -32,12 +32,17 @@ func newRequest(c *connection) *request {
 	return r
 }
 
-func (r *request) releaseResources() {
+func (r *request) releasePayload() {
 	if r.payload != nil {
 		r.connection.readMemory.Release(int64(len(r.payload.Bytes)))
 		r.payload.Release()
+		r.payload = nil
 	}
-	r.payload, r.reply.parts = nil, [2][]byte{}
+}
+
+func (r *request) releaseResources() {
+	r.releasePayload()
+	r.reply.parts = [2][]byte{}
 	r.connection.freeRequests <- r
 }
 
@@ -62,11 +67,14 @@ func (r *request) completeWrite(err error) {
 
 func (r *request) serveRead() {
 	buffer, err := r.acquirePayload(int(r.length))
+	if err == nil {
+		err = r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer)
+	}
 	if err != nil {
 		r.sendError(err)
 		return
 	}
-	r.readPayload(buffer)
+	r.sendData(buffer)
 }
 
 // tryRead is serveRead for a goroutine that should not wait.
@@ -80,17 +88,10 @@ func (r *request) tryRead() {
 		if isRead {
 			r.sendData(buffer)
 		} else {
-			go r.readPayload(buffer)
+			r.releasePayload()
+			r.connection.queueRead(r)
 		}
 	})
-}
-
-func (r *request) readPayload(buffer []byte) {
-	if err := r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer); err != nil {
-		r.sendError(err)
-		return
-	}
-	r.sendData(buffer)
 }
 
 func (r *request) sendData(buffer []byte) {

@@ -17,7 +17,19 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
+
+// source is a watched descriptor.
+type source struct {
+	Runner
+	// writable is notified by the leader, so a blocked handler does not delay a writer. It may be nil.
+	writable chan struct{}
+	// followUpScore is positive if another event usually follows one of this source
+	// within the polling duration. It belongs to the leader.
+	followUpScore int
+}
 
 type poller struct {
 	// sourceEpoll contains the sources. standbyEpoll contains sourceEpoll while there is no leader,
@@ -55,22 +67,27 @@ func Watch(descriptor int, handler func()) error {
 	if err != nil {
 		return err
 	}
-	return p.addSource(descriptor, &source{handler: handler})
+	return p.addSource(descriptor, &source{Runner: Runner{Handler: handler}})
 }
 
 func (p *poller) addSource(descriptor int, added *source) error {
 	p.sources.Store(int32(descriptor), added)
-	err := unix.EpollCtl(p.sourceEpoll, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(descriptor)})
+	err := p.controlSource(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN)
 	if err != nil {
 		p.sources.Delete(int32(descriptor))
 	}
-	return os.NewSyscallError("epoll_ctl", err)
+	return err
+}
+
+func (p *poller) controlSource(operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sourceEpoll, operation, descriptor, &event))
 }
 
 // removeSource must precede the close of descriptor. The handler may still run afterwards.
 func (p *poller) removeSource(descriptor int) error {
 	p.sources.Delete(int32(descriptor))
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sourceEpoll, unix.EPOLL_CTL_DEL, descriptor, nil))
+	return p.controlSource(unix.EPOLL_CTL_DEL, descriptor, 0)
 }
 
 func (p *poller) controlStandby(operation int, events uint32) error {
@@ -102,17 +119,19 @@ func (p *poller) releaseLeadership() {
 
 // takeSource returns nil after a timeout, a signal, or an event of a removed source.
 func (p *poller) takeSource(timeout time.Duration) (ready *source) {
-	if descriptor, hasEvent := takeEvent(p.sourceEpoll, timeout); hasEvent {
-		registered, _ := p.sources.Load(descriptor)
-		ready, _ = registered.(*source)
+	if event, hasEvent := takeEvent(p.sourceEpoll, timeout); hasEvent {
+		registered, _ := p.sources.Load(event.Fd)
+		if ready, _ = registered.(*source); ready != nil && event.Events != unix.EPOLLIN {
+			notify.Send(ready.writable)
+		}
 	}
 	return ready
 }
 
 // takeEvent rounds timeout up to milliseconds.
-func takeEvent(epoll int, timeout time.Duration) (descriptor int32, hasEvent bool) {
+func takeEvent(epoll int, timeout time.Duration) (event unix.EpollEvent, hasEvent bool) {
 	var events [1]unix.EpollEvent
 	milliseconds := (max(timeout, 0) + time.Millisecond - 1).Milliseconds()
 	count, _ := unix.EpollWait(epoll, events[:], int(milliseconds)) // EINTR occurs only while no event is ready.
-	return events[0].Fd, count > 0
+	return events[0], count > 0
 }

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // Socket is a stream socket that Serve can move from Go's poller to this one. After that, it has no
@@ -25,10 +27,10 @@ type Socket struct {
 	// mutex is held for reading during each system call on descriptor. None of them blocks.
 	mutex      sync.RWMutex
 	isClosed   bool
-	source     *source // Nil until the socket has moved.
 	descriptor int
-	// blockedWriter is a duplicate of descriptor in Go's poller, while a write waits for buffer space.
-	blockedWriter *os.File
+	// These are nil until the socket has moved.
+	poller *poller
+	source *source
 }
 
 // WrapConn returns a *Socket, or conn itself if it has no descriptor. Only the result may be closed.
@@ -55,21 +57,22 @@ func Serve(conn net.Conn, receive func() error) error {
 		s.suspend = suspend
 		result <- receive()
 	})
-	reader := &source{handler: func() { resume() }}
+	reader := &source{Runner: Runner{Handler: func() { resume() }}, writable: make(chan struct{}, 1)}
+	reader.AddEvent() // No worker may run receive before the move is complete.
 	if err := s.moveDescriptor(reader); err != nil {
 		stop()
 		return receive() // Go's poller also works.
 	}
-	reader.handleEvent()
+	go reader.Run() // A detached task must not delay the result.
 	return <-result
 }
 
-// RunDetached is `go task()` for the function passed to Serve, which must read conn next. If that read
-// has to wait, task runs on the same thread, without a wake-up.
+// RunDetached is Runner.RunDetached for the function passed to Serve. If the next read of conn has to wait,
+// task runs on the same thread.
 func RunDetached(conn net.Conn, task func()) {
-	if s, isSocket := conn.(*Socket); isSocket && s.suspend != nil && s.source.detachedTask == nil {
-		s.source.detachedTask = task
-	} else {
+	if s, isSocket := conn.(*Socket); isSocket && s.suspend != nil {
+		s.source.RunDetached(task)
+	} else if task != nil {
 		go task()
 	}
 }
@@ -81,24 +84,19 @@ func (s *Socket) moveDescriptor(reader *source) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	duplicate, err := s.duplicateLocked()
+	if s.isClosed {
+		return net.ErrClosed
+	}
+	duplicate, err := unix.FcntlInt(uintptr(s.descriptor), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return os.NewSyscallError("fcntl", err)
 	}
 	if err := p.addSource(duplicate, reader); err != nil {
 		return errors.Join(err, unix.Close(duplicate))
 	}
-	s.source, s.descriptor = reader, duplicate
+	s.poller, s.source, s.descriptor = p, reader, duplicate
 	_ = s.Conn.Close() // The duplicate keeps the connection open.
 	return nil
-}
-
-func (s *Socket) duplicateLocked() (int, error) {
-	if s.isClosed {
-		return 0, net.ErrClosed
-	}
-	duplicate, err := unix.FcntlInt(uintptr(s.descriptor), unix.F_DUPFD_CLOEXEC, 0)
-	return duplicate, os.NewSyscallError("fcntl", err)
 }
 
 // Close ends a waiting read or write. It never runs the reader on the calling goroutine.
@@ -109,12 +107,11 @@ func (s *Socket) Close() error {
 	if s.isClosed = true; s.source == nil || wasClosed {
 		return s.Conn.Close()
 	}
-	if s.blockedWriter != nil {
-		_ = s.blockedWriter.Close() // The writer may have closed it.
+	notify.Send(s.source.writable)
+	if s.source.AddEvent() {
+		go s.source.Run()
 	}
-	go s.source.handleEvent()
-	p, err := getPoller()
-	return errors.Join(err, p.removeSource(s.descriptor), unix.Close(s.descriptor))
+	return errors.Join(s.poller.removeSource(s.descriptor), unix.Close(s.descriptor))
 }
 
 // SyscallConn implements syscall.Conn until Serve.
@@ -141,9 +138,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			s.suspend(struct{}{})
 			continue
 		}
-		if task := s.source.takeDetachedTask(); task != nil {
-			go task()
-		}
+		s.source.RunDetached(nil)
 		if err == nil && length == 0 && len(buffer) > 0 {
 			err = io.EOF
 		}

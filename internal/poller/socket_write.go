@@ -62,35 +62,34 @@ func (s *Socket) WriteParts(parts [][]byte) error {
 	if err != nil || len(remainder) == 0 {
 		return err
 	}
-	return s.writeBlocking(remainder)
+	if s.suspend != nil {
+		return s.writeAfterEvents(remainder)
+	}
+	return s.writeInRuntimePoller(remainder)
 }
 
-func (s *Socket) writeBlocking(parts [][]byte) (err error) {
-	raw := s.raw
-	if s.suspend != nil {
-		file, err := s.openBlockedWriter()
-		if err != nil {
-			return err
-		}
-		defer func() { _ = file.Close() }() // Socket.Close may have closed it.
-		if raw, err = file.SyscallConn(); err != nil {
-			return err
-		}
-	}
-	waitErr := raw.Write(func(descriptor uintptr) bool {
+func (s *Socket) writeInRuntimePoller(parts [][]byte) (err error) {
+	waitErr := s.raw.Write(func(descriptor uintptr) bool {
 		parts, err = s.writeVectors(int(descriptor), parts)
 		return err != nil || len(parts) == 0
 	})
 	return cmp.Or(waitErr, err)
 }
 
-func (s *Socket) openBlockedWriter() (*os.File, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	duplicate, err := s.duplicateLocked()
-	if err != nil {
-		return nil, err
+// writeAfterEvents watches for buffer space only while it waits, because each read by the peer can cause such an event.
+func (s *Socket) writeAfterEvents(parts [][]byte) error {
+	err := s.selectEvents(unix.EPOLLIN | unix.EPOLLOUT)
+	defer func() { _ = s.selectEvents(unix.EPOLLIN) }() // It fails only after Close.
+	for err == nil && len(parts) > 0 {
+		<-s.source.writable
+		parts, err = s.TryWrite(parts)
 	}
-	s.blockedWriter = os.NewFile(uintptr(duplicate), "socket")
-	return s.blockedWriter, nil
+	return err
+}
+
+func (s *Socket) selectEvents(events uint32) error {
+	_, err := s.UseDescriptor(func(descriptor int) (int, error) {
+		return 0, s.poller.controlSource(unix.EPOLL_CTL_MOD, descriptor, events)
+	})
+	return err
 }

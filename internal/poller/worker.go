@@ -35,10 +35,11 @@ func (p *poller) runWorker() {
 		isActive := hasRecentRequest()
 		w.lastSource = w.waitForSource(isActive)
 		p.releaseLeadership()
-		if w.lastSource != nil {
-			w.lastSource.handleEvent()
-		} else if !isActive {
+		if w.lastSource == nil && !isActive {
 			return
+		}
+		if w.lastSource != nil && w.lastSource.AddEvent() {
+			w.lastSource.Run()
 		}
 		w.yieldProcessor()
 	}

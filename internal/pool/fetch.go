@@ -21,7 +21,8 @@ type fetch struct {
 	isShared bool
 	// isProbe ends the fetch at the first holder that lacks the block.
 	isProbe bool
-	// mayReadInline means that nothing waits for the goroutine that advances the fetch, so it may submit a local disk read.
+	// mayReadInline means that nothing waits for the goroutine that starts the fetch, so it may submit a local
+	// disk read. Later attempts may run on the reader of a connection.
 	mayReadInline bool
 
 	// The mutex of the hash's fetchShard guards the remaining fields.
@@ -81,6 +82,7 @@ func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 	for _, pending := range fetches {
 		seed := binary.LittleEndian.Uint64(fetches[0].hash[8:])
 		shard := c.lockShard(pending.hash)
+		mayReadInline := pending.mayReadInline && pending.triedSlots == 0
 		next, isExhausted := pending.claimNextHolder(now, seed)
 		shard.mutex.Unlock()
 		if isExhausted {
@@ -92,7 +94,7 @@ func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
 		request := requests[next.peer]
 		if request == nil {
 			isLocal := next.distance == distanceLocal && c.config.Local != nil
-			request = &getRequest{client: c, peer: next.peer, isLocal: isLocal, isBackground: isBackground, fanOuts: fanOuts}
+			request = &getRequest{client: c, peer: next.peer, isLocal: isLocal, isBackground: isBackground, mayReadInline: mayReadInline, fanOuts: fanOuts}
 			requests[next.peer] = request
 		}
 		if request.fetches = append(request.fetches, pending); request.isFull() {

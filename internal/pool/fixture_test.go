@@ -25,6 +25,8 @@ const (
 // storeHooks run before the servers' store calls. An error fails the call.
 type storeHooks struct {
 	beforeGet, beforePut func(id.Node) error
+	// beforeTryGet reports whether the store gets the call.
+	beforeTryGet func(id.Node) bool
 }
 
 type fixture struct {
@@ -53,8 +55,14 @@ func (s hookedStore) GetMany(hashes []block.Hash, visit func(block.Encoded)) err
 	return s.Store.GetMany(hashes, visit)
 }
 
-// TryGet declines, because the hooks may block.
-func (hookedStore) TryGet(_ block.Hash, done func(block.Encoded)) { done(nil) }
+// TryGet declines by default, because beforeGet may block.
+func (s hookedStore) TryGet(hash block.Hash, done func(block.Encoded)) {
+	if hook := s.fixture.hooks.Load().beforeTryGet; hook != nil && hook(s.name) {
+		s.Store.TryGet(hash, done)
+		return
+	}
+	done(nil)
+}
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
 	if hook := s.fixture.hooks.Load().beforePut; hook != nil && options.Reserve == blockstore.NoReserve {

@@ -42,6 +42,7 @@ type getRequest struct {
 	client                *Client
 	peer                  *peer
 	isLocal, isBackground bool
+	mayReadInline         bool
 	fetches               []*fetch
 	sentAt                time.Duration
 	// fanOuts are the request's own and the one before it. Either may be nil.
@@ -89,7 +90,7 @@ func (r *getRequest) send() {
 	r.timer = time.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
 	r.mutex.Unlock()
 	if r.isLocal {
-		if readers := r.client.config.Local.selectReaders(r.isBackground); r.fetches[0].mayReadInline {
+		if readers := r.client.config.Local.selectReaders(r.isBackground); r.mayReadInline {
 			readers.startInlineRead(hashes.Bytes, r)
 		} else {
 			readers.startRead(hashes.Bytes, r)

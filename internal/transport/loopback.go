@@ -4,9 +4,15 @@ import (
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
-const maxLoopbackFrames = 4096
+const (
+	maxLoopbackFrames = 4096
+	// One loopback worker handles requests while the other is in a detached task.
+	loopbackWorkerCount = 2
+)
 
 type loopbackFrame struct {
 	header frameHeader
@@ -18,6 +24,8 @@ type loopbackFrame struct {
 type loopbackRequests struct {
 	frames      chan loopbackFrame
 	queuedBytes atomic.Int64
+	runner      poller.Runner
+	wakeWorker  chan struct{}
 }
 
 func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueLimit int) error {
@@ -29,6 +37,9 @@ func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueL
 	select {
 	case l.frames <- loopbackFrame{header: header, body: body}:
 		l.queuedBytes.Add(int64(length))
+		if l.runner.AddEvent() {
+			notify.Send(l.wakeWorker)
+		}
 		return nil
 	default:
 		return ErrQueueFull
@@ -40,6 +51,7 @@ func (*loopbackRequests) close() {}
 // loopbackReplies completes a call on the goroutine that answers it.
 type loopbackReplies struct {
 	caller *outbound
+	runner *poller.Runner
 }
 
 func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) error {
@@ -51,23 +63,28 @@ func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) e
 
 func (loopbackReplies) close() {}
 
+func (l loopbackReplies) runDetached(task func()) { l.runner.RunDetached(task) }
+
 // connectLoopback returns a connection from the endpoint to itself.
 func (e *Endpoint) connectLoopback() *outbound {
-	requests := &loopbackRequests{frames: make(chan loopbackFrame, maxLoopbackFrames)}
+	requests := &loopbackRequests{frames: make(chan loopbackFrame, maxLoopbackFrames), wakeWorker: make(chan struct{}, 1)}
 	caller := newOutbound(requests)
-	server := newInbound(e, loopbackReplies{caller: caller})
+	server := newInbound(e, loopbackReplies{caller: caller, runner: &requests.runner})
 	server.peer = e.config.Self
-	e.goroutines.Go(func() {
-		for {
-			select {
-			case frame := <-requests.frames:
-				requests.queuedBytes.Add(-int64(len(frame.body.Bytes)))
-				server.handleFrame(e.lifetime, frame.header, frame.body)
-			case <-e.lifetime.Done():
-				caller.fail(newUnreachableError(e.config.Self, errEndpointClosed))
-				return
-			}
+	requests.runner.Handler = func() {
+		for range len(requests.frames) {
+			frame := <-requests.frames
+			requests.queuedBytes.Add(-int64(len(frame.body.Bytes)))
+			server.handleFrame(e.lifetime, frame.header, frame.body)
 		}
-	})
+	}
+	for range loopbackWorkerCount {
+		e.goroutines.Go(func() {
+			for notify.Wait(e.lifetime, requests.wakeWorker) == nil {
+				requests.runner.Run()
+			}
+			caller.fail(newUnreachableError(e.config.Self, errEndpointClosed))
+		})
+	}
 	return caller
 }

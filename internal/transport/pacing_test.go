@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"testing"
 
@@ -43,9 +44,9 @@ func TestPaceRepliesSetsRateOfRequestSocket(t *testing.T) {
 	actual, err := socket.UseDescriptor(func(descriptor int) (int, error) {
 		return unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
 	})
-	require.NotErrorIs(t, err, net.ErrClosed)
-	if err != nil {
+	if errors.Is(err, unix.ENOPROTOOPT) {
 		t.Skipf("the kernel has no pacing: %v", err)
 	}
+	require.NoError(t, err)
 	require.Equal(t, bytesPerSecond, actual)
 }

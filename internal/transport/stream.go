@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
@@ -66,6 +67,14 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	length, err := s.conn.Read(buffer)
 	s.hasReceived.Store(true)
 	return length, err
+}
+
+func (s *stream) runDetached(task func()) {
+	conn := s.conn
+	if s.socket != nil {
+		conn = s.socket.Socket
+	}
+	poller.RunDetached(conn, task)
 }
 
 func (s *stream) close() {

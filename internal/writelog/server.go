@@ -35,13 +35,15 @@ type ServerConfig struct {
 type Server struct {
 	config ServerConfig
 	store  *logstore.Store
+	// startCommitFunc is store.StartCommit, bound once so that an append does not allocate it.
+	startCommitFunc func()
 }
 
 // NewServer registers the handlers on config.Endpoint. They work without the catalog.
 func NewServer(config ServerConfig) *Server {
 	config.SweepInterval = cmp.Or(config.SweepInterval, defaultSweepInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, store: config.Store}
+	s := &Server{config: config, store: config.Store, startCommitFunc: config.Store.StartCommit}
 	config.Endpoint.HandleInline(appendMethod, s.handleAppend)
 	s.registerPositionHandler(leaseMethod, s.handleLease)
 	s.registerPositionHandler(trimMethod, s.handleTrim)
@@ -56,20 +58,24 @@ func NewServer(config ServerConfig) *Server {
 func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Responder) {
 	durable, batch, err := decodeAppendRequest(message)
 	scheduling.NoteRequest(batch.First == durable.sequence+1 && len(message) <= poller.MaxSerialLength)
-	if err == nil {
-		err = s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
-			switch {
-			case err != nil:
-				responder.Fail(err)
-			case s.store.IsHalfFull():
-				responder.Reply(destageReply)
-			default:
-				responder.Reply()
-			}
-		})
-	}
 	if err != nil {
 		responder.Fail(err)
+		return
+	}
+	mustStartCommit, err := s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
+		switch {
+		case err != nil:
+			responder.Fail(err)
+		case s.store.IsHalfFull():
+			responder.Reply(destageReply)
+		default:
+			responder.Reply()
+		}
+	})
+	if err != nil {
+		responder.Fail(err)
+	} else if mustStartCommit {
+		responder.RunDetached(s.startCommitFunc) // A stalled file system must not delay the connection's leases.
 	}
 }
 

@@ -1,0 +1,84 @@
+package nbd
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+)
+
+type readAttempt struct {
+	offset block.Offset
+	buffer []byte
+	done   func(isRead bool)
+}
+
+// stalledBackend leaves the completion of TryRead to the test. The call blocks until ctx ends, as on a stalled disk.
+type stalledBackend struct {
+	*nbdtest.Memory
+	ctx      context.Context
+	attempts chan readAttempt
+}
+
+func (b stalledBackend) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
+	b.attempts <- readAttempt{offset, buffer, done}
+	<-b.ctx.Done()
+}
+
+// startReadAttempt sends a read with cookie 1. While that is pending, it completes a write to the same range.
+func startReadAttempt(t *testing.T) (*Server, rawClient, readAttempt) {
+	backend := stalledBackend{nbdtest.NewMemory(testExportSize), t.Context(), make(chan readAttempt, 1)}
+	server := NewServer(backend, Options{})
+	client := dialSimpleClient(t, nbdtest.StartServer(t, server))
+	client.writeBytes(appendRequest(nil, requestHeader{command: commandRead, cookie: 1, offset: 100, length: block.Size}))
+	attempt := receiveValue(t, backend.attempts)
+	require.EqualValues(t, 100, attempt.offset)
+	require.Len(t, attempt.buffer, block.Size)
+	copy(attempt.buffer, generateBytes(2, block.Size))
+	client.writeBytes(appendRequest(nil, requestHeader{command: commandWrite, cookie: 2, offset: 100, length: block.Size}))
+	client.requireSimpleReply(2, 0)
+	return server, client, attempt
+}
+
+func (c rawClient) requireBlockReply(cookie uint64, seed byte) {
+	c.requireSimpleReply(cookie, 0)
+	require.Equal(c.t, generateBytes(seed, block.Size), c.readBytes(block.Size))
+}
+
+func TestBlockedTryReadDelaysNoOtherRequest(t *testing.T) {
+	_, client, attempt := startReadAttempt(t)
+	client.writeBytes(appendRequest(nil, requestHeader{command: commandRead, cookie: 3, offset: 100, length: block.Size}))
+	client.requireBlockReply(3, 1)
+	attempt.done(true)
+	client.requireBlockReply(1, 2)
+}
+
+func TestFailedTryReadFallsBackToRead(t *testing.T) {
+	_, client, attempt := startReadAttempt(t)
+	attempt.done(false)
+	client.requireBlockReply(1, 1)
+}
+
+func TestDisconnectWaitsForTryRead(t *testing.T) {
+	for isRead, seed := range map[bool]byte{false: 1, true: 2} {
+		_, client, attempt := startReadAttempt(t)
+		client.writeBytes(appendRequest(appendRequest(nil, requestHeader{command: commandFlush, cookie: 3}), requestHeader{command: commandDisconnect}))
+		client.requireSimpleReply(3, 0)
+		attempt.done(isRead)
+		client.requireBlockReply(1, seed)
+		client.requireClosed()
+	}
+}
+
+func TestTryReadMayCompleteAfterClose(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		server, client, attempt := startReadAttempt(t)
+		require.NoError(t, server.Close())
+		client.requireClosed()
+		require.Equal(t, generateBytes(2, block.Size), attempt.buffer)
+		attempt.done(isRead)
+	}
+}

@@ -1,0 +1,68 @@
+package poller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestPollingRequiresMostlySerialRequests(t *testing.T) {
+	policy := &busyPollPolicy{duration: time.Millisecond, countRunnableThreads: func() (int, error) { return 0, nil }}
+	for overlapPeriod, expected := range map[int]time.Duration{1: 0, 4: 0, 6: policy.duration, 1000: policy.duration} {
+		for index := range 600 {
+			NoteRequest(index%overlapPeriod != 0)
+		}
+		require.Equal(t, expected, policy.getDuration(0), "one request in %d overlaps", overlapPeriod)
+		require.Zero(t, (*busyPollPolicy)(nil).getDuration(0))
+	}
+}
+
+func TestPollingRequiresIdleCores(t *testing.T) {
+	var sampleErr error
+	threadCount := 2
+	policy := &busyPollPolicy{duration: time.Millisecond, maxRunnableCount: 2, countRunnableThreads: func() (int, error) { return threadCount, sampleErr }}
+	serialScore.Store(maxSerialScore)
+	require.Equal(t, policy.duration, policy.getDuration(0))
+	threadCount = 3
+	require.Equal(t, policy.duration, policy.getDuration(loadSampleInterval-1))
+	require.Zero(t, policy.getDuration(loadSampleInterval))
+	threadCount, sampleErr = 0, unix.EMFILE
+	require.Zero(t, policy.getDuration(2*loadSampleInterval))
+	sampleErr = nil
+	require.Equal(t, policy.duration, policy.getDuration(3*loadSampleInterval))
+	_, err := countRunnableThreads()
+	require.NoError(t, err)
+}
+
+func TestFollowUpScoreTracksWhetherEventsFollow(t *testing.T) {
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Close(epoll)) }()
+	policy := &busyPollPolicy{duration: time.Hour, countRunnableThreads: func() (int, error) { return 0, nil }}
+	policy.hasIdleCores, policy.nextSampleTime = true, readMonotonic()+time.Hour
+	shared, err := getPoller()
+	require.NoError(t, err)
+	require.Eventually(t, shared.acquireLeadership, testTimeout, time.Millisecond) // The policy belongs to the leader.
+	defer shared.releaseLeadership()
+	serialScore.Store(maxSerialScore)
+	busyPolling.Store(policy)
+	defer busyPolling.Store(nil)
+
+	w := worker{poller: &poller{sourceEpoll: epoll}, lastSource: new(source)}
+	for range 3 * maxFollowUpScore {
+		descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+		require.NoError(t, err)
+		next := new(source)
+		require.NoError(t, w.addSource(descriptor, next))
+		require.Same(t, next, w.waitForSource(true))
+		require.NoError(t, unix.Close(descriptor))
+	}
+	require.Equal(t, maxFollowUpScore, w.lastSource.followUpScore)
+	policy.duration = time.Microsecond
+	for range 3 * maxFollowUpScore {
+		require.Nil(t, w.waitForSource(true))
+	}
+	require.Equal(t, -maxFollowUpScore, w.lastSource.followUpScore)
+}

@@ -1,0 +1,150 @@
+package poller
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/notify"
+)
+
+const testTimeout = time.Minute
+
+func receiveValue[T any](t *testing.T, channel <-chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(testTimeout):
+		require.FailNow(t, "timeout while receiving from a channel")
+	}
+	return value
+}
+
+func startTask(task func() error) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- task() }()
+	return result
+}
+
+// runInEachMode runs test without a waiting leader, with a sleeping one, and with a polling one.
+func runInEachMode(t *testing.T, test func(*testing.T)) {
+	lastRequestTime.Store(0)
+	t.Run("idle", test)
+	lastRequestTime.Store(int64(readMonotonic() + time.Hour))
+	defer lastRequestTime.Store(0)
+	t.Run("sleeping", test)
+	serialScore.Store(maxSerialScore)
+	busyPolling.Store(&busyPollPolicy{duration: 500 * time.Microsecond, countRunnableThreads: func() (int, error) { return 0, nil }})
+	defer busyPolling.Store(nil)
+	t.Run("polling", test)
+}
+
+// watchEvents returns a function that causes one event for handler.
+func watchEvents(t *testing.T, handler func()) (sendEvent func()) {
+	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	require.NoError(t, err)
+	require.NoError(t, Watch(descriptor, handler))
+	t.Cleanup(func() {
+		p, err := getPoller()
+		require.NoError(t, errors.Join(err, p.removeSource(descriptor), unix.Close(descriptor)))
+	})
+	return func() {
+		_, err := unix.Write(descriptor, []byte{0: 1, 7: 0})
+		assert.NoError(t, err)
+	}
+}
+
+func TestNoEventIsLostAndHandlersDoNotOverlap(t *testing.T) {
+	runInEachMode(t, func(t *testing.T) {
+		var results []<-chan error
+		for range 4 {
+			var runningCount atomic.Int32
+			requests := make(chan chan struct{}, 3)
+			sendEvent := watchEvents(t, func() {
+				assert.EqualValues(t, 1, runningCount.Add(1))
+				for range len(requests) {
+					close(<-requests)
+				}
+				runtime.Gosched() // Further events arrive during the handler.
+				runningCount.Add(-1)
+			})
+			for range cap(requests) {
+				results = append(results, startTask(func() error {
+					for range 300 {
+						handled := make(chan struct{})
+						requests <- handled
+						sendEvent()
+						<-handled
+					}
+					return nil
+				}))
+			}
+		}
+		for _, result := range results {
+			require.NoError(t, receiveValue(t, result))
+		}
+	})
+}
+
+func TestBlockedHandlersDelayNoOtherAndRunAgain(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	runInEachMode(t, func(t *testing.T) {
+		const sourceCount = 8
+		started, resumed := make(chan int, 2*sourceCount), make(chan struct{})
+		for index := range sourceCount {
+			sendEvent := watchEvents(t, func() {
+				started <- index
+				<-resumed
+			})
+			sendEvent()
+			require.Equal(t, index, receiveValue(t, started))
+			sendEvent()
+		}
+		close(resumed)
+		for range sourceCount {
+			receiveValue(t, started)
+		}
+	})
+}
+
+func TestIdleProcessHasNoWorker(t *testing.T) {
+	handled := make(chan struct{}, 1)
+	watchEvents(t, func() {
+		NoteRequest(true)
+		notify.Send(handled)
+	})()
+	receiveValue(t, handled)
+	stacks := make([]byte, 1<<20)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.NotContains(t, string(stacks[:runtime.Stack(stacks, true)]), "runWorker")
+	}, testTimeout, 5*time.Millisecond)
+}
+
+func TestRunnerRepeatsHandlerAndRunsEachTask(t *testing.T) {
+	var runner Runner
+	var tasks sync.WaitGroup
+	runCount, isIdleInLastTask := 0, false
+	runner.Handler = func() {
+		if runCount++; runCount > 1 {
+			tasks.Wait()
+			runner.RunDetached(func() { isIdleInLastTask = runner.AddEvent() })
+			return
+		}
+		for range 2 {
+			tasks.Add(1)
+			runner.RunDetached(tasks.Done)
+			require.False(t, runner.AddEvent())
+		}
+	}
+	require.True(t, runner.AddEvent())
+	runner.Run()
+	require.Equal(t, 2, runCount)
+	require.True(t, isIdleInLastTask)
+}
