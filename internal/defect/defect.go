@@ -12,8 +12,10 @@ type Name string
 const (
 	AcknowledgeAtTwoCopies Name = "acknowledge-at-two-copies"
 	SkipLogSync            Name = "skip-log-sync"
+	SkipAsyncLogSync       Name = "skip-async-log-sync"
 	SkipSeal               Name = "skip-seal"
 	SkipLease              Name = "skip-lease"
+	SkipSerialReadLease    Name = "skip-serial-read-lease"
 	RestoreOffByOne        Name = "restore-off-by-one"
 )
 

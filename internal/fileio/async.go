@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/defect"
 )
 
 // The operations that a process has in flight. They count against fs.aio-max-nr.
@@ -87,6 +89,9 @@ func StartSyncedWrite(file vfs.File, data []byte, offset int64, done func(error)
 			done(nil)
 		}
 	}}
+	if defect.IsEnabled(defect.SkipAsyncLogSync) {
+		write.flags = 0
+	}
 	queue, err := getWriteQueue()
 	return err == nil && len(queue.submitOperations(file.Fd(), []operation{write})) == 0
 }

@@ -12,7 +12,11 @@ import (
 	"time"
 )
 
-const recordFormatVersion = 1
+const (
+	recordFormatVersion = 1
+	// maxClockOffset allows for a preemption between the readings of the wall clock and the monotonic clock.
+	maxClockOffset = 100 * time.Millisecond
+)
 
 // recordLine is one line of a record: the header, a request, or the response to the request on RequestLine.
 type recordLine struct {
@@ -57,6 +61,15 @@ func newRecorder(output io.Writer, seed uint64, retention time.Duration) *record
 // readClock returns the wall clock of the start plus the monotonic time since.
 func (r *recorder) readClock() Time {
 	return Time(r.startTime.UnixNano()).add(time.Since(r.startTime))
+}
+
+// checkClockOffset fails if the wall clock has been set since the start. Adjustments of its rate affect readClock equally.
+func (r *recorder) checkClockOffset(wallTime time.Time, elapsed time.Duration) error {
+	if offset := wallTime.Round(0).Sub(r.startTime) - elapsed; offset.Abs() > maxClockOffset {
+		return fmt.Errorf("the system clock was stepped by %s during the run, so violations of %s and %s may be false; repeat the run",
+			offset.Round(time.Millisecond), PromiseExactRestore, PromiseRetention)
+	}
+	return nil
 }
 
 // recordRequest must precede the sending of request. It returns the function that records the response.

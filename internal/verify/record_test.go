@@ -92,3 +92,11 @@ func TestRequestsAreDurableBeforeTheyAreSent(t *testing.T) {
 	r.recordRequest(Request{Kind: KindTrim})
 	require.ErrorIs(t, r.getError(), syscall.EIO)
 }
+
+func TestRecorderReportsClockStep(t *testing.T) {
+	r := newRecorder(new(bytes.Buffer), 1, time.Hour)
+	wallTime := r.startTime.Add(time.Minute)
+	require.NoError(t, r.checkClockOffset(wallTime, time.Minute))
+	require.ErrorContains(t, r.checkClockOffset(wallTime, 50*time.Second), "stepped by 10s")
+	require.ErrorContains(t, r.checkClockOffset(wallTime, 61*time.Second), "stepped by -1s")
+}

@@ -57,7 +57,8 @@ func RecordWorkload(ctx context.Context, config Config, output io.Writer, stop <
 		err = fmt.Errorf("%w; `varve volume list --selector %s` lists the remaining volumes", err, runLabel)
 	}
 	r.background.Wait()
-	return errors.Join(err, r.recorder.getError())
+	now := time.Now()
+	return errors.Join(err, r.recorder.getError(), r.recorder.checkClockOffset(now, now.Sub(r.recorder.startTime)))
 }
 
 func (r *run) newVolumeName() string {

@@ -29,6 +29,8 @@ type session struct {
 	volume      string
 	node        string
 	connections []*nbd.Client
+	// idleConnection carries one read after the fence. A read without other requests in flight takes a path of its own in the writer.
+	idleConnection *nbd.Client
 	// fenced is closed when the writer has been fenced, and ended when all connections have stopped.
 	fenced, ended chan struct{}
 	markFenced    func()
@@ -39,6 +41,9 @@ type session struct {
 func (r *run) openSession(ctx context.Context, volume, node, uri string) (_ *session, err error) {
 	s := &session{run: r, id: rand.Uint64N(tokenLimit), volume: volume, node: node, fenced: make(chan struct{}), ended: make(chan struct{})}
 	s.markFenced = sync.OnceFunc(func() { close(s.fenced) })
+	if s.idleConnection, err = nbd.Dial(ctx, uri); err != nil {
+		return nil, err
+	}
 	defer func() {
 		if err != nil {
 			s.closeConnections()
@@ -84,7 +89,7 @@ func newResponse(content []Run, err error) Response {
 func (s *session) getSectorCount() int { return int(s.connections[0].GetSize() / sectorSize) }
 
 func (s *session) closeConnections() {
-	for _, connection := range s.connections {
+	for _, connection := range append([]*nbd.Client{s.idleConnection}, s.connections...) {
 		_ = connection.Close() // It always returns nil.
 	}
 }
@@ -124,11 +129,11 @@ type regionClient struct {
 func (c *regionClient) sendUntilFailure() {
 	meanBurstLength := float64(1+maxBurstLength) / 2
 	meanPause := meanBurstLength * float64(len(c.connections)) / c.run.config.RequestRate * float64(time.Second)
-	fenced := c.fenced
-	var probes <-chan struct{}
+	connection, fenced := c.connections[c.region], c.fenced
+	var probes []<-chan struct{}
 	for !c.hasFailed.Load() {
 		pause := time.After(time.Duration(c.random.ExpFloat64() * meanPause))
-		for burst := c.sendRequests(c.generateBurst()); burst != nil || pause != nil; {
+		for burst := c.sendRequests(connection, c.generateBurst()); burst != nil || pause != nil; {
 			select {
 			case <-burst:
 				burst = nil
@@ -136,17 +141,20 @@ func (c *regionClient) sendUntilFailure() {
 				pause = nil
 			case <-fenced:
 				// A paused or isolated writer has not answered the burst. It must also get requests that follow the fence.
-				fenced, probes = nil, c.sendRequests([]Request{c.generateRead(), c.generateRead(), c.generateWrite()})
+				fenced, probes = nil, append(probes, c.sendRequests(connection, []Request{c.generateRead(), c.generateRead(), c.generateWrite()}))
+				if c.region == 0 {
+					probes = append(probes, c.sendRequests(c.idleConnection, []Request{c.generateRead()}))
+				}
 			}
 		}
 	}
-	if probes != nil {
-		<-probes
+	for _, probe := range probes {
+		<-probe
 	}
 }
 
 // sendRequests pipelines requests. The result is closed when all have ended.
-func (c *regionClient) sendRequests(requests []Request) <-chan struct{} {
+func (c *regionClient) sendRequests(connection *nbd.Client, requests []Request) <-chan struct{} {
 	done := make(chan struct{})
 	var endedCount atomic.Int64
 	for index := range requests {
@@ -158,7 +166,7 @@ func (c *regionClient) sendRequests(requests []Request) <-chan struct{} {
 	}
 	for batch := range slices.Chunk(requests, batchLength) {
 		for index, recordResponse := range c.run.recorder.recordRequests(batch) {
-			c.sendRequest(batch[index], func(response Response) {
+			sendRequest(connection, batch[index], func(response Response) {
 				if recordResponse(response); response.Code != "" {
 					c.hasFailed.Store(true)
 					c.hasIOError.CompareAndSwap(false, response.Code == codeIOError)
@@ -172,7 +180,7 @@ func (c *regionClient) sendRequests(requests []Request) <-chan struct{} {
 	return done
 }
 
-func (c *regionClient) sendRequest(request Request, handleResponse func(Response)) {
+func sendRequest(connection *nbd.Client, request Request, handleResponse func(Response)) {
 	var payload, readBuffer []byte
 	switch request.Kind {
 	case KindWrite:
@@ -181,7 +189,7 @@ func (c *regionClient) sendRequest(request Request, handleResponse func(Response
 		readBuffer = make([]byte, request.SectorCount*sectorSize)
 	}
 	done := func(err error) { handleResponse(newResponse(decodeContent(readBuffer, request.Sector), err)) }
-	connection, offset, length := c.connections[c.region], block.Offset(request.Sector*sectorSize), uint64(request.SectorCount*sectorSize)
+	offset, length := block.Offset(request.Sector*sectorSize), uint64(request.SectorCount*sectorSize)
 	switch request.Kind {
 	case KindWrite:
 		connection.StartWrite(offset, payload, done)

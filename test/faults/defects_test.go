@@ -41,10 +41,11 @@ var defectCases = []defectCase{
 	},
 	{
 		defect: defect.SkipLogSync, promise: verify.PromiseDurability, writerCount: 5, options: testbed.Options{DataMode: testbed.DataJournal},
-		injectFault: func(cluster *testbed.Cluster) {
-			cluster.CutPower(cluster.Nodes...)
-			cluster.StartNodes(cluster.Nodes...)
-		},
+		injectFault: cutAllPower,
+	},
+	{
+		defect: defect.SkipAsyncLogSync, promise: verify.PromiseDurability, writerCount: 5, options: testbed.Options{DataMode: testbed.DataJournal},
+		injectFault: cutAllPower,
 	},
 	{
 		// The old writer reaches a quorum of its log, but neither the catalog nor its successor.
@@ -56,15 +57,26 @@ var defectCases = []defectCase{
 	},
 	{
 		defect: defect.SkipLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
-		injectFault: func(cluster *testbed.Cluster) {
-			defer cluster.IsolateNodes(cluster.Nodes[4])()
-			time.Sleep(3 * time.Second)
-		},
+		injectFault: isolateLastWriter,
+	},
+	{
+		defect: defect.SkipSerialReadLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
+		injectFault: isolateLastWriter,
 	},
 	{
 		defect: defect.RestoreOffByOne, promise: verify.PromiseExactRestore, writerCount: 5, actions: []string{"restore"},
 		injectFault: func(*testbed.Cluster) {},
 	},
+}
+
+func cutAllPower(cluster *testbed.Cluster) {
+	cluster.CutPower(cluster.Nodes...)
+	cluster.StartNodes(cluster.Nodes...)
+}
+
+func isolateLastWriter(cluster *testbed.Cluster) {
+	defer cluster.IsolateNodes(cluster.Nodes[4])()
+	time.Sleep(3 * time.Second)
 }
 
 // startCase returns the workload, and a function that injects the fault once and waits for the

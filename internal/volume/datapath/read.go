@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -32,7 +33,7 @@ func (w *Writer) TryRead(offset block.Offset, buffer []byte, done func(isRead bo
 	read, image := w.startRead(offset, buffer)
 	read.TryFinish(image, func(isRead bool) {
 		// As in checkLease, the test of w.ctx follows that of the lease.
-		isRead = isRead && w.log.HasLease() && w.ctx.Err() == nil
+		isRead = isRead && (w.log.HasLease() || defect.IsEnabled(defect.SkipSerialReadLease)) && w.ctx.Err() == nil
 		if done(isRead); isRead {
 			w.heat.RecordRead(offset, len(buffer))
 			w.readahead.observeRead(w.ctx, image, offset, len(buffer))
