@@ -47,7 +47,29 @@ Alternating runs on tmpfs, on a shared machine.
 
 Buffered scans looked like the worst gap, and the guess was too little readahead. It was wrong: at any setting they ran at
 either about 300 or over 1,000 MiB/s. In a slow run fio spent 97% of its time in the kernel, against 17% in the next one,
-while the node's CPU time was about equal. The first touch of the virtual machine's memory is the suspect, unconfirmed.
+while the node's CPU time was about equal. The cause is the virtual machine, which reports its free pages to the host and faults on
+their next use. Writing zeros to tmpfs ran at 301 MB/s, and at 1,500 when repeated at once. A reader that drops the page cache behind it reuses its pages:
+
+| Cold scan in MiB/s, three runs on 8 vCPUs | New pages | Reused pages |
+| --- | --- | --- |
+| A file on the local disk, without Varve | 370 to 433 | 2,430 to 3,200 |
+| The device, whose direct scan at depth 1 reaches 509 to 589 | 270 to 275 | 520 to 636 |
+| The same with `read_ahead_kb` 2,048 | 243 to 286 | 558 to 652 |
+
+## fstrim
+
+ext4 sends one discard per block group and waits for it, so an empty 2 TiB file system took 16,384 commits. No queue limit merges them. The device now
+answers the discard of an unallocated range as it would a read. Six runs per row on 8 vCPUs, alternating with the first row, with mount and unmount:
+
+| Version | Seconds |
+| --- | --- |
+| Each discard is committed (twelve runs) | 13.5 to 26.4 |
+| Unallocated ranges are skipped | 5.0 to 10.3 |
+| Also no snapshot of a batch that lies outside the range | 4.8 to 7.1 |
+| For comparison, 16,384 direct reads of holes (one run) | 2.7 |
+
+`mkfs.ext4` went from 0.6–1.2 s to 0.4–0.5 s. The check waits on the serving goroutine, for at most 1 ms: a discard that another goroutine logged later could
+follow its own resent copy and newer writes. The NBD socket still logs every request, because it promises their order in the history.
 
 ## What failed
 

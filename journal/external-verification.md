@@ -77,9 +77,9 @@ Two more rounds followed the heartbeats, patches, paced puts and direct reads, w
 | `c5f3d07`; paced puts and a second replacement run on later commits | 1,740, seeds 8101 to 8161 | The voter crash and the slow scrub above. Seed 8101 filled its disks (see below), so its record has no final check. |
 | `4753769` | 1,830, [seeds 8201 to 8263](../docs/guarantees.md#fault-campaigns) | The scrub of `TestCorruptBlocksAreNamedAndRepaired` exceeded its 3 minutes. |
 
-That last failure is open. The nodes were still discarding copies, 95,000 in all, 6 s before the timeout. At a load average near 200 the whole
+In that last failure, the nodes were still discarding copies, 95,000 in all, 6 s before the timeout. At a load average near 200 the whole
 test took 97 s. Side by side near 400, neither commit finished within 400 s, and the older one got further, so the stronger throttling of background
-work may contribute. Each corrupt copy is discarded and logged singly.
+work may contribute. That scrub now takes 9 s instead of 22 ([background-work.md](background-work.md)). It was not repeated at such a load.
 
 The whole suite took 38 minutes on two shared cores. One new test failed, because it held a move at the source, and the destination finished it.
 That time is CPU time of the nodes, and no test dominates it. `test/faults` used 19 CPU minutes, and its longest test took 107 of about 700 s.

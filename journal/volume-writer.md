@@ -31,7 +31,7 @@ after a move, into the commit latency, and would have to hold back later writes 
 | 8 MiB or 20 s (chosen) | 200; about 440 in a tenfold burst |
 
 The age is jittered by a quarter. A hot volume fills 27 batches a second; four are hashed and put at once, and one transaction
-publishes all that are ready.
+publishes all that are ready. [background-work.md](background-work.md#the-destage-interval) measures other intervals.
 
 ## Backpressure
 

@@ -90,6 +90,6 @@ Go's scheduler 11% and system calls 36%.
 
 ## Open problems
 
-- Repair raises p99 four to five times on the shared disk, and scrub up to 2.7 times. Smaller repair batches were not tried.
+- Repair raises p99 1.3 to 1.8 times on the shared disk ([background-work.md](background-work.md)).
 - Acknowledgements are in order, so commits wait behind their own volume's checkpoints and 1 MiB writes.
 - Log writes through io_uring or AIO were not built.
