@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
@@ -217,11 +219,24 @@ func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 		}
 	}
 	for _, p := range packs {
-		if err := errors.Join(e.removePackFile(p), task.yield()); err != nil {
+		if err := errors.Join(e.removePackGradually(task, p), task.yield()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removePackGradually frees the space only after the removal is durable and the readers' files are closed.
+func (e *engine) removePackGradually(task *backgroundTask, p *pack) error {
+	if p.disk != nil && !task.node.IsIdle() {
+		if file, err := p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified); err == nil {
+			if err = e.removePackFile(p); err == nil {
+				err = fileio.ShrinkRemovedFile(file, task.yield)
+			}
+			return errors.Join(err, file.Close())
+		}
+	}
+	return e.removePackFile(p)
 }
 
 // removePackFile keeps the pack in checkpoints until its removal is durable, because recovery replays an unknown pack.
