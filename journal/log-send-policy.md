@@ -34,6 +34,39 @@ Separate machines decided it. Three clusters of five 4-core VMs each ran `varve 
 
 Four is the default for batches up to 32 KiB. On one shared disk it costs about 120 µs at p50. With two nodes down, three and four did not differ consistently.
 
+## A local copy or none
+
+The writer's node is the first member of its log. That saves a network copy, but every write then syncs the local disk, which may
+be slow. `--log-avoid-local-copy` ranks that node last instead. Both ran as in [On separate machines](../docs/performance.md#on-separate-machines),
+with the flag on every node. Cells are the three alternating rounds, in ms.
+
+| Eight 4-core machines | Commit p50 | p99 | CPU µs per write |
+| --- | --- | --- | --- |
+| **Local copy** | 3.3, 3.2, 3.6 | 9.5, 7.2, 9.0 | 2,069, 1,935, 2,021 |
+| None | 3.5, 3.7, 3.8 | 9.7, 9.7, 10.4 | 2,010, 2,038, 2,095 |
+| Volumes of a machine limited to 50 IOPS: local copy | 3.8, 5.0, 5.7 | 8.0, 12.9, 15.7 | |
+| The same: none | 4.3, 4.1, 4.8 | 9.7, 9.0, 12.3 | |
+
+The local copy won every round with healthy disks, so it stays the default: a commit needs two of three remote replies instead of three of four.
+The expectation that a slow local disk would reverse this clearly was wrong, because the writer demotes its own node like any slow member.
+The flag won two of those three rounds, which is within the noise. It remains for machines that must save their disk's operations.
+On five saturated 1-core machines, where the local node is still the fifth member, p99 was 160, 130 and 131 ms by default, and 105, 112 and 132 with
+the flag. Four later runs of the default gave 101 to 142, so that is noise too.
+
+## The poller on separate machines
+
+The same rounds compared the build before `internal/poller` and asynchronous log commits.
+
+| Eight 4-core machines | Commit p50 | p99 | CPU µs per write |
+| --- | --- | --- | --- |
+| Before | 3.3, 3.7, 3.4 | 7.4, 9.0, 9.7 | 1,612, 1,773, 1,660 |
+| **Poller** | 3.3, 3.2, 3.6 | 9.5, 7.2, 9.0 | 2,069, 1,935, 2,021 |
+| Poller with `--busy-poll 0s` | 3.4, 3.4, 3.9 | 11.8, 8.1, 10.9 | 1,476, 1,445, 1,564 |
+
+Beside a floor of 3 ms, the saved wake-ups are not measurable. Busy polling costs 0.11 cores per node, and p50 and p99 were lower with it than without in every round.
+On five 1-core machines, which never poll, seven rounds gave a p50 of 26.0 ms (20.5 to 30.6) against 23.4 (20.6 to 26.8) before, and a p99 of 131 (101 to 160)
+against 119 (104 to 125), at equal CPU. The poller was slower in five of the seven. The cause is not established.
+
 ## Pipeline depth and batch size
 
 One volume at depth 128. Three fio jobs that sync 256 KiB writes reached 1,224 MiB/s, which corresponds to 103,000 records/s.

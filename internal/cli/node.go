@@ -91,6 +91,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 		"write log files to create at the start, up to 1% of the free space (or VARVE_LOG_PREALLOCATION)")
 	flags.IntVar(&options.LogSendPolicy.SmallSendCount, "log-send-count", 0,
 		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 4)")
+	flags.BoolVar(&options.LogSendPolicy.AvoidLocalCopy, "log-avoid-local-copy", false,
+		"keep the logs of the volumes attached here on other nodes; for a machine with a slow disk")
 	addDurationFlag(command, &busyPollDuration, "busy-poll", "500us",
 		"longest time that one thread polls instead of sleeping, while cores are idle; 0s saves that CPU (or VARVE_BUSY_POLL)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "`LEVEL` of the log: debug, info, warn or error")

@@ -37,6 +37,11 @@ type SendPolicy struct {
 	// MemberTimeout is the time without a successful reply from a member after which
 	// the segment is replaced in the background. The default is 1 s.
 	MemberTimeout time.Duration
+	// AvoidLocalCopy makes the writer's node a member only if fewer than five others answer.
+	// That saves a sync per write on the local disk. It is off because it adds a network copy and
+	// about 10% of commit latency. Turn it on where the local disk is much slower than the others
+	// or has an IOPS quota. See "A local copy or none" in journal/log-send-policy.md.
+	AvoidLocalCopy bool
 }
 
 // Validate returns an error if a send count is out of range.
@@ -60,6 +65,7 @@ func (p SendPolicy) applyDefaults() SendPolicy {
 		MaxHedgeDelay:  cmp.Or(p.MaxHedgeDelay, 40*time.Millisecond),
 		PipelineDepth:  cmp.Or(p.PipelineDepth, 2),
 		MemberTimeout:  cmp.Or(p.MemberTimeout, time.Second),
+		AvoidLocalCopy: p.AvoidLocalCopy,
 	}
 }
 

@@ -75,6 +75,9 @@ func (c *Client) prepareSegment(
 	defer cancel()
 	request := openRequest{Volume: volume, Segment: id.NewRandom[id.Segment]()}
 	candidates := rankCandidates(snapshot, c.endpoint.GetSelf(), volume)
+	if c.policy.AvoidLocalCopy && slices.Index(candidates, c.endpoint.GetSelf()) == 0 {
+		candidates = append(candidates[1:], candidates[0])
+	}
 	policy := callPolicy{
 		targetCount: maxMemberCount, minCount: minCount, targetTimeout: fullSegmentTimeout, hedgeDelay: openHedgeDelay,
 	}
