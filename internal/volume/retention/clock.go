@@ -54,8 +54,8 @@ func NewClock(c *catalog.Catalog, cluster clock.Cluster, local clock.Local) *Clo
 	return &Clock{states: catalog.NewCollection[State](c, "retention"), cluster: cluster, local: local, saveNeeded: make(chan struct{}, 1)}
 }
 
-// Run samples both clocks once per interval, and stores the ambiguities that it finds, until
-// ctx ends. Every node runs it, because each follows a step at its own time, and because any
+// Run samples both clocks once per interval, and stores the ambiguities and forward steps that it finds,
+// until ctx ends. Every node runs it, because each follows a step at its own time, and because any
 // may have to confirm the time since the last SaveState.
 func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
 	var sampler sync.WaitGroup
@@ -79,11 +79,13 @@ func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
 
 func (c *Clock) savePending(ctx context.Context) error {
 	var pending Ambiguity
+	var hasUnsavedStep bool
 	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.observeTime()
 		c.inheritSteps(*state)
+		hasUnsavedStep = state.lacksForwardStep(c.steps)
 		if pending = state.Pending.mergeWith(c.unsaved); pending == state.Pending {
 			return errUnchanged
 		}
@@ -93,8 +95,11 @@ func (c *Clock) savePending(ctx context.Context) error {
 	if err != nil && !errors.Is(err, errUnchanged) {
 		return err
 	}
-	c.noteSaved(pending)
-	return nil
+	if c.noteSaved(pending); !hasUnsavedStep {
+		return nil
+	}
+	_, err = c.SaveState(ctx) // A process that starts before the periodic save must inherit the step.
+	return err
 }
 
 func (c *Clock) noteSaved(pending Ambiguity) {

@@ -10,6 +10,9 @@ import (
 const (
 	// minStepSize is the size above which a step is recorded. Writers wait out smaller ones.
 	minStepSize = 2 * time.Second
+	// maxStepLag bounds the time between two nodes' observations of one step:
+	// a round of clock synchronization with its timeout, and one sampling interval.
+	maxStepLag = 4 * time.Second
 	// minOutageSize exceeds the time between two saves of the state.
 	minOutageSize = 2 * time.Minute
 	// minCorrectionPeriod is how long a step can be corrected, unless its size is greater.
@@ -27,6 +30,8 @@ type Step struct {
 	// MayBeOutage means that no monotonic clock ran between the samples.
 	MayBeOutage bool
 }
+
+func (s Step) hasSkippedTime() bool { return s.Size > 0 && !s.MayBeOutage }
 
 // Ambiguity is a range of instants that stamps do not order correctly against the writes.
 type Ambiguity struct {
@@ -51,18 +56,28 @@ func (a Ambiguity) mergeWith(other Ambiguity) Ambiguity {
 }
 
 // ListAmbiguousTimes returns the ranges to refuse besides those in the record of a volume
-// with no stamp after lastStamp. They include the instants that cluster time has skipped.
+// with no stamp after lastStamp. They include the instants that cluster time has skipped,
+// and those after them at which a writer may not yet have followed that step.
 func (s State) ListAmbiguousTimes(lastStamp clock.Timestamp) []clock.Interval {
 	var ranges []clock.Interval
 	if pending, exists := s.Pending.GetRange(lastStamp); exists {
 		ranges = append(ranges, pending)
 	}
 	for _, step := range s.Steps {
-		if step.Size > 0 && !step.MayBeOutage && lastStamp > step.Before {
-			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size)})
+		if step.hasSkippedTime() && lastStamp > step.Before {
+			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size + maxStepLag)})
 		}
 	}
 	return ranges
+}
+
+// lacksForwardStep reports whether the last of observed is a forward step that no node has stored in s.
+func (s State) lacksForwardStep(observed []Step) bool {
+	if len(observed) == 0 {
+		return false
+	}
+	last := observed[len(observed)-1]
+	return last.hasSkippedTime() && !slices.ContainsFunc(s.Steps, func(stored Step) bool { return stored.After > last.Before })
 }
 
 // applyStep returns the uncorrected steps after step, and the ambiguity that it causes, if any.

@@ -1,12 +1,15 @@
 package retention
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
 )
 
@@ -48,6 +51,41 @@ func TestAmbiguityStartsAtTheCorrectedStep(t *testing.T) {
 				} else {
 					require.Equal(t, startTime.Add(test.expectedStart), pending.Start)
 					require.Equal(t, manual.ReadWall()+ambiguityResolution, pending.End)
+				}
+			})
+		}
+	}
+}
+
+func isAmbiguous(state State, instant, lastStamp clock.Timestamp) bool {
+	return slices.ContainsFunc(state.ListAmbiguousTimes(lastStamp), func(instants clock.Interval) bool {
+		return instants.Earliest <= instant && instant <= instants.Latest
+	})
+}
+
+func TestForwardStepIsRefusedWhicheverNodeFollowsFirst(t *testing.T) {
+	const lag = 2500 * time.Millisecond // One round of clock synchronization, with its timeout.
+	for _, ownLag := range []time.Duration{0, lag} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("lag=%s/restarts=%t", ownLag, restarts), func(t *testing.T) {
+				manual, store := clocktest.NewManual(startTime), catalogtest.New(t)
+				manual.Advance(ownLag)
+				retention := NewClock(store, manual, manual)
+				_, err := retention.SaveState(t.Context())
+				require.NoError(t, err)
+				manual.StepWall(time.Minute)
+				manual.Advance(time.Second)
+				require.NoError(t, retention.savePending(t.Context()))
+				if restarts {
+					retention = NewClock(store, manual, manual)
+				}
+				manual.Advance(time.Minute)
+				state, err := retention.ReadState(t.Context())
+				require.NoError(t, err)
+				for offset, expected := range map[time.Duration]bool{
+					0: false, ownLag + time.Second: true, time.Minute / 2: true, time.Minute + lag: true, time.Minute + lag + 5*time.Second: false,
+				} {
+					require.Equal(t, expected, isAmbiguous(state, startTime.Add(offset), manual.ReadWall()), "offset %s", offset)
 				}
 			})
 		}
