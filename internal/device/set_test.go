@@ -139,9 +139,10 @@ func generateBlocks(t *testing.T, count int) []byte {
 func getError(_ int, err error) error { return err }
 
 // startTransfers calls transfer concurrently for each block of data.
+// startTransfers transfers block n of data at 2n blocks from offset, because the kernel may merge adjacent requests.
 func startTransfers(group *errgroup.Group, transfer func([]byte, int64) (int, error), data []byte, offset int) {
 	for start := 0; start < len(data); start += block.Size {
-		group.Go(func() error { return getError(transfer(data[start:][:block.Size], int64(offset+start))) })
+		group.Go(func() error { return getError(transfer(data[start:][:block.Size], int64(offset+2*start))) })
 	}
 }
 
@@ -196,10 +197,12 @@ func TestConcurrentRequestsAreResentToNextBackend(t *testing.T) {
 			s, successor := newTestSet(t), newTestBackend()
 			backend, waitAndRelease := newBlockingBackend(t, errStopped)
 			file, written, read := attachAndOpen(t, s, testKey, backend), generateBlocks(t, depth), generateBlocks(t, depth)
-			successor.StartWrite(testOffset, written, func(error) {})
+			for start := 0; start < len(written); start += block.Size {
+				successor.StartWrite(block.Offset(testOffset+2*start), written[start:][:block.Size], func(error) {})
+			}
 			var group errgroup.Group
 			startTransfers(&group, file.ReadAt, read, testOffset)
-			startTransfers(&group, file.WriteAt, written, testOffset+len(read))
+			startTransfers(&group, file.WriteAt, written, testOffset+2*len(read))
 			waitAndRelease(2 * depth)
 			require.Eventually(t, func() bool { return s.entries[testKey].session.ctx.Err() != nil }, testTimeout, time.Millisecond)
 			if isRestarted {
@@ -211,7 +214,10 @@ func TestConcurrentRequestsAreResentToNextBackend(t *testing.T) {
 			require.Equal(t, file.Name(), attachAndOpen(t, s, testKey, successor).Name())
 			require.NoError(t, group.Wait())
 			require.Equal(t, written, read)
-			require.Equal(t, written, successor.CopyContent()[testOffset+len(read):][:len(written)])
+			content := successor.CopyContent()[testOffset+2*len(read):]
+			for start := 0; start < len(written); start += block.Size {
+				require.Equal(t, written[start:][:block.Size], content[2*start:][:block.Size])
+			}
 		})
 	}
 }
