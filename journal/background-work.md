@@ -78,3 +78,10 @@ after its node was killed. An entry is one written block, and its index bytes ar
 
 The default stays. It used the least CPU on every guest, and the least disk bandwidth. p99 followed the host and not the interval. Shorter intervals gain
 no takeover time, which the lease sets, and multiply the catalog's load. The longest was not in steady state: its window included the destage of the prefill and the growth of the log.
+
+## Freeing packs
+
+With about 15 GB of mostly dead packs, p99 beside `cluster gc` was 24 ms, at both 1,040 and 10,400 writes/s. The file system discards freed
+space at once: freeing 64 MiB took 6.6 ms, and 1 MiB 0.4. A busy node now unlinks a pack and then truncates it in paced steps of 1 MiB.
+The next run gave 7.8 and 7.3 ms. These are single runs, and the second stored less data, so the size of the gain is uncertain.
+Segments of the hash index, of up to 32 MiB, are still freed at once.

@@ -39,4 +39,17 @@ would truncate a log silently.
 Three earlier runs that did not alternate closely showed buffered writes 100 µs faster at p50. The alternating runs did not
 confirm that. The differences are near the noise; direct I/O is the default because it also leaves the page cache to other programs.
 
-Not measured: io_uring, and the gain of the second committer goroutine, which lets replies overlap the next write.
+**AIO, not io_uring.** `go test ./experiments/logio -bench . -benchtime 2500x` commits 8 KiB at a time on ext4. The asynchronous methods
+complete on the polling leader. Cells are the ranges of three rounds on an idle machine, in µs.
+
+| Method | One log: p50 | p99 | Four logs: p50 | p99 |
+| --- | --- | --- | --- | --- |
+| Buffered write, `fdatasync` | 176 to 213 | 313 to 355 | 307 to 341 | 563 to 631 |
+| Direct write, `fdatasync` | 160 to 190 | 285 to 295 | 269 to 299 | 483 to 587 |
+| **AIO with `RWF_DSYNC`** | 111 to 151 | 187 to 263 | 205 to 245 | 381 to 441 |
+| io_uring with `RWF_DSYNC` | 175 to 219 | 305 to 429 | 234 to 248 | 447 to 477 |
+
+io_uring probably loses because it passes a write that updates the file's time to a worker thread, and completes through the submitting
+thread. Its polling mode, which needs a core, was not tried. Containers also usually forbid it.
+
+Not measured: the gain of the second committer goroutine, which lets replies overlap the next blocking write.

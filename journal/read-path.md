@@ -138,4 +138,4 @@ waits until the other replies of up to two batches have arrived.
 ## Open
 
 - A miss in the hash index is still a blocking buffered read. It matters on a node with few cores and an index far above its memory.
-- Depth-1 latency is bound by wake-ups. Only polling would remove them, at the price of a core per node.
+- Depth-1 latency is bound by wake-ups. [poller.md](poller.md) removes those on the reader's node; an idle owner still has to wake.

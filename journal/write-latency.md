@@ -69,7 +69,7 @@ The costs: 256 MiB of disk and about 60 MB of memory on a busy node, and a disk 
 
 | Trial | Result |
 | --- | --- |
-| Own poller threads with inline commits (`experiments/poller`) | 50 µs less at p50 and 150 at p99 at depth 1 than the sysmon hold alone. No gain under load, and 15% more CPU there. |
+| Own poller threads with inline commits, since replaced by [a different design](poller.md) | 50 µs less at p50 and 150 at p99 at depth 1 than the sysmon hold alone. No gain under load, and 15% more CPU there. |
 | Three concurrent group commits | High p50 2 to 15% lower, p99 unchanged. It would weaken the test that separates a torn write from corruption. |
 | Reno instead of BBR | No difference in seven runs |
 | Pack writes of 64 KiB | Depth 1 p99 1.4 and 1.5 against 2.3 and 1.7 ms, but high p99 9.7 and 9.3 against 8.0 and 7.0 |
@@ -90,6 +90,6 @@ Go's scheduler 11% and system calls 36%.
 
 ## Open problems
 
-- Repair raises p99 1.3 to 1.8 times on the shared disk ([background-work.md](background-work.md)).
 - Acknowledgements are in order, so commits wait behind their own volume's checkpoints and 1 MiB writes.
-- Log writes through io_uring or AIO were not built.
+
+[poller.md](poller.md) and [background-work.md](background-work.md) continue from here.
