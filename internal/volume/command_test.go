@@ -179,6 +179,17 @@ func TestResizeIsPartOfTheHistory(t *testing.T) {
 	requireSameBytes(t, make([]byte, 2*block.Size), f.attachVolume("data", 0).readAll())
 }
 
+func TestResizeFailsUntilTheDeviceHasGrown(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createDisk("data")
+	require.NoError(t, getError(f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Device: true})))
+	f.IsolateNode(0)
+	require.ErrorIs(t, getError(f.manager.Resize(f.ctx, "data", 2*volumeBytes)), volume.ErrNodeUnavailable)
+	f.Heal()
+	f.waitUntil("the node is reachable again", func() bool { return getError(f.manager.Resize(f.ctx, "data", 2*volumeBytes)) == nil })
+	require.EqualValues(t, 2*volumeBytes, target.GetSize())
+}
+
 func TestHistoryAndDiff(t *testing.T) {
 	f := newFixture(t, volumetest.Options{ClockErrors: []time.Duration{20 * time.Millisecond}})
 	target := f.createDisk("data")
