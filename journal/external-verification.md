@@ -50,8 +50,10 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | `verify --resume` never read back a volume that was moving when its machine failed. | A rehearsal of the power loss | The record has the destination, and the resumed run completes the move. |
 | The block that `volume map` builds for a patch could be collected seconds after its node restarted. | Rereading the caveats | Its pin outlives the process by 10 minutes. |
 | A timeout reported a missing quorum that had returned a minute earlier. | The same rehearsal | The last ping decides the message. |
+| Instants at a forward step of the clocks were accepted, and held later writes. | [An accidental step](#a-suspended-machine) | The step is stored at once, and the refused range covers writers that follow it late. |
+| `volume resize` succeeded while the block device kept its size, because a flush proceeds without a writer that is slow or cut off. | `xfs_growfs` grew nothing in the emulated guest. A partition reproduces it. | The resize waits for the device's node, or fails. `TestResizeFailsUntilTheDeviceHasGrown` covers it. |
 
-No campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
+Apart from that step, no campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
 milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.
 
 ## Campaigns before the release
@@ -89,9 +91,52 @@ The review of those protocols found no violation of an invariant. Without the ti
 disable the backoff unnoticed. An undetected disk image of the last 5 s endangers no promise: every restart compares all partitions,
 and the detection only starts the walk after three losses.
 
+## Asynchronous commits, serial reads and polling
+
+Temporary counters showed which paths the campaigns reach: 91 to 97% of the log commits were asynchronous, 7% of the reads were serial,
+and nodes polled only 349 times in five minutes. The check had two gaps.
+
+| Gap | Before | After |
+| --- | --- | --- |
+| The requests after a fence were pipelined, so none reached the lease test of serial reads. | Its removal was not caught in 229 s. | An idle connection sends one read. Caught at the first fault. |
+| The defect without a log sync disabled asynchronous commits. | No seeded defect removed `RWF_DSYNC`. | Caught at the first power loss with `data=journal`. Not caught on separate machines, which keep direct writes. |
+
+| Run | Commit | Faults | Serial reads answered | Polls | Violations |
+| --- | --- | --- | --- | --- | --- |
+| Bursts of one request, no content cache, polling at any load; moves, and collection with the race detector (9131, 9111) | `7611da1` | 255 | 56,525 | 2,241,737 | 0 |
+| [The 30-minute campaigns](../docs/guarantees.md#fault-campaigns); the scenarios and separate machines used the same commit | `113db7a` | 2,240 | Not counted | Not counted | 0 |
+| Random faults and moves for 10 minutes, after the fix of the resize (9401, 9431) | `e6cdc15` | 184 | Not counted | Not counted | 0 |
+| One cluster with bursts of one request and the default polling policy (9415) | `e6cdc15` | 150 | 33,055 | 2,087 | 0 |
+
+On the separate machines, at about 77% CPU, a collection of a few GiB took up to 166 s, and none finished while power failed every 30 to 40 s.
+Garbage reached 6.5 of 8.3 GiB, and fell to 0.4 GiB within three minutes of the last total power loss.
+
+## A suspended machine
+
+A rehearsal (seeds 9001, 9002, 9011, 9031) reported 586 violations of `exact-restore` and 1,555 of `retention`. The first guess was the new data path.
+The host had suspended the virtual machine three times, and stepped its wall clock by 9.5, 7.6 and 81 s. For eight minutes that clock also gained 5 ms
+per second on the monotonic clock, as the nodes' audit logs showed against the record. The recorder counts monotonic time, so it asked for the
+wrong instants. It now reports such a step.
+
+With the record's times corrected, and 30 ms of uncertainty, 103 refusals of ambiguous instants remained, and 13 inexact states. All 13 were at instants that a step had skipped,
+and each was a prefix from within 10 s. The code allowed that in three ways:
+
+| Cause | Outcome |
+| --- | --- |
+| Only the periodic save stored a forward step, so a node that restarted earlier never learned of it. | The first node that sees the step stores it. |
+| Nodes follow a step up to a round apart, so a writer can use the old time after the end of the answering node's range. | The range ends 4 s later. |
+| For the same reason, the range starts up to 3 s after the voters' step. | Unchanged. An earlier start also refuses the last real instants before the step, permanently, and failed `TestForwardStepOfClusterTimeExpiresNothing`. |
+
+A node that is paused or cut off during the step still computes its range from its own late observation. Unit tests cover the two fixes; no campaign steps the clock.
+
+`TestHistorySurvivesDestroyedSource` failed five times in those eight minutes, with up to 10 writes too many. Nodes extrapolate cluster time for 2 s, so
+their stamps were up to 10 ms early. With the nodes' monotonic clock slowed by 0.5%, 8 of 8 runs failed in the same way, and otherwise none of 12.
+The error bound assumes 15 ppm, and no node warns about a larger rate.
+
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
 - A scrub after every five faults makes one long run quadratic, because the history grows: under load a scrub of 340,000 blocks took minutes. Many clusters of 25 faults each are faster.
 - `TestInterruptedRepairResumes` waited for an erased node to regain two thirds of its former size, and timed out on an overloaded disk. The logs show that the placement table had shrunk to three nodes around the fill, and a node's size includes the copies that it took for others. With two nodes killed during the fill, the node had 138 MB before and 83 MB after a complete repair, below the threshold of 92 MB. The test now caps the former size at the node's share of the volume, which also tightens its limit on bytes copied again.
 - Seed 8101 wrote 4.4 GiB in 49 minutes at a retention of an hour, onto five disks of 2 GiB. The full pool could not be repaired, and said so.
+- A test waited for 32 adjacent requests at a block device. Kernel NBD merged two of them in 14 runs of a series of 50, and exactly as many failed. The requests now have gaps.
