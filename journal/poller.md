@@ -62,7 +62,8 @@ It is on by default because latency is the first goal and it uses only idle core
 poll, the new code was about 10% slower in five of seven rounds. The cause is unknown.
 
 Two runs of the new code had a stall of all volumes, of 0.3 and 2.7 s. Four repetitions beside an independent disk probe had none,
-so a stall of the host is likely but not shown.
+and a later run on a contended host had one of 0.6 s, while the probe's longest write took 88 ms.
+That probe would not see a pause of the whole machine. Such a pause is likely but not shown; the old code, in far fewer runs, had no stall.
 
 ## Failures and wrong guesses
 

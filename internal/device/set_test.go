@@ -139,7 +139,7 @@ func generateBlocks(t *testing.T, count int) []byte {
 func getError(_ int, err error) error { return err }
 
 // startTransfers calls transfer concurrently for each block of data.
-// startTransfers transfers block n of data at 2n blocks from offset, because the kernel may merge adjacent requests.
+// Block n is at 2n blocks from offset, because the kernel may merge adjacent requests.
 func startTransfers(group *errgroup.Group, transfer func([]byte, int64) (int, error), data []byte, offset int) {
 	for start := 0; start < len(data); start += block.Size {
 		group.Go(func() error { return getError(transfer(data[start:][:block.Size], int64(offset+2*start))) })
