@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/notify"
 )
@@ -48,7 +47,6 @@ func (s *Store) rotateFile() error {
 		s.fileAllocated.Wait()
 	}
 	s.activeFile = s.spareFiles[0]
-	s.canCommitAsync = s.activeFile.supportsSyncedWrites && !defect.IsEnabled(defect.SkipLogSync)
 	s.spareFiles = slices.Delete(s.spareFiles, 0, 1)
 	notify.Send(s.wakeAllocator)
 	return nil

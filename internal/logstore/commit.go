@@ -39,8 +39,8 @@ func (s *Store) scheduleCommitLocked() *group {
 }
 
 func (s *Store) canStartAsyncCommitLocked() bool {
-	return s.canCommitAsync && !s.isCommitting && len(s.queue) > 0 &&
-		len(s.queue[0].buffer) > 0 && s.activeFile.hasRoomFor(len(s.queue[0].buffer))
+	return !s.isCommitting && len(s.queue) > 0 && len(s.queue[0].buffer) > 0 &&
+		s.activeFile.hasRoomFor(len(s.queue[0].buffer)) && s.activeFile.supportsSyncedWrites && !defect.IsEnabled(defect.SkipLogSync)
 }
 
 // StartCommit submits the queued appends. It blocks as fileio.StartSyncedWrite does, in at most one call at a time.
@@ -70,7 +70,8 @@ func (s *Store) startAsyncCommit(current *group) {
 	s.workers.Done()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue, s.isCommitting, s.canCommitAsync = slices.Insert(s.queue, 0, current), false, false
+	s.activeFile.supportsSyncedWrites = false
+	s.queue, s.isCommitting = slices.Insert(s.queue, 0, current), false
 	s.wakeCommitterLocked()
 }
 

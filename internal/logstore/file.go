@@ -17,15 +17,15 @@ const (
 
 // logFile is one pre-written file. It cycles through the states spare, active and retired.
 type logFile struct {
-	path                 string
-	handle               vfs.File
-	size                 int64
-	salt                 salt
-	supportsSyncedWrites bool
+	path   string
+	handle vfs.File
+	size   int64
+	salt   salt
 
 	// Only the current commit uses these fields of the active file.
-	writeOffset int64
-	entryCount  uint32
+	writeOffset          int64
+	entryCount           uint32
+	supportsSyncedWrites bool
 
 	// Store.mutex guards these fields.
 	liveBytes   int64

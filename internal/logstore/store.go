@@ -91,9 +91,7 @@ type Store struct {
 	queue        []*group
 	idleGroups   []*group
 	isCommitting bool
-	// canCommitAsync is true while activeFile accepts fileio.StartSyncedWrite.
-	canCommitAsync bool
-	groupQueued    sync.Cond
+	groupQueued  sync.Cond
 
 	activeFile    *logFile
 	spareFiles    []*logFile

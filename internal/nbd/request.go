@@ -95,11 +95,10 @@ func (r *request) tryRead() {
 }
 
 func (r *request) sendData(buffer []byte) {
-	switch {
-	case r.connection.features.structuredReplies:
+	if r.connection.features.structuredReplies {
 		header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkOffsetData, 8+len(buffer))
 		r.sendSuccess(wire.AppendUint64(header, r.offset), buffer, true)
-	default:
+	} else {
 		r.sendSuccess(appendSimpleReply(r.replyHeader[:0], r.cookie, 0), buffer, true)
 	}
 }

@@ -58,7 +58,7 @@ type Client struct {
 	// overdueGetPeerCount is the number of peers with an overdue get.
 	overdueGetPeerCount atomic.Int64
 	// putSlots has one element per put message in flight.
-	putSlots chan struct{}
+	putSlots scheduling.ExpiringSlots
 
 	generationMutex sync.Mutex
 	generation      id.Generation
@@ -81,7 +81,7 @@ func NewClient(config ClientConfig) *Client {
 		// No write waits for a put, and a needless hedge costs a copy and its handoff.
 		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
 	}
-	c.putSlots = make(chan struct{}, putSlotsPerCore*scheduling.CountCores())
+	c.putSlots = make(scheduling.ExpiringSlots, putSlotsPerCore*scheduling.CountCores())
 	// Before any sample, a slow cluster must not look like three faulty owners.
 	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
 	for index := range c.fetches {

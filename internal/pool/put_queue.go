@@ -68,18 +68,16 @@ func (c *Client) enqueueBatches(target *peer, batches ...*putBatch) {
 }
 
 // sendNextMessage waits for a slot in putSlots, and reports whether target had a batch.
-func (c *Client) sendNextMessage(target *peer) bool {
-	c.putSlots <- struct{}{}
-	releaseSlot := func() { <-c.putSlots }
-	expiry := time.AfterFunc(putSlotTimeout, releaseSlot)
-	batches := target.queue.takeBatches()
-	if len(batches) > 0 {
-		c.sendBatches(target, batches)
-	}
-	if expiry.Stop() {
-		releaseSlot()
-	}
-	return len(batches) > 0
+func (c *Client) sendNextMessage(target *peer) (hadBatch bool) {
+	// Neither the context nor the operation can fail.
+	_ = c.putSlots.RunOperation(context.Background(), putSlotTimeout, func() error {
+		batches := target.queue.takeBatches()
+		if hadBatch = len(batches) > 0; hadBatch {
+			c.sendBatches(target, batches)
+		}
+		return nil
+	})
+	return hadBatch
 }
 
 // takeBatches removes the batches of the next message. If there are none, the

@@ -10,22 +10,12 @@ const staggerPeriod = time.Second
 
 // StaggerSlot spaces out operations that each load all nodes, because dozens at once saturate a small
 // cluster. They run one after the other, but the next starts beside one that is slow or blocked.
-type StaggerSlot chan struct{}
+type StaggerSlot ExpiringSlots
 
 // NewStaggerSlot returns a free slot.
 func NewStaggerSlot() StaggerSlot { return make(StaggerSlot, 1) }
 
 // RunOperation waits for the slot, and holds it until operation returns or its share of staggerPeriod has passed.
 func (s StaggerSlot) RunOperation(ctx context.Context, nodeCount int, operation func() error) error {
-	select {
-	case s <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	expiry := time.AfterFunc(staggerPeriod/time.Duration(max(nodeCount, 1)), func() { <-s })
-	err := operation()
-	if expiry.Stop() {
-		<-s
-	}
-	return err
+	return ExpiringSlots(s).RunOperation(ctx, staggerPeriod/time.Duration(max(nodeCount, 1)), operation)
 }

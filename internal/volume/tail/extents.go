@@ -20,7 +20,7 @@ func (i Image) Extend(batch *Batch) Image {
 // OverlapsRange reports whether the batch writes any of the blocks [first, end).
 func (b *Batch) OverlapsRange(first, end block.Index) bool {
 	for index := range b.writes {
-		if write := &b.writes[index]; write.Block < end && first < write.Block+block.Index(write.Count) {
+		if write := &b.writes[index]; write.Block < end && first < write.GetEndBlock() {
 			return true
 		}
 	}
