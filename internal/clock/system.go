@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/defect"
 )
 
 // System is the Local clock of the operating system.
@@ -17,8 +19,8 @@ func (System) ReadMonotonic() Monotonic {
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {
 		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
 	}
-	return Monotonic(reading.Nano())
+	return Monotonic(reading.Nano()).Add(defect.GetMonotonicOffset())
 }
 
 // ReadWall reads CLOCK_REALTIME.
-func (System) ReadWall() Timestamp { return FromTime(time.Now()) }
+func (System) ReadWall() Timestamp { return FromTime(time.Now()).Add(defect.GetWallOffset()) }

@@ -1,5 +1,5 @@
 // Package defect removes single safety rules on request, so that tests can show
-// that each removal is detected.
+// that each removal is detected. It also lets tests pause a goroutine and offset the clocks.
 //
 // Invariant: without the build tag "defects", IsEnabled is the constant false and
 // the compiler removes every guarded branch.
