@@ -27,6 +27,8 @@ copies since the last complete repair, and three of them start that walk. The se
 An older disk image was not in that set. A number that changes only at each start misses an image from the same run, and one
 that changes with each put would put the catalog on the write path. An active node now raises a serial on its disks and then in
 the catalog, at up to ten catalog writes per second for the whole cluster. An image newer than the last serial is still missed.
+Activity is a put or a repair copy that has ended. Counting a put at its start left the last one without a later serial, and counting gets
+made a read-only load write serials.
 
 ## A running node without a store
 

@@ -28,12 +28,6 @@ func (c *Client) GetMany(ctx context.Context, hashes []block.Hash, deliver func(
 	return c.getBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
-// GetEncoded returns the verified stored form of a block. It does not use the cache.
-func (c *Client) GetEncoded(ctx context.Context, hash block.Hash) (result block.Encoded, err error) {
-	err = c.GetManyEncoded(ctx, []block.Hash{hash}, func(_ int, encoded block.Encoded) { result = slices.Clone(encoded) })
-	return result, err
-}
-
 // GetManyEncoded is GetMany for the stored form. It does not use the cache.
 func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, deliver func(index int, encoded block.Encoded)) error {
 	return c.getBlocks(ctx, hashes, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })

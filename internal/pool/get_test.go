@@ -99,8 +99,8 @@ func TestGetReturnsPagesOfAnySize(t *testing.T) {
 	require.NoError(t, err)
 	f.requireReadable(holders[0], blocks)
 	require.NoError(t, pooltest.CheckReadable(pool.WithBackground(f.ctx), client, pooltest.ListHashes(blocks)))
-	encoded, err := client.GetEncoded(f.ctx, blocks[1].Hash)
-	require.NoError(t, err)
+	var encoded block.Encoded
+	require.NoError(t, client.GetManyEncoded(f.ctx, []block.Hash{blocks[1].Hash}, func(_ int, stored block.Encoded) { encoded = slices.Clone(stored) }))
 	require.Equal(t, blocks[1].Encoded, encoded)
 }
 

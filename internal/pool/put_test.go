@@ -207,3 +207,23 @@ func TestOperationsUnderDifferentTablesDoNotOverlap(t *testing.T) {
 	require.NoError(t, newer.Wait())
 	require.ErrorIs(t, server.RunUnderTable(f.ctx, "n0", 1, nil), pool.ErrStaleTable)
 }
+
+// A serial that repair writes during a put does not cover that put, so the count must rise afterwards.
+func TestPutCountRisesAfterBlocksAreStored(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	server := f.GetNode(holders[0]).Server
+	var countBeforeStore atomic.Uint64
+	f.hooks.Store(&storeHooks{beforePut: func(name id.Node) error {
+		if name == holders[0] {
+			countBeforeStore.Store(server.CountPuts())
+		}
+		return nil
+	}})
+	f.CrashNode(holders[3])
+	f.CrashNode(holders[4])
+	blocks := f.putBlocks(holders[0], 1, 1)
+	count := server.CountPuts()
+	require.Greater(t, count, countBeforeStore.Load())
+	f.requireReadable(holders[0], blocks)
+	require.Equal(t, count, server.CountPuts(), "a get is no put")
+}

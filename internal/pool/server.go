@@ -40,7 +40,7 @@ type Server struct {
 	foregroundReaders, backgroundReaders *readerPool
 	putGrouper                           putGrouper
 	onSparePut                           atomic.Pointer[func([]id.Partition)]
-	foregroundRequestCount               atomic.Uint64
+	putCount                             atomic.Uint64
 	lastRepairStart                      atomic.Int64 // A value of readMonotonic, or zero.
 
 	// tableMutex is held for reading during RunUnderTable. All calls under
@@ -89,8 +89,8 @@ func (s *Server) Close() {
 // acknowledged, and must not block.
 func (s *Server) ObserveSparePuts(observe func([]id.Partition)) { s.onSparePut.Store(&observe) }
 
-// CountForegroundRequests returns the number of puts and foreground gets so far.
-func (s *Server) CountForegroundRequests() uint64 { return s.foregroundRequestCount.Load() }
+// CountPuts returns a number that rises after each put has reached the store.
+func (s *Server) CountPuts() uint64 { return s.putCount.Load() }
 
 // RunUnderTable runs operation if version is that of this node's table, and
 // returns ErrStaleTable if it is older. A newer table is first obtained from the
@@ -120,12 +120,10 @@ func (s *Server) selectReaders(isBackground bool) *readerPool {
 	if isBackground {
 		return s.backgroundReaders
 	}
-	s.foregroundRequestCount.Add(1)
 	return s.foregroundReaders
 }
 
 func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte, isPaced bool) ([]byte, error) {
-	s.foregroundRequestCount.Add(1)
 	header, blocks, err := decodePut(body)
 	if err != nil {
 		return nil, err
@@ -150,6 +148,7 @@ func (s *Server) storeBlocks(ctx context.Context, from id.Node, header putHeader
 		// A failed put may have stored some blocks. A canceled one could still
 		// complete in the store after the next table was installed.
 		defer s.reportSparePuts(table, blocks)
+		defer s.putCount.Add(1)
 		options := blockstore.PutOptions{Reserve: header.reserve}
 		return s.config.Store.Put(context.WithoutCancel(ctx), blocks, header.generation, options)
 	})

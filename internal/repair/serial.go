@@ -39,7 +39,7 @@ func (s *Service) raiseSerials(ctx context.Context) error {
 	}
 }
 
-// countActivity returns a number that rises whenever the store may have gained a block.
+// countActivity returns a number that rises after the store may have gained a block.
 func (s *Service) countActivity() uint64 {
-	return s.config.Server.CountForegroundRequests() + s.copiedBlockCount.Load()
+	return s.config.Server.CountPuts() + s.copiedBlockCount.Load()
 }

@@ -65,7 +65,7 @@ type Config struct {
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
-	// CountNodeRequests, if set, counts the node's other foreground requests, such as log appends.
+	// CountNodeRequests is blockstore.Config.CountNodeRequests.
 	CountNodeRequests func() uint64
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration

@@ -57,9 +57,11 @@ func (t *throttle) pollRequests(ctx context.Context) error {
 	return runPeriodically(ctx, idleTimeout, func() { t.node.IsIdle() })
 }
 
+// countRequests adds puts to the load that the block store yields to, because a node
+// that holds no log of a busy volume still competes with its destage.
 func (c Config) countRequests() uint64 {
 	if c.CountNodeRequests == nil {
-		return c.Server.CountForegroundRequests()
+		return c.Server.CountPuts()
 	}
-	return c.Server.CountForegroundRequests() + c.CountNodeRequests()
+	return c.Server.CountPuts() + c.CountNodeRequests()
 }
