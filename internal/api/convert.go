@@ -58,11 +58,17 @@ func parsePrecondition(precondition *varvev1.Precondition) (volume.Precondition,
 	if precondition == nil {
 		return volume.Precondition{}, nil
 	}
-	volumeID, err := strconv.ParseUint(precondition.VolumeId, 16, 64)
-	if err != nil || volumeID == 0 {
-		return volume.Precondition{}, fmt.Errorf("%w: volume_id %.40q is not the id of a volume", volume.ErrInvalidArgument, precondition.VolumeId)
+	volumeID, err := parseID[id.Volume]("volume_id", precondition.VolumeId)
+	return volume.Precondition{Volume: volumeID, Epoch: id.Epoch(precondition.Epoch)}, err
+}
+
+// parseID rejects zero, which would mean "none".
+func parseID[ID id.Volume | id.Attachment | id.Move](fieldName, text string) (ID, error) {
+	value, err := strconv.ParseUint(text, 16, 64)
+	if err != nil || value == 0 {
+		return 0, fmt.Errorf("%w: %s %.40q is not a non-zero hexadecimal ID", volume.ErrInvalidArgument, fieldName, text)
 	}
-	return volume.Precondition{Volume: id.Volume(volumeID), Epoch: id.Epoch(precondition.Epoch)}, nil
+	return ID(value), nil
 }
 
 func formatVolume(info volume.Info) *varvev1.Volume {

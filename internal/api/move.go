@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -162,11 +161,11 @@ func parseAddresses(texts []string) (addresses []string, err error) {
 
 func parseMoveIDs(texts []string) (moveIDs []id.Move, err error) {
 	for _, text := range texts {
-		value, err := strconv.ParseUint(text, 16, 64)
+		moveID, err := parseID[id.Move]("move", text)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %.40q is not the id of a move", volume.ErrInvalidArgument, text)
+			return nil, err
 		}
-		moveIDs = append(moveIDs, id.Move(value))
+		moveIDs = append(moveIDs, moveID)
 	}
 	return slices.Compact(moveIDs), nil
 }

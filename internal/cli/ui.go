@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/ui"
 )
 
@@ -26,7 +27,7 @@ interrupted. The printed URL contains a secret that is new at every start.`,
 	}
 	address := command.Flags().String("listen", "127.0.0.1:0", "loopback `HOST:PORT`; port 0 selects a free port")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if !ui.IsLoopback(*address) {
+		if !config.IsLoopback(*address) {
 			return newUsageError("--listen %q is not a loopback address such as 127.0.0.1:7480; for remote access, forward the port with SSH", *address)
 		}
 		return app.runClientAction(command.Context(), 0, nil, func(ctx context.Context, cluster *client.Client, _ []string) error {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -47,6 +48,12 @@ func NormalizeAddress(address string) (string, error) {
 func DeriveNodeName(address string) id.Node {
 	name := nameSeparatorPattern.ReplaceAllString(strings.TrimSuffix(address, ":"+DefaultPort), "-")
 	return id.Node(strings.Trim(name, "-"))
+}
+
+// IsLoopback reports whether address, with or without a port, is localhost or a loopback IP address.
+func IsLoopback(address string) bool {
+	host := (&url.URL{Host: address}).Hostname()
+	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }
 
 func normalizeAddresses(field string, addresses []string) ([]string, error) {

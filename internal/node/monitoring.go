@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/version"
 )
 
@@ -59,7 +60,7 @@ func (p *process) newMonitoringHandler() http.Handler {
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	if isLoopbackAddress(p.options.MetricsAddress) {
+	if config.IsLoopback(p.options.MetricsAddress) {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

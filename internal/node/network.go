@@ -103,13 +103,8 @@ func (p *process) reloadCredential() error {
 }
 
 func deriveListenAddress(advertiseAddress string) string {
-	if _, port, err := net.SplitHostPort(advertiseAddress); err == nil && !isLoopbackAddress(advertiseAddress) {
+	if _, port, err := net.SplitHostPort(advertiseAddress); err == nil && !config.IsLoopback(advertiseAddress) {
 		return ":" + port
 	}
 	return advertiseAddress
-}
-
-func isLoopbackAddress(address string) bool {
-	host, _, err := net.SplitHostPort(address)
-	return err == nil && (host == "localhost" || net.ParseIP(host).IsLoopback())
 }

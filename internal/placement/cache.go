@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const tableKey = "table"
@@ -89,10 +90,8 @@ func (c *Cache) waitUntil(ctx context.Context, isSatisfied func(*Table) bool) (*
 		if table := c.GetTable(); table != nil && isSatisfied(table) {
 			return table, nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if err := notify.Wait(ctx, changed); err != nil {
+			return nil, err
 		}
 	}
 }

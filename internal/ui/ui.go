@@ -10,10 +10,10 @@ package ui
 import (
 	"crypto/rand"
 	"embed"
-	"net"
 	"net/http"
-	"net/url"
 	"strings"
+
+	"github.com/varve-storage/varve/internal/config"
 )
 
 const contentSecurityPolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; " +
@@ -35,7 +35,7 @@ func NewHandler(cluster Cluster) (handler http.Handler, path string) {
 		http.ServeFileFS(w, request, assets, strings.TrimSuffix("assets/"+request.PathValue("file"), "/"))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if !IsLoopback(request.Host) {
+		if !config.IsLoopback(request.Host) {
 			http.Error(w, "the Host header must be localhost or a loopback address", http.StatusForbidden)
 			return
 		}
@@ -44,10 +44,4 @@ func NewHandler(cluster Cluster) (handler http.Handler, path string) {
 		w.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(w, request)
 	}), path
-}
-
-// IsLoopback reports whether address, with or without a port, is localhost or a loopback IP address.
-func IsLoopback(address string) bool {
-	host := (&url.URL{Host: address}).Hostname()
-	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

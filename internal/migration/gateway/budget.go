@@ -49,13 +49,13 @@ func getShardBytesPerSecond(bitsPerSecond uint64) float64 {
 // reply, and the difference when the reply arrives.
 type budget struct {
 	bytesPerSecond float64
-	// paidUntil is when the bytes charged so far will have passed at bytesPerSecond.
-	paidUntil    time.Time
+	// chargedUntil is when the bytes charged so far will have passed at bytesPerSecond.
+	chargedUntil time.Time
 	recentSizes  [priorityCount]int
 	minRoundTrip time.Duration
 	// pendingBytes is the estimate of the replies that have not arrived.
 	pendingBytes int
-	// stampedUntil is paidUntil for blocks that were present.
+	// stampedUntil is chargedUntil for blocks that were present.
 	stampedUntil time.Time
 }
 
@@ -85,7 +85,7 @@ func (b *budget) getBatchLimit(priority Priority) int {
 
 // getDelay returns how long a request must wait. It is not positive if the request may be sent.
 func (b *budget) getDelay(priority Priority, now time.Time) time.Duration {
-	debt := max(b.paidUntil.Sub(now), 0)
+	debt := max(b.chargedUntil.Sub(now), 0)
 	if priority == PriorityDemand {
 		// A demand read does not wait out the background batch before it.
 		return debt - burstDuration - max(batchDuration, b.getDuration(minBatchCount*pageSizeEstimate))
@@ -123,17 +123,17 @@ type charge struct {
 
 func (b *budget) chargeRequest(priority Priority, blockCount int, now time.Time) charge {
 	byteCount := blockCount * b.estimateSize(priority)
-	if earliest := now.Add(-burstDuration); b.paidUntil.Before(earliest) {
-		b.paidUntil = earliest
+	if earliest := now.Add(-burstDuration); b.chargedUntil.Before(earliest) {
+		b.chargedUntil = earliest
 	}
-	b.paidUntil = b.paidUntil.Add(b.getDuration(byteCount))
+	b.chargedUntil = b.chargedUntil.Add(b.getDuration(byteCount))
 	b.pendingBytes += byteCount
 	return charge{priority: priority, blockCount: blockCount, byteCount: byteCount, sentAt: now}
 }
 
 func (b *budget) settleRequest(request charge, replyBytes int, now time.Time) {
 	byteCount := replyBytes + request.blockCount*blockOverheadBytes
-	b.paidUntil = b.paidUntil.Add(b.getDuration(byteCount - request.byteCount))
+	b.chargedUntil = b.chargedUntil.Add(b.getDuration(byteCount - request.byteCount))
 	b.pendingBytes -= request.byteCount
 	if replyBytes == 0 {
 		return

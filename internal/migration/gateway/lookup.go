@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -69,7 +70,7 @@ func (r Reader) runLookupPlan(ctx context.Context, plan timeindex.LookupPlan) {
 			release()
 			return
 		}
-		if waitForClose(ctx, conflict) != nil {
+		if notify.Wait(ctx, conflict) != nil {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
@@ -45,7 +46,7 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 		s.readLocallyOrEnqueue(request.Priority, unchecked)
 	}
 	for index, awaited := range fetches {
-		if err := waitForClose(ctx, awaited.received); err != nil {
+		if err := notify.Wait(ctx, awaited.received); err != nil {
 			return nil, err
 		}
 		switch {
@@ -125,7 +126,7 @@ func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullReques
 	}
 	var unstamped []block.Hash
 	for _, awaited := range fetches {
-		if err := waitForClose(ctx, awaited.finished); err != nil {
+		if err := notify.Wait(ctx, awaited.finished); err != nil {
 			return result, err
 		}
 		if !awaited.isStored || awaited.generation < request.Generation {
@@ -197,13 +198,4 @@ func withPriority(ctx context.Context, priority Priority) context.Context {
 		return ctx
 	}
 	return pool.WithBackground(ctx)
-}
-
-func waitForClose(ctx context.Context, channel <-chan struct{}) error {
-	select {
-	case <-channel:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -31,8 +31,8 @@ func callSource[Response, Request any](ctx context.Context, s *shard, moveID id.
 }
 
 // transferBatch pulls fetches of one move, passes the blocks to waiting reads, and then stores them.
-func (s *shard) transferBatch(batch []*fetch, paid charge) {
-	request := pullRequest{Move: batch[0].move, Priority: paid.priority, Hashes: listHashes(batch)}
+func (s *shard) transferBatch(batch []*fetch, charged charge) {
+	request := pullRequest{Move: batch[0].move, Priority: charged.priority, Hashes: listHashes(batch)}
 	if s.config.Disabled.Priorities {
 		request.Priority = PriorityDemand
 	}
@@ -50,7 +50,7 @@ func (s *shard) transferBatch(batch []*fetch, paid charge) {
 		}
 		close(pending.received)
 	}
-	s.acceptReply(paid, blocks, batch)
+	s.acceptReply(charged, blocks, batch)
 }
 
 // handleLookup forwards a plan to the source as a demand read, and stores the reply in the background.
@@ -61,7 +61,7 @@ func (g *Gateway) handleLookup(ctx context.Context, _ id.Node, request lookupReq
 	}
 	s.mutex.Lock()
 	delay := s.budget.getDelay(PriorityDemand, time.Now())
-	paid := s.budget.chargeRequest(PriorityDemand, len(request.Plan.Steps)+int(min(request.Plan.End-request.Plan.First, maxLookupDataCount)), time.Now())
+	charged := s.budget.chargeRequest(PriorityDemand, len(request.Plan.Steps)+int(min(request.Plan.End-request.Plan.First, maxLookupDataCount)), time.Now())
 	s.mutex.Unlock()
 	if delay > 0 && !g.config.Disabled.Priorities {
 		_ = retry.Sleep(ctx, delay) // The call fails if ctx has ended.
@@ -73,7 +73,7 @@ func (g *Gateway) handleLookup(ctx context.Context, _ id.Node, request lookupReq
 	if err != nil {
 		blocks = nil
 	}
-	s.acceptReply(paid, blocks, nil)
+	s.acceptReply(charged, blocks, nil)
 	return blocks, err
 }
 

@@ -36,17 +36,17 @@ func (r *recentSet) addHash(hash block.Hash) {
 func (r *recentSet) hasHash(hash block.Hash) bool { return r.newer[hash] || r.older[hash] }
 
 // acceptReply settles a request, and finishes its fetches once its verified blocks are put.
-func (s *shard) acceptReply(paid charge, blocks []block.Block, fetches []*fetch) {
+func (s *shard) acceptReply(charged charge, blocks []block.Block, fetches []*fetch) {
 	byteCount := 0
 	for _, received := range blocks {
 		byteCount += len(received.Encoded)
 	}
-	s.pulledBlocks.WithLabelValues(paid.priority.String()).Add(float64(len(blocks)))
-	s.pulledBytes.WithLabelValues(paid.priority.String()).Add(float64(byteCount))
+	s.pulledBlocks.WithLabelValues(charged.priority.String()).Add(float64(len(blocks)))
+	s.pulledBytes.WithLabelValues(charged.priority.String()).Add(float64(byteCount))
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.budget.settleRequest(paid, byteCount, time.Now())
+	s.budget.settleRequest(charged, byteCount, time.Now())
 	if s.nextPut == nil {
 		s.nextPut = new(pendingPut)
 		time.AfterFunc(putDelay, s.runPendingPut)

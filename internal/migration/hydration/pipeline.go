@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 // pipeline runs batchCount batches concurrently, and commits them in the order of their start.
@@ -33,10 +35,8 @@ func (p *pipeline) startBatch(run func(context.Context) error, commit func()) {
 		if err := run(p.ctx); err != nil {
 			return err
 		}
-		select {
-		case <-previous:
-		case <-p.ctx.Done():
-			return context.Cause(p.ctx)
+		if err := notify.Wait(p.ctx, previous); err != nil {
+			return err
 		}
 		commit()
 		close(committed)

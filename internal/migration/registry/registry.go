@@ -18,6 +18,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -134,10 +135,8 @@ func (r *Registry) WaitForMove(ctx context.Context, moveID id.Move, condition fu
 		if move, err := r.GetMove(ctx, moveID); err != nil || condition(move) {
 			return move, err
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return Move{}, context.Cause(ctx)
+		if err := notify.Wait(ctx, changed); err != nil {
+			return Move{}, err
 		}
 	}
 }
