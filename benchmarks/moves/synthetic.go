@@ -98,10 +98,7 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 		return root, err
 	}
 	kept := make(map[block.Hash]block.Encoded, len(m.encoded))
-	err = store.WalkLive(ctx, m, update.Root, func(page block.Hash) bool {
-		kept[page] = m.encoded[page]
-		return true
-	}, nil)
+	err = store.NewWalker(m, func(page block.Hash) { kept[page] = m.encoded[page] }, nil).WalkLive(ctx, update.Root)
 	m.encoded = kept
 	return update.Root, err
 }

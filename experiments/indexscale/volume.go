@@ -161,12 +161,11 @@ func (v *volume) collectGarbage(ctx context.Context) (entryCount uint64, survivo
 	v.catalogMutex.Unlock()
 
 	missingCount := 0
-	err = v.store.Walk(ctx, v.pages, root, func(hash block.Hash) bool {
+	err = v.store.NewWalker(v.pages, func(hash block.Hash) {
 		if !v.pages.markPage(hash) {
 			missingCount++
 		}
-		return true
-	}, nil)
+	}, nil).Walk(ctx, root)
 	if err != nil {
 		return 0, 0, err
 	}

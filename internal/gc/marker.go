@@ -85,7 +85,7 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 	if len(imports) > 0 && m.config.OpenReader != nil {
 		reader = m.config.OpenReader(imports)
 	}
-	return m.config.Index.NewWalker(reader, func(page block.Hash) bool { m.addMark(page); return true }, m.addMark)
+	return m.config.Index.NewWalker(reader, m.addMark, m.addMark)
 }
 
 func (m *marker) addMark(hash block.Hash) {

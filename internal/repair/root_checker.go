@@ -51,7 +51,7 @@ func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []
 	ctx = pool.WithBackground(ctx)
 	c := &rootChecker{Service: s, imports: imports, pullsData: pullsData, visited: map[block.Hash]struct{}{}}
 	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
-	visitData := func(hash block.Hash) {
+	visitHash := func(hash block.Hash) {
 		if _, isVisited := c.visited[hash]; isVisited {
 			return
 		}
@@ -63,19 +63,15 @@ func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []
 			c.checkBatch(ctx)
 		}
 	}
-	visitPage := func(hash block.Hash) bool {
-		visitData(hash)
-		return true
-	}
 	var err error
-	walker := c.config.Index.NewWalker(c, visitPage, visitData)
+	walker := c.config.Index.NewWalker(c, visitHash, visitHash)
 	for _, root := range roots {
 		if err = walker.Walk(ctx, root); err != nil {
 			break
 		}
 	}
 	if unreadable, isUnreadable := errors.AsType[*unreadablePageError](err); isUnreadable {
-		visitData(unreadable.hash) // The walk may read a page before it visits it.
+		visitHash(unreadable.hash) // The walk may read a page before it visits it.
 	}
 	c.checkBatch(ctx)
 	if err != nil {

@@ -104,21 +104,14 @@ func (f *fixture) finishMerges() {
 
 type hashSet map[block.Hash]bool
 
-// addPage is a visitPage that omits the pages below one that it has seen.
-func (s hashSet) addPage(hash block.Hash) bool {
-	isNew := !s[hash]
-	s[hash] = true
-	return isNew
-}
-
-func (s hashSet) addData(hash block.Hash) { s[hash] = true }
+func (s hashSet) addHash(hash block.Hash) { s[hash] = true }
 
 // collectGarbage runs a GC cycle over the index and pinned roots, and returns the marked data blocks.
 func (f *fixture) collectGarbage(pinned ...block.Hash) hashSet {
 	f.floor++
 	f.blocks.SetGeneration(f.floor)
 	pages, data := hashSet{}, hashSet{}
-	walker := f.store.NewWalker(f.blocks, pages.addPage, data.addData)
+	walker := f.store.NewWalker(f.blocks, pages.addHash, data.addHash)
 	if f.floor%2 == 0 {
 		require.NoError(f.t, walker.WalkLive(f.ctx, f.index.GetRoot())) // It must not change the union of the visits.
 	}

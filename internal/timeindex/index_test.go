@@ -228,7 +228,7 @@ func TestWalkFailsOrIsCompleteWithMissingPage(t *testing.T) {
 		require.NoError(t, err)
 		f.blocks.Delete(hash)
 		pages, data := hashSet{}, hashSet{}
-		walkErr := f.store.Walk(f.ctx, f.blocks, f.index.GetRoot(), pages.addPage, data.addData)
+		walkErr := f.store.NewWalker(f.blocks, pages.addHash, data.addHash).Walk(f.ctx, f.index.GetRoot())
 		_, err = f.blocks.Put(f.ctx, []block.Block{{Hash: hash, Encoded: encoded}})
 		require.NoError(t, err)
 		if walkErr != nil {

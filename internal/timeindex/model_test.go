@@ -184,13 +184,12 @@ func (m *model) checkWalk(t *rapid.T) {
 	// The pages of WalkLive alone must serve the newest state.
 	image, _ := m.getState(m.now)
 	replica, data := newFixture(t, smallGeometry, noCache), hashSet{}
-	require.NoError(t, m.store.WalkLive(m.ctx, m.blocks, m.index.GetRoot(), func(hash block.Hash) bool {
+	require.NoError(t, m.store.NewWalker(m.blocks, func(hash block.Hash) {
 		encoded, err := m.blocks.GetEncoded(m.ctx, hash)
 		require.NoError(t, err)
 		_, err = replica.blocks.Put(m.ctx, []block.Block{{Hash: hash, Encoded: encoded}})
 		require.NoError(t, err)
-		return true
-	}, data.addData))
+	}, data.addHash).WalkLive(m.ctx, m.index.GetRoot()))
 	require.Equal(t, collectHashes(image), data)
 	requireEqualImages(t, image, replica.readImage(replica.openIndex(m.index.GetRoot()).GetView(), m.blockCount))
 }

@@ -53,7 +53,7 @@ func TestPatchesMatchModel(t *testing.T) {
 		}))
 		require.NoError(t, Diff(f.ctx, view, f.index.GetView(), markRanges(&isDifferent)))
 		retained := hashSet{{}: true}
-		require.NoError(t, f.store.WalkLive(f.ctx, f.blocks, f.index.GetRoot(), hashSet{}.addPage, retained.addData))
+		require.NoError(t, f.store.NewWalker(f.blocks, func(block.Hash) {}, retained.addHash).WalkLive(f.ctx, f.index.GetRoot()))
 		for i := range blockCount {
 			require.Equal(t, !past.data[i].IsZero() || !past.patches[i].IsZero(), isAllocated[i])
 			require.Equal(t, past.data[i] != live.data[i] || past.patches[i] != live.patches[i], isDifferent[i])

@@ -10,18 +10,17 @@ import (
 )
 
 const (
-	defaultCacheBytes       = 48 << 20
-	defaultMergeConcurrency = 2
+	defaultCacheBytes = 48 << 20
+	// mergeConcurrency limits the merge jobs that run at once.
+	mergeConcurrency = 2
 )
 
 // Config configures a Store. The zero value selects the defaults.
 type Config struct {
 	// CacheBytes limits the page cache, which allocates on demand. The default is 48 MiB.
 	CacheBytes int
-	// MergeConcurrency limits the merge jobs that run at once. The default is 2.
-	MergeConcurrency int
-	Logger           *slog.Logger
-	Registerer       prometheus.Registerer
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // geometry holds the sizes that a writer chooses. They are not part of the
@@ -86,7 +85,7 @@ func NewStore(config Config) *Store {
 	return &Store{
 		geometry:        defaultGeometry,
 		cache:           cache,
-		mergeSlots:      semaphore.NewWeighted(int64(cmp.Or(config.MergeConcurrency, defaultMergeConcurrency))),
+		mergeSlots:      semaphore.NewWeighted(mergeConcurrency),
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		fetchedPages:    newCounter("varve_timeindex_fetched_pages_total", "Index pages read from the pool."),
 		publishedBytes:  newCounter("varve_timeindex_published_bytes_total", "Bytes of index pages put by publishes."),

@@ -10,32 +10,16 @@ import (
 // walkCacheBytes limits the private cache of one walk, which holds inner pages.
 const walkCacheBytes = 8 << 20
 
-// Walk calls visitPage for every page reachable from root, and visitData, unless
-// it is nil, for exactly the data blocks that some retained instant can read.
-// Both are called serially, and may see a hash more than once.
-//
-// visitPage may return false for a page that an earlier walk has covered. If that
-// is a page of a run, the pages below it are omitted. The result has no other
-// effect, because which data a page makes visible depends on the root.
-//
-// Walk bypasses the page cache, and reads only the pages that it needs to find
-// other hashes: a leaf that is reported is not always read.
-func (s *Store) Walk(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
-	return s.NewWalker(reader, visitPage, visitData).Walk(ctx, root)
-}
-
-// WalkLive is Walk restricted to the pages and data blocks that Open and reads of the newest state need.
-func (s *Store) WalkLive(ctx context.Context, reader Reader, root block.Hash, visitPage func(block.Hash) (descend bool), visitData func(block.Hash)) error {
-	return s.NewWalker(reader, visitPage, visitData).WalkLive(ctx, root)
-}
-
 // Walker walks several roots, so that the union of its visits covers them all.
 // It compares each state with the previous one instead of keeping a set of
 // visited hashes: its memory is bounded, and similar roots in succession cost
 // only their differences. It is not safe for concurrent use.
+//
+// It bypasses the page cache, and reads only the pages that it needs to find
+// other hashes: a leaf that is reported is not always read.
 type Walker struct {
 	pageReader
-	visitPage func(block.Hash) bool
+	visitPage func(block.Hash)
 	visitData func(block.Hash)
 	// visitedLevels are those of the last checkpoint whose pages were visited.
 	visitedLevels [levelCount]runRef
@@ -43,18 +27,20 @@ type Walker struct {
 	visitedImage *View
 }
 
-// NewWalker returns a Walker with the callbacks of Store.Walk.
-func (s *Store) NewWalker(reader Reader, visitPage func(block.Hash) bool, visitData func(block.Hash)) *Walker {
+// NewWalker returns a Walker that calls visitPage and, unless it is nil, visitData.
+// Both are called serially, and may see a hash more than once.
+func (s *Store) NewWalker(reader Reader, visitPage, visitData func(block.Hash)) *Walker {
 	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes)}
 	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData}
 }
 
-// Walk visits what Store.Walk does, except some of what w has visited before.
+// Walk visits every page reachable from root, and exactly the data blocks that some
+// retained instant can read, except some of what w has visited before.
 func (w *Walker) Walk(ctx context.Context, root block.Hash) error {
 	return w.walkRoot(ctx, root, w.walkHistory)
 }
 
-// WalkLive visits what Store.WalkLive does, except some of what w has visited before.
+// WalkLive is Walk restricted to the pages and data blocks that Open and reads of the newest state need.
 func (w *Walker) WalkLive(ctx context.Context, root block.Hash) error {
 	return w.walkRoot(ctx, root, w.walkLiveState)
 }
@@ -177,8 +163,11 @@ func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
 // walkRun visits the pages of the tree ref, except those that are also in the trees visited.
 func (w *Walker) walkRun(ctx context.Context, ref runRef, visited []runRef) error {
 	visited, err := w.descendToHeight(ctx, visited, ref.span, ref.height)
-	if err != nil || slices.Contains(visited, ref) || !w.visitPage(ref.hash) || ref.height == 0 {
+	if err != nil || slices.Contains(visited, ref) {
 		return err
+	}
+	if w.visitPage(ref.hash); ref.height == 0 {
+		return nil
 	}
 	if visited, err = w.descendToHeight(ctx, visited, ref.span, ref.height-1); err != nil {
 		return err

@@ -183,7 +183,7 @@ func (f *fixture) findLostBlock() (violation error) {
 		violation = cmp.Or(violation, err)
 	}
 	for _, root := range volumetest.ListRootHashes(roots) {
-		err := timeindex.NewStore(timeindex.Config{}).Walk(f.ctx, f.Pool, root, func(page block.Hash) bool { checkBlock(page); return true }, checkBlock)
+		err := timeindex.NewStore(timeindex.Config{}).NewWalker(f.Pool, checkBlock, checkBlock).Walk(f.ctx, root)
 		violation = cmp.Or(violation, err)
 	}
 	return violation

@@ -55,15 +55,14 @@ func (j *job) storeRoots(ctx context.Context, roots []block.Hash) error {
 }
 
 func (w *walk) visitRoots(ctx context.Context, roots []block.Hash) error {
-	visitPage := func(hash block.Hash) bool {
+	visitPage := func(hash block.Hash) {
 		if w.priority != gateway.PriorityLive { // The first walk has visited the live pages.
 			w.visitHash(hash)
 		}
-		return true
 	}
 	reader := w.openReader(gateway.PriorityIndex)
 	w.startPhase(gateway.PriorityIndex)
-	if err := w.Index.WalkLive(ctx, reader, w.move.Root, visitPage, nil); err != nil {
+	if err := w.Index.NewWalker(reader, visitPage, nil).WalkLive(ctx, w.move.Root); err != nil {
 		return err
 	}
 	w.startPhase(gateway.PriorityLive)

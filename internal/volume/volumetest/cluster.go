@@ -182,13 +182,9 @@ func (c *Cluster) CollectGarbage(ctx context.Context) error {
 		return err
 	}
 	isMarked, store := map[block.Hash]bool{}, timeindex.NewStore(timeindex.Config{})
-	markData := func(hash block.Hash) { isMarked[hash] = true }
-	markPage := func(hash block.Hash) bool {
-		markData(hash)
-		return true
-	}
+	markBlock := func(hash block.Hash) { isMarked[hash] = true }
 	for _, root := range ListRootHashes(roots) {
-		if err := store.Walk(ctx, c.Pool, root, markPage, markData); err != nil {
+		if err := store.NewWalker(c.Pool, markBlock, markBlock).Walk(ctx, root); err != nil {
 			return err
 		}
 	}
