@@ -8,9 +8,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/paging"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 func TestPagesContainEveryItemOnce(t *testing.T) {
@@ -34,4 +39,13 @@ func TestExtremeTimeNeverBecomesThePresent(t *testing.T) {
 	require.EqualValues(t, 1, parseTimestamp(timestamppb.New(time.Unix(0, 0))))
 	require.EqualValues(t, 1, parseTimestamp(timestamppb.New(time.Time{})))
 	require.EqualValues(t, math.MaxInt64, parseTimestamp(timestamppb.New(time.Date(2611, 1, 1, 0, 0, 0, 0, time.UTC))))
+}
+
+func TestHistoryReportsOmittedEvents(t *testing.T) {
+	history := volume.History{History: timeindex.History{OmittedEventCount: 5}}
+	require.EqualValues(t, 5, formatHistory(history).OmittedEventCount)
+}
+
+func TestRefusalLimitIsNoInternalError(t *testing.T) {
+	require.Equal(t, codes.FailedPrecondition, status.Code(convertError(t.Context(), registry.ErrTooManyRefusals)))
 }

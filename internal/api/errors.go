@@ -33,7 +33,7 @@ var errorCodes = []struct {
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, catalog.ErrOwnershipUnconfirmed,
-		registry.ErrNotPaired, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
+		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},

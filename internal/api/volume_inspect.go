@@ -27,7 +27,14 @@ func (s *volumeService) GetHistory(ctx context.Context, request *varvev1.GetHist
 	if err != nil {
 		return nil, err
 	}
-	response := &varvev1.History{From: FormatTimestamp(history.From), To: FormatTimestamp(history.To), Step: durationpb.New(history.Bucket)}
+	return formatHistory(history), nil
+}
+
+func formatHistory(history volume.History) *varvev1.History {
+	response := &varvev1.History{
+		From: FormatTimestamp(history.From), To: FormatTimestamp(history.To), Step: durationpb.New(history.Bucket),
+		OmittedEventCount: uint64(history.OmittedEventCount),
+	}
 	for _, bucket := range history.Buckets {
 		response.Buckets = append(response.Buckets, &varvev1.HistoryBucket{
 			StartTime: FormatTimestamp(bucket.Start), WriteCount: bucket.WriteCount, WrittenBytes: bucket.WrittenBytes,
@@ -40,7 +47,7 @@ func (s *volumeService) GetHistory(ctx context.Context, request *varvev1.GetHist
 			Time: FormatTimestamp(event.Time), Kind: string(event.Kind), Detail: event.Detail,
 		})
 	}
-	return response, nil
+	return response
 }
 
 func (s *volumeService) DiffVolume(ctx context.Context, request *varvev1.DiffVolumeRequest) (*varvev1.DiffVolumeResponse, error) {

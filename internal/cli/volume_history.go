@@ -90,6 +90,9 @@ func printHistory(w io.Writer, history *varvev1.History, findings []anomaly.Find
 	for _, event := range history.Events {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", formatTime(event.Time), event.Kind, event.Detail)
 	}
+	if history.OmittedEventCount > 0 {
+		fmt.Fprintf(w, "%d earlier events are omitted; narrow the interval with --from and --to.\n", history.OmittedEventCount)
+	}
 }
 
 func formatHistoryBar(bucket *varvev1.HistoryBucket, peakBytes uint64) string {

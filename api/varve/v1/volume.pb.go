@@ -1897,14 +1897,16 @@ func (x *GetHistoryRequest) GetStep() *durationpb.Duration {
 }
 
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Step          *durationpb.Duration   `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
-	Buckets       []*HistoryBucket       `protobuf:"bytes,4,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	Events        []*HistoryEvent        `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	From    *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Step    *durationpb.Duration   `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
+	Buckets []*HistoryBucket       `protobuf:"bytes,4,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	Events  []*HistoryEvent        `protobuf:"bytes,5,rep,name=events,proto3" json:"events,omitempty"`
+	// The number of events in the interval before its last 10,000. Snapshots are never omitted.
+	OmittedEventCount uint64 `protobuf:"varint,6,opt,name=omitted_event_count,json=omittedEventCount,proto3" json:"omitted_event_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -1970,6 +1972,13 @@ func (x *History) GetEvents() []*HistoryEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *History) GetOmittedEventCount() uint64 {
+	if x != nil {
+		return x.OmittedEventCount
+	}
+	return 0
 }
 
 type HistoryBucket struct {
@@ -2459,13 +2468,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04from\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12-\n" +
-	"\x04step\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04step\"\xf7\x01\n" +
+	"\x04step\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04step\"\xa7\x02\n" +
 	"\aHistory\x12.\n" +
 	"\x04from\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04from\x12*\n" +
 	"\x02to\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12-\n" +
 	"\x04step\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04step\x121\n" +
 	"\abuckets\x18\x04 \x03(\v2\x17.varve.v1.HistoryBucketR\abuckets\x12.\n" +
-	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\"\xb6\x02\n" +
+	"\x06events\x18\x05 \x03(\v2\x16.varve.v1.HistoryEventR\x06events\x12.\n" +
+	"\x13omitted_event_count\x18\x06 \x01(\x04R\x11omittedEventCount\"\xb6\x02\n" +
 	"\rHistoryBucket\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x1f\n" +

@@ -57,7 +57,8 @@ function renderTimeline() {
   getElement("findings").replaceChildren(...findings.map(createFinding));
   if (!findings.length) getElement("findings").append(createNote("No findings in this interval."));
   if (omittedCount) getElement("findings").append(createNote(`${omittedCount} more findings are omitted; zoom in to see them.`));
-  getElement("event-count").textContent = `Events (${history.events.length})`;
+  const omission = history.omitted_event_count > 0 ? `; zoom in to see ${history.omitted_event_count} earlier ones` : "";
+  getElement("event-count").textContent = `Events (${history.events.length}${omission})`;
   renderTable("events", ["Time", "Event", "Detail"], history.events.map((event) => [event.time, event.kind, event.detail]), "No events");
 }
 
