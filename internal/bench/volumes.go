@@ -27,7 +27,7 @@ func ListLocalNodes(ctx context.Context, cluster varvev1.ClusterServiceClient) (
 	}
 	var nodes []string
 	for _, node := range clusterStatus.Nodes {
-		if node.State == "up" && isLocalAddress(node.Address) {
+		if node.State == "up" && IsLocalAddress(node.Address) {
 			nodes = append(nodes, node.Name)
 		}
 	}
@@ -37,8 +37,8 @@ func ListLocalNodes(ctx context.Context, cluster varvev1.ClusterServiceClient) (
 	return nodes, nil
 }
 
-// isLocalAddress reports whether a socket can bind to the host of address.
-func isLocalAddress(address string) bool {
+// IsLocalAddress reports whether a socket can bind to the host of address.
+func IsLocalAddress(address string) bool {
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return false

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -216,4 +217,12 @@ func TestWriteLimitsChangeIndependently(t *testing.T) {
 	require.EqualValues(t, 0, volume["max_writes_per_second"])
 	require.EqualValues(t, 100<<20, volume["max_write_bytes_per_second"])
 	runner.requireFailure(ExitUsage, "volume set-limits data", "max-writes-per-second")
+}
+
+func TestRecordWithRemoteVotersRequiresClockUncertainty(t *testing.T) {
+	runner, path := testRunner{t: t}, filepath.Join(t.TempDir(), "record.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version":1,"has_remote_voters":true,"time":1}`+"\n"), 0o600))
+	runner.requireFailure(ExitUsage, "verify check "+path, "--clock-uncertainty is required")
+	_, stdout, _ := runner.executeCommand("verify check --clock-uncertainty 2ms " + path)
+	require.Contains(t, stdout, "clock uncertainty: 0.002 s")
 }

@@ -26,7 +26,15 @@ type verifyOptions struct {
 	peers       []string
 	outputPath  string
 	resumePaths []string
+	// requiresLocalVoters refuses a workload whose record could not be checked afterwards.
+	requiresLocalVoters bool
 }
+
+const clockUncertaintyFlag = "clock-uncertainty"
+
+// errUnknownClockUncertainty prevents false violations of exact-restore.
+var errUnknownClockUncertainty = newUsageError("a voter is not on the recording machine, so --%s is required: pass the greatest sum of "+
+	"the absolute varve_clock_offset_seconds and varve_clock_error_bound_seconds of a recording machine", clockUncertaintyFlag)
 
 func newVerifyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
@@ -42,11 +50,13 @@ other volume, and exits with status 1 and a counterexample if a promise is viola
 	}
 	options, clockUncertainty := addWorkloadFlags(command), addClockUncertaintyFlag(command)
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
+		hasUncertainty := command.Flags().Changed(clockUncertaintyFlag)
+		options.requiresLocalVoters = !hasUncertainty
 		path, err := app.recordWorkload(ctx, cluster, options)
 		if path == "" {
 			return err
 		}
-		err = errors.Join(app.checkRecords(append(options.resumePaths, path), *clockUncertainty), err)
+		err = errors.Join(app.checkRecords(append(options.resumePaths, path), *clockUncertainty, hasUncertainty), err)
 		if err == nil && options.outputPath == "" {
 			return os.Remove(path)
 		}
@@ -84,14 +94,16 @@ func newVerifyCheckCommand(app *application) *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	clockUncertainty := addClockUncertaintyFlag(command)
-	command.RunE = func(_ *cobra.Command, paths []string) error { return app.checkRecords(paths, *clockUncertainty) }
+	command.RunE = func(_ *cobra.Command, paths []string) error {
+		return app.checkRecords(paths, *clockUncertainty, command.Flags().Changed(clockUncertaintyFlag))
+	}
 	return command
 }
 
 func addClockUncertaintyFlag(command *cobra.Command) *time.Duration {
 	var uncertainty time.Duration
-	addDurationFlag(command, &uncertainty, "clock-uncertainty", "0",
-		"greatest difference between a recording machine's clock and the voters' median; 0 suits a local cluster")
+	addDurationFlag(command, &uncertainty, clockUncertaintyFlag, "0",
+		"greatest difference between a recording machine's clock and the voters' median; required unless all are on one machine")
 	return &uncertainty
 }
 
@@ -132,11 +144,11 @@ func (app *application) recordWorkload(ctx context.Context, cluster *client.Clie
 	}
 	discoveryCtx, cancel := context.WithTimeout(ctx, config.StallTimeout)
 	defer cancel()
-	target, err := discoverNodes(discoveryCtx, cluster, options.nodes)
+	target, hasRemoteVoters, err := discoverNodes(discoveryCtx, cluster, options.nodes)
 	if err != nil {
 		return "", err
 	}
-	config.Clusters = []verify.Cluster{target}
+	config.Clusters, config.HasRemoteVoters = []verify.Cluster{target}, hasRemoteVoters
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(options.peers))) {
 		if name == target.Name {
 			continue
@@ -146,11 +158,15 @@ func (app *application) recordWorkload(ctx context.Context, cluster *client.Clie
 			return "", err
 		}
 		defer func() { _ = peer.Close() }()
-		discovered, err := discoverNodes(discoveryCtx, peer, options.nodes)
+		discovered, hasRemoteVoters, err := discoverNodes(discoveryCtx, peer, options.nodes)
 		if err != nil {
 			return "", err
 		}
 		config.Clusters = append(config.Clusters, discovered)
+		config.HasRemoteVoters = config.HasRemoteVoters || hasRemoteVoters
+	}
+	if config.HasRemoteVoters && options.requiresLocalVoters {
+		return "", errUnknownClockUncertainty
 	}
 	output, err := createRecordFile(options.outputPath)
 	if err != nil {
@@ -174,16 +190,17 @@ func createRecordFile(path string) (*os.File, error) {
 }
 
 // discoverNodes divides the nodes of cluster into localNodes, by default those on this machine, and the others.
-func discoverNodes(ctx context.Context, cluster *client.Client, localNodes []string) (verify.Cluster, error) {
+func discoverNodes(ctx context.Context, cluster *client.Client, localNodes []string) (target verify.Cluster, hasRemoteVoters bool, err error) {
 	status, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
 	if err == nil && len(localNodes) == 0 {
 		localNodes, err = bench.ListLocalNodes(ctx, cluster)
 	}
 	if err != nil {
-		return verify.Cluster{}, err
+		return verify.Cluster{}, false, err
 	}
-	target := verify.Cluster{Name: status.Cluster, Client: cluster}
+	target = verify.Cluster{Name: status.Cluster, Client: cluster}
 	for _, node := range status.Nodes {
+		hasRemoteVoters = hasRemoteVoters || node.Voter && !bench.IsLocalAddress(node.Address)
 		if slices.Contains(localNodes, node.Name) {
 			target.LocalNodes = append(target.LocalNodes, node.Name)
 		} else {
@@ -191,15 +208,18 @@ func discoverNodes(ctx context.Context, cluster *client.Client, localNodes []str
 		}
 	}
 	if len(target.LocalNodes) == 0 {
-		return target, fmt.Errorf("cluster %q has none of the nodes %q; `varve cluster status` lists the nodes", status.Cluster, localNodes)
+		return target, false, fmt.Errorf("cluster %q has none of the nodes %q; `varve cluster status` lists the nodes", status.Cluster, localNodes)
 	}
-	return target, nil
+	return target, hasRemoteVoters, nil
 }
 
-func (app *application) checkRecords(paths []string, clockUncertainty time.Duration) error {
+func (app *application) checkRecords(paths []string, clockUncertainty time.Duration, hasUncertainty bool) error {
 	records, err := verify.LoadRecords(paths...)
 	if err != nil {
 		return err
+	}
+	if !hasUncertainty && slices.ContainsFunc(records, func(record verify.Record) bool { return record.HasRemoteVoters }) {
+		return errUnknownClockUncertainty
 	}
 	report, err := verify.CheckRecords(records, clockUncertainty)
 	if err != nil {

@@ -255,3 +255,17 @@ func TestRandomHistoriesSurviveCollection(t *testing.T) {
 		require.NoError(t, f.checkImage(snapshot.Root, snapshot.Time, expected))
 	}
 }
+
+func TestReportHasTheTimeOfTheOldestBackup(t *testing.T) {
+	f := newFixture(t)
+	f.createVolume(f.generateBlocks(1))
+	for _, backupTime := range []clock.Timestamp{100, 200} {
+		_, err := f.Catalog.CreateBackup(f.ctx, backupTime)
+		require.NoError(t, err)
+	}
+	for _, expected := range []clock.Timestamp{100, 200, 0} {
+		require.Equal(t, expected, f.runCycle().OldestBackupTime)
+		_, err := f.Catalog.ReleaseBackups(f.ctx, expected+1)
+		require.NoError(t, err)
+	}
+}

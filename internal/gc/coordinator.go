@@ -129,7 +129,10 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 		return true, nil
 	}
 	roots, err := c.config.Catalog.ListRoots(ctx)
-	return err == nil && computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest, err
+	if err != nil {
+		return false, err
+	}
+	return computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest || findOldestBackupTime(roots.Pins) != last.OldestBackupTime, nil
 }
 
 func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error) {

@@ -98,6 +98,7 @@ func (c *cycle) readRoots(ctx context.Context) error {
 	roots, err := c.config.Catalog.ListRoots(ctx)
 	c.rootGroups, c.sweepLimit = groupRootsByVolume(roots), roots.GetSweepLimit(c.report.Generation)
 	c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
+	c.report.OldestBackupTime = findOldestBackupTime(roots.Pins)
 	return err
 }
 

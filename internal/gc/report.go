@@ -43,10 +43,21 @@ type Report struct {
 	FreedBytes, GarbageBytes uint64
 	// Problems names the nodes that keep their garbage until a later cycle, and why.
 	Problems []string `cbor:",omitempty"`
+	// OldestBackupTime is that of the oldest catalog backup that pins a root, or zero.
+	OldestBackupTime clock.Timestamp `cbor:",omitempty"`
 	// InputDigest covers the roots, nodes and placement table of the cycle.
 	InputDigest block.Hash
 	// Failure is the error of a later cycle that found an unreadable index page.
 	Failure string `cbor:",omitempty"`
+}
+
+func findOldestBackupTime(pins []catalog.Pin) (oldest clock.Timestamp) {
+	for _, pin := range pins {
+		if pin.Purpose == catalog.PinBackup && (oldest == 0 || pin.BackupTime < oldest) {
+			oldest = pin.BackupTime
+		}
+	}
+	return oldest
 }
 
 func openReports(store *catalog.Catalog) *catalog.Collection[Report] {

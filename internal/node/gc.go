@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/api"
 	"github.com/varve-storage/varve/internal/gc"
 )
+
+// backupWarningAge exceeds the age of the oldest backup under a weekly schedule.
+const backupWarningAge = 8 * 24 * time.Hour
 
 func (p *process) openCollector() (err error) {
 	p.collector, err = gc.NewCollector(gc.Config{
@@ -40,6 +44,10 @@ func (o *observation) addCollectionStatus(status *varvev1.ClusterStatus) {
 	last := o.lastCollection
 	status.LiveBytes, status.HistoryBytes = last.Live.StoredBytes, last.History.StoredBytes
 	status.LastCollectionTime = api.FormatTimestamp(last.EndTime)
+	if last.OldestBackupTime != 0 && time.Since(last.OldestBackupTime.Time()) > backupWarningAge {
+		addFinding(&status.Warnings, "the last collection kept the data of a catalog backup from %s; "+
+			"run `varve cluster backup` again or `varve cluster release-backups`", last.OldestBackupTime)
+	}
 	if last.Failure != "" {
 		addFinding(&status.Problems, "garbage collection fails; run `varve cluster scrub`, then `varve cluster gc`: %s", last.Failure)
 	}

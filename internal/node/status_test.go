@@ -2,9 +2,11 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -18,4 +20,13 @@ func TestSilentNodeIsDownOnlyAfterItsHeartbeatsHaveEnded(t *testing.T) {
 	require.Contains(t, status.Problems[0], "node slow did not answer")
 	require.Len(t, status.Warnings, 1)
 	require.Contains(t, status.Warnings[0], "node failed is down")
+}
+
+func TestStatusNamesOnlyAnOldBackup(t *testing.T) {
+	o := &observation{volumes: &volume.Health{}}
+	require.Empty(t, o.computeStatus().Warnings)
+	o.lastCollection.OldestBackupTime = clock.FromTime(time.Now().Add(-backupWarningAge / 2))
+	require.Empty(t, o.computeStatus().Warnings)
+	o.lastCollection.OldestBackupTime = clock.FromTime(time.Now().Add(-2 * backupWarningAge))
+	require.Contains(t, o.computeStatus().Warnings[0], "release-backups")
 }

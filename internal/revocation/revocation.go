@@ -1,7 +1,8 @@
 // Package revocation distributes the serial numbers of revoked certificates to all nodes.
 //
 // Invariants: a revocation is never withdrawn, and a node enforces the ones that
-// it knows across restarts and while the catalog is unavailable.
+// it knows across restarts and while the catalog is unavailable. It adds those
+// that the catalog lacks, as after the restore of a backup.
 package revocation
 
 import (
@@ -13,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // Record is the catalog record of one revoked certificate.
@@ -27,37 +29,55 @@ type List struct {
 	records   *catalog.Collection[Record]
 	cachePath string
 	logger    *slog.Logger
-	serials   atomic.Pointer[map[string]bool]
+	// known is keyed by serial number.
+	known atomic.Pointer[map[string]Record]
 }
 
 // Open returns the list that was last saved at cachePath.
 func Open(metadata *catalog.Catalog, cachePath string, logger *slog.Logger) (*List, error) {
-	serials := map[string]bool{}
-	if err := catalog.LoadCacheFile(cachePath, &serials, logger); err != nil {
+	known := map[string]Record{}
+	if err := catalog.LoadCacheFile(cachePath, &known, logger); err != nil {
 		return nil, err
 	}
 	list := &List{records: catalog.NewCollection[Record](metadata, "revocation"), cachePath: cachePath, logger: logger}
-	list.serials.Store(&serials)
+	list.known.Store(&known)
 	return list, nil
 }
 
 // IsRevoked does not block.
-func (l *List) IsRevoked(identity pki.Identity) bool { return (*l.serials.Load())[identity.Serial] }
+func (l *List) IsRevoked(identity pki.Identity) bool {
+	_, isKnown := (*l.known.Load())[identity.Serial]
+	return isKnown
+}
 
 // Run follows the catalog until ctx ends. It calls onUpdate after the first read and after each change.
 func (l *List) Run(ctx context.Context, onUpdate func()) error {
 	return l.records.Watch(ctx, "", func(records map[string]catalog.Record[Record]) {
-		serials := maps.Clone(*l.serials.Load())
-		for serial := range records {
-			serials[serial] = true
+		known := maps.Clone(*l.known.Load())
+		for serial, record := range records {
+			known[serial] = record.Value
 		}
-		if previous := l.serials.Swap(&serials); len(*previous) != len(serials) {
-			if err := catalog.SaveCacheFile(l.cachePath, serials); err != nil {
+		if previous := l.known.Swap(&known); len(*previous) != len(known) {
+			if err := catalog.SaveCacheFile(l.cachePath, known); err != nil {
 				l.logger.Warn("cannot save the revocation cache", "error", err)
 			}
 		}
+		l.addMissingRecords(ctx, records)
 		onUpdate()
 	})
+}
+
+// addMissingRecords stores the known revocations that are not in stored, unless ctx ends first.
+func (l *List) addMissingRecords(ctx context.Context, stored map[string]catalog.Record[Record]) {
+	for serial, record := range *l.known.Load() {
+		if _, isStored := stored[serial]; isStored {
+			continue
+		}
+		_ = retry.UntilSuccess(ctx, func() error { // Watch returns the error of ctx.
+			_, err := l.AddRecord(ctx, record)
+			return err
+		})
+	}
 }
 
 // AddRecord revokes a certificate. If it is already revoked, the first record is kept and returned.

@@ -35,3 +35,24 @@ func TestRevocationSurvivesRestartAndOlderCatalog(t *testing.T) {
 	require.True(t, restarted.IsRevoked(pki.Identity{Serial: "abc"}))
 	require.False(t, restarted.IsRevoked(pki.Identity{Serial: "abd"}))
 }
+
+func TestEmptyNodeLearnsRevocationThatRestoredCatalogLacked(t *testing.T) {
+	cachePath, expected := filepath.Join(t.TempDir(), "cache"), Record{Serial: "abc", Time: 1, RevokedBy: "alice"}
+	list, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	require.NoError(t, err)
+	_, err = list.AddRecord(t.Context(), expected)
+	require.NoError(t, err)
+	loadOnce(t, list)
+
+	restored := catalogtest.New(t)
+	for _, path := range []string{cachePath, filepath.Join(t.TempDir(), "cache")} {
+		list, err = Open(restored, path, slog.Default())
+		require.NoError(t, err)
+		loadOnce(t, list)
+		require.True(t, list.IsRevoked(pki.Identity{Serial: "abc"}))
+	}
+	records, err := list.ListRecords(t.Context())
+	require.NoError(t, err)
+	require.Len(t, records, 1)
+	require.Equal(t, expected, records[0].Value)
+}

@@ -24,6 +24,8 @@ type Cluster struct {
 
 // Config describes a workload.
 type Config struct {
+	// HasRemoteVoters means that a voter runs on another machine, so cluster time can differ from this machine's clock.
+	HasRemoteVoters bool
 	// Clusters get the volumes in rotation.
 	Clusters    []Cluster
 	VolumeCount int

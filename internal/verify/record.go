@@ -20,9 +20,10 @@ const (
 
 // recordLine is one line of a record: the header, a request, or the response to the request on RequestLine.
 type recordLine struct {
-	FormatVersion int           `json:"format_version,omitempty"`
-	Seed          uint64        `json:"seed,omitempty"`
-	Retention     time.Duration `json:"retention_nanoseconds,omitempty"`
+	FormatVersion   int           `json:"format_version,omitempty"`
+	Seed            uint64        `json:"seed,omitempty"`
+	Retention       time.Duration `json:"retention_nanoseconds,omitempty"`
+	HasRemoteVoters bool          `json:"has_remote_voters,omitempty"`
 
 	Time        Time      `json:"time"`
 	Request     *Request  `json:"request,omitempty"`
@@ -35,6 +36,8 @@ type Record struct {
 	StartedAt Time
 	// Retention is that of the volumes that the run created.
 	Retention time.Duration
+	// HasRemoteVoters is that of the run's Config.
+	HasRemoteVoters bool
 	// Operations are in the order in which they were sent.
 	Operations []*Operation
 }
@@ -52,9 +55,9 @@ type recorder struct {
 	err       error
 }
 
-func newRecorder(output io.Writer, seed uint64, retention time.Duration) *recorder {
+func newRecorder(output io.Writer, config Config) *recorder {
 	r := &recorder{startTime: time.Now(), encoder: json.NewEncoder(output)}
-	r.writeLine(recordLine{FormatVersion: recordFormatVersion, Seed: seed, Retention: retention})
+	r.writeLine(recordLine{FormatVersion: recordFormatVersion, Seed: config.Seed, Retention: config.Retention, HasRemoteVoters: config.HasRemoteVoters})
 	return r
 }
 
@@ -158,7 +161,7 @@ func (p *recordParser) parseLine(text []byte, lineNumber int, location string) e
 	case lineNumber == 1 && line.FormatVersion != recordFormatVersion:
 		return fmt.Errorf("format version is %d, but this release reads only version %d", line.FormatVersion, recordFormatVersion)
 	case lineNumber == 1:
-		p.record = Record{StartedAt: line.Time, Retention: line.Retention}
+		p.record = Record{StartedAt: line.Time, Retention: line.Retention, HasRemoteVoters: line.HasRemoteVoters}
 		return nil
 	case line.Request != nil:
 		operation = &Operation{Request: *line.Request, Location: location, SentAt: line.Time, ReceivedAt: never}

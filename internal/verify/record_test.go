@@ -13,7 +13,7 @@ import (
 
 func buildRecordText() string {
 	var output bytes.Buffer
-	r := newRecorder(&output, 1, time.Hour)
+	r := newRecorder(&output, Config{Seed: 1, Retention: time.Hour})
 	r.recordRequest(Request{Kind: KindCreate, Volume: "v"})(Response{})
 	r.recordRequest(Request{Kind: KindScan, Volume: "v", Session: 1})(Response{Content: []Run{{zeroToken, 8}}})
 	r.recordRequest(Request{Kind: KindWrite, Volume: "v", Session: 1, Sector: 1, SectorCount: 2, Token: tokenA})
@@ -78,7 +78,7 @@ func TestDecodingDetectsFlippedBitsAndMisplacedSectors(t *testing.T) {
 func TestRequestsAreDurableBeforeTheyAreSent(t *testing.T) {
 	var output bytes.Buffer
 	var durable string
-	r := newRecorder(&output, 1, time.Hour)
+	r := newRecorder(&output, Config{Seed: 1, Retention: time.Hour})
 	r.syncOutput = func() error {
 		durable = output.String()
 		return nil
@@ -94,7 +94,7 @@ func TestRequestsAreDurableBeforeTheyAreSent(t *testing.T) {
 }
 
 func TestRecorderReportsClockStep(t *testing.T) {
-	r := newRecorder(new(bytes.Buffer), 1, time.Hour)
+	r := newRecorder(new(bytes.Buffer), Config{Seed: 1, Retention: time.Hour})
 	wallTime := r.startTime.Add(time.Minute)
 	require.NoError(t, r.checkClockOffset(wallTime, time.Minute))
 	require.ErrorContains(t, r.checkClockOffset(wallTime, 50*time.Second), "stepped by 10s")

@@ -37,7 +37,7 @@ func RecordWorkload(ctx context.Context, config Config, output io.Writer, stop <
 	}
 	r := &run{config: config, id: fmt.Sprintf("%012x", rand.Uint64N(1<<48))}
 	r.lastToken.Store(MaxSharedContentCount + rand.Int64N(tokenLimit/2))
-	r.recorder = newRecorder(output, config.Seed, config.Retention)
+	r.recorder = newRecorder(output, config)
 	r.recorder.syncOutput = config.SyncRecord
 	volumes, err := r.planVolumes()
 	if err != nil {

@@ -19,7 +19,7 @@ func TestVerifyCommandTouchesOnlyItsOwnVolumes(t *testing.T) {
 	before := cluster.CLI.ShowVolume(t, bystander.name)
 
 	var report verify.Report
-	cluster.CLI.RunJSON(t, &report, "verify", "--node", "a-0,a-1", "--duration", "3s", "--action-interval", "100ms")
+	cluster.CLI.RunJSON(t, &report, "verify", "--clock-uncertainty", "0", "--node", "a-0,a-1", "--duration", "3s", "--action-interval", "100ms")
 	require.Positive(t, report.Promises[verify.PromiseDurability].CheckCount)
 
 	var remaining []harness.Volume
@@ -49,9 +49,9 @@ func TestRecordOfFailedMachineIsResumedOnAnother(t *testing.T) {
 		require.Empty(t, remaining)
 	}
 	var merged, first verify.Report
-	cluster.CLI.RunJSON(t, &first, "verify", "check", firstPath)
+	cluster.CLI.RunJSON(t, &first, "verify", "check", "--clock-uncertainty", "0", firstPath)
 	cluster.CLI.RunJSON(t, &merged, "verify", "check", "--clock-uncertainty", "1ms", secondPath, firstPath)
 	require.Greater(t, merged.Promises[verify.PromiseDurability].CheckCount, first.Promises[verify.PromiseDurability].CheckCount)
-	require.Contains(t, cluster.CLI.RequireFailure(t, 1, "verify", "check", secondPath), "give all records")
+	require.Contains(t, cluster.CLI.RequireFailure(t, 1, "verify", "check", "--clock-uncertainty", "0", secondPath), "give all records")
 	require.Contains(t, cluster.CLI.RequireFailure(t, 1, "verify", "record", "--node", "a-1", "--out", firstPath), "exists")
 }
