@@ -60,16 +60,16 @@ func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.Rest
 	if err != nil {
 		return nil, err
 	}
-	results, err := s.Volumes.Restore(ctx, volume.RestoreRequest{
-		Names: []string{request.Name}, To: parseInstant(request.To), Force: request.Force, DryRun: request.DryRun,
-		CountChanges: request.CountChanges, Preconditions: map[string]volume.Precondition{request.Name: precondition},
+	result, err := s.Volumes.Restore(ctx, volume.RestoreRequest{
+		Name: request.Name, To: parseInstant(request.To), Force: request.Force, DryRun: request.DryRun,
+		CountChanges: request.CountChanges, Precondition: precondition,
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &varvev1.RestoreVolumeResponse{
-		RestoredTo: FormatTimestamp(results[0].RestoredTo), UndoTime: FormatTimestamp(results[0].UndoTime),
-		ChangedBytes: results[0].ChangedBytes,
+		RestoredTo: FormatTimestamp(result.RestoredTo), UndoTime: FormatTimestamp(result.UndoTime),
+		ChangedBytes: result.ChangedBytes,
 	}, nil
 }
 

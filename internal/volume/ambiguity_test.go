@@ -32,7 +32,7 @@ func (f *fixture) stepAndAdvance(step time.Duration) {
 
 func (f *fixture) requireRefused(name string, instants ...volume.Instant) {
 	for index, instant := range instants {
-		_, err := f.manager.Restore(f.ctx, volume.RestoreRequest{Names: []string{name}, To: instant, Force: true})
+		_, err := f.manager.Restore(f.ctx, volume.RestoreRequest{Name: name, To: instant, Force: true})
 		require.ErrorIs(f.t, err, volume.ErrTimeOutOfRange, "instant %d", index)
 		require.ErrorContains(f.t, err, "ambiguous", "instant %d", index)
 	}

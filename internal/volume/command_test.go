@@ -35,8 +35,8 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 	require.NoError(t, err)
 	m, ctx := f.manager, f.ctx
 	stale := volume.Precondition{Volume: before[0].ID, Epoch: before[0].Epoch - 1}
-	restore := func(to volume.Instant, force bool, names ...string) error {
-		return getError(m.Restore(ctx, volume.RestoreRequest{Names: names, To: to, Force: force}))
+	restore := func(to volume.Instant, force bool, name string) error {
+		return getError(m.Restore(ctx, volume.RestoreRequest{Name: name, To: to, Force: force}))
 	}
 	for expected, errs := range map[error][]error{
 		volume.ErrInvalidArgument: {
@@ -54,7 +54,7 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 		},
 		volume.ErrNotFound: {
 			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Node: "unknown", Force: true})),
-			restore(instant, true, "data", "unknown"),
+			restore(instant, true, "unknown"),
 			restore(volume.Instant{Snapshot: "unknown"}, true, "data"),
 		},
 		volume.ErrExists: {
@@ -64,18 +64,18 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 		volume.ErrAttached: {
 			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[1].Name})),
 			m.Delete(ctx, volume.DeleteRequest{Name: "data"}),
-			restore(f.readInstant(), false, "younger", "data"),
+			restore(f.readInstant(), false, "data"),
 		},
 		volume.ErrTimeOutOfRange: {
 			restore(volume.Instant{Time: f.readTime().Add(time.Hour)}, true, "data"),
-			restore(instant, true, "data", "younger"),
+			restore(instant, true, "younger"),
 		},
 		volume.ErrPreconditionFailed: {
 			getError(m.Attach(ctx, volume.AttachRequest{Name: "data", Force: true, Precondition: stale})),
 			m.Detach(ctx, volume.DetachRequest{Name: "data", Precondition: stale}),
 			m.Delete(ctx, volume.DeleteRequest{Name: "data", Force: true, Precondition: stale}),
 			getError(m.Restore(ctx, volume.RestoreRequest{
-				Names: []string{"data"}, To: instant, Force: true, Preconditions: map[string]volume.Precondition{"data": stale},
+				Name: "data", To: instant, Force: true, Precondition: stale,
 			})),
 		},
 		volume.ErrShortensRetention: {getError(m.SetRetention(ctx, "data", time.Minute, false))},
@@ -140,33 +140,20 @@ func TestCommandsAreSafeToRepeat(t *testing.T) {
 	callTwice(t, func() (volume.Info, error) { return m.Undelete(ctx, "data") })
 }
 
-func TestRestoreOfSeveralVolumes(t *testing.T) {
+func TestDryRunOfRestoreCountsChangesAndKeepsTheWriter(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
-	disks := []disk{f.createDisk("data"), f.createDisk("log")}
-	for _, target := range disks {
-		target.writeData(0, generateBlock(1))
-	}
-	var reported []volume.RestoreResult
-	request := volume.RestoreRequest{Names: []string{"data", "log", "data"}, To: f.readInstant(), Force: true, DryRun: true, CountChanges: true}
-	for index, target := range disks {
-		target.writeData(0, generateData(2, (index+1)*block.Size))
-	}
-	results, err := f.manager.Restore(f.ctx, request)
+	target := f.createDisk("data")
+	target.writeData(0, generateBlock(1))
+	request := volume.RestoreRequest{Name: "data", To: f.readInstant(), Force: true, DryRun: true, CountChanges: true}
+	target.writeData(0, generateData(2, 2*block.Size))
+	result, err := f.manager.Restore(f.ctx, request)
 	require.NoError(t, err)
-	require.Len(t, results, len(disks))
-	for index, target := range disks {
-		require.EqualValues(t, (index+1)*block.Size, results[index].ChangedBytes)
-		target.writeData(0, generateBlock(3))
-	}
+	require.EqualValues(t, 2*block.Size, result.ChangedBytes)
+	target.writeData(0, generateBlock(3))
 
-	request.DryRun, request.OnResult = false, func(result volume.RestoreResult) { reported = append(reported, result) }
-	results, err = f.manager.Restore(f.ctx, request)
-	require.NoError(t, err)
-	require.ElementsMatch(t, results, reported)
-	for _, result := range results {
-		require.Nil(t, f.getRecord(result.Name).Attachment)
-		f.attachVolume(result.Name, 1).requireData(0, append(generateBlock(1), make([]byte, block.Size)...))
-	}
+	f.restoreVolume("data", request.To)
+	require.Nil(t, f.getRecord("data").Attachment)
+	f.attachVolume("data", 1).requireData(0, append(generateBlock(1), make([]byte, block.Size)...))
 }
 
 func TestResizeIsPartOfTheHistory(t *testing.T) {

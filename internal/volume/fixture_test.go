@@ -105,9 +105,9 @@ func (f *fixture) detachVolume(name string) {
 }
 
 func (f *fixture) restoreVolume(name string, to volume.Instant) volume.RestoreResult {
-	results, err := f.manager.Restore(f.ctx, volume.RestoreRequest{Names: []string{name}, To: to, Force: true})
+	result, err := f.manager.Restore(f.ctx, volume.RestoreRequest{Name: name, To: to, Force: true})
 	require.NoError(f.t, err)
-	return results[0]
+	return result
 }
 
 // readAt returns the whole content of a volume at an instant.

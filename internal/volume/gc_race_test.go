@@ -46,7 +46,7 @@ var collectionRaces = []collectionRace{
 	{
 		name: "restore", defects: pinnedCommandDefects, prepare: prepareExpiringInstant,
 		run: func(ctx context.Context, f *fixture, instant volume.Instant) error {
-			_, err := f.manager.Restore(ctx, volume.RestoreRequest{Names: []string{"data"}, To: instant})
+			_, err := f.manager.Restore(ctx, volume.RestoreRequest{Name: "data", To: instant})
 			return err
 		},
 		readResult: func(f *fixture) []byte { return f.readAt("data", volume.Instant{}) },

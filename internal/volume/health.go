@@ -11,7 +11,7 @@ import (
 
 // Health summarizes the volumes of the cluster.
 type Health struct {
-	VolumeCount, AttachedCount int
+	VolumeCount int
 	// LogicalBytes is the sum of the sizes of the volumes that are not deleted.
 	LogicalBytes uint64
 	ClusterHold  bool
@@ -40,9 +40,6 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 		if volume.DeletedAt == 0 {
 			health.VolumeCount++
 			health.LogicalBytes += volume.SizeBytes
-		}
-		if volume.Attachment != nil {
-			health.AttachedCount++
 		}
 		if problem, exists := findProblem(volume, members); exists {
 			health.Problems = append(health.Problems, problem)

@@ -46,7 +46,7 @@ func TestLogOfADeadWriterIsPublishedWithoutACommand(t *testing.T) {
 	require.Equal(t, target.attachment.Epoch, f.getRecord("data").Epoch)
 	health, err := f.manager.GetHealth(f.ctx)
 	require.NoError(t, err)
-	require.Equal(t, volume.Health{VolumeCount: 1, AttachedCount: 1, LogicalBytes: volumeBytes}, health)
+	require.Equal(t, volume.Health{VolumeCount: 1, LogicalBytes: volumeBytes}, health)
 	f.detachVolume("data")
 	f.attachVolume("data", 2).requireData(10, generateBlock(1))
 }

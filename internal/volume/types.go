@@ -175,29 +175,24 @@ type DeleteRequest struct {
 
 // RestoreRequest holds the parameters of Manager.Restore.
 type RestoreRequest struct {
-	Names []string
-	To    Instant
+	Name string
+	To   Instant
 	// Force fences the writers of attached volumes.
 	Force bool
 	// DryRun validates the request, but restores and fences nothing.
 	DryRun bool
 	// CountChanges makes a dry run set ChangedBytes, at a cost proportional to the changes.
 	CountChanges bool
-	// Preconditions are optional, by volume name.
-	Preconditions map[string]Precondition
-	// OnResult, if set, reports each volume as it completes. Calls are serialized.
-	OnResult func(RestoreResult)
+	Precondition Precondition
 }
 
-// RestoreResult is the outcome of a restore for one volume.
+// RestoreResult is the outcome of Manager.Restore.
 type RestoreResult struct {
-	Name       string
 	RestoredTo clock.Timestamp
 	// UndoTime is the last instant of the state that the restore replaced.
 	UndoTime clock.Timestamp
 	// ChangedBytes is set by a dry run with CountChanges.
 	ChangedBytes uint64
-	Err          error
 }
 
 // Snapshot describes a named instant of a volume.
