@@ -2,6 +2,7 @@ package csi
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -63,11 +64,25 @@ func hasReadOnlyOption(options ...string) bool {
 	return slices.Contains(strings.Split(strings.Join(options, ","), ","), "ro")
 }
 
-func (s *nodeService) bindMount(sourcePath, targetPath string, filesystem Filesystem, options ...string) error {
+// createBindMount sets the read-only flag before it attaches the mount, because a remount does not propagate to other namespaces.
+func createBindMount(sourcePath, targetPath string, filesystem Filesystem, isReadOnly bool) error {
 	if err := createMountPoint(targetPath, filesystem); err != nil {
 		return err
 	}
-	return s.mounter.Mount(sourcePath, targetPath, "", append(options, "bind"))
+	tree, err := unix.OpenTree(unix.AT_FDCWD, sourcePath, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return &fs.PathError{Op: "open_tree", Path: sourcePath, Err: err}
+	}
+	if isReadOnly {
+		err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+	}
+	if err == nil {
+		err = unix.MoveMount(tree, "", unix.AT_FDCWD, targetPath, unix.MOVE_MOUNT_F_EMPTY_PATH)
+	}
+	if err := errors.Join(err, unix.Close(tree)); err != nil {
+		return fmt.Errorf("bind %s to %s: %w", sourcePath, targetPath, err)
+	}
+	return nil
 }
 
 // removeMount unmounts and removes path, if it exists.

@@ -52,10 +52,7 @@ func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePubli
 	if mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && staged.hasOtherMounts {
 		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
 	}
-	if isReadOnly {
-		return s.bindMount(staged.path, request.TargetPath, staged.filesystem, "ro")
-	}
-	return s.bindMount(staged.path, request.TargetPath, staged.filesystem)
+	return createBindMount(staged.path, request.TargetPath, staged.filesystem, isReadOnly)
 }
 
 // restageIfFenced returns a staged mount that works. After a forced restore or a takeover, the

@@ -86,7 +86,7 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	isReadOnly := hasReadOnlyOption(request.VolumeCapability.GetMount().GetMountFlags()...)
 	switch {
 	case staged == nil && filesystem == rawBlock:
-		err = s.bindMount(attachment.GetDevice(), stagedPath, rawBlock)
+		err = createBindMount(attachment.GetDevice(), stagedPath, rawBlock, false)
 	case staged == nil:
 		err = s.mountFilesystem(ctx, request, attachment, filesystem)
 	case staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:

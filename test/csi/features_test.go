@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ func TestFeatures(t *testing.T) {
 	}
 	t.Run("ExpansionOfLargerVolume", func(t *testing.T) { checkExpansionOfLargerVolume(t, first) })
 	t.Run("ReadOnly", func(t *testing.T) { checkReadOnly(t, first) })
+	t.Run("ReadOnlyInPeerMount", func(t *testing.T) { checkReadOnlyInPeerMount(t, first) })
 	t.Run("MountCopiedToOtherNamespace", func(t *testing.T) { checkMountCopiedToOtherNamespace(t, first, second) })
 	t.Run("Parameters", func(t *testing.T) { checkParameters(t, cluster, first) })
 	t.Run("InvalidRequests", func(t *testing.T) { checkInvalidRequests(t, cluster, first) })
@@ -126,6 +128,22 @@ func checkReadOnly(t *testing.T, driver *driverProcess) {
 	mount.capability = newCapability(rawBlock)
 	require.NoError(t, mount.stageVolume())
 	requireCode(t, codes.FailedPrecondition, mount.publishVolume(true))
+	mount.unmountVolume()
+}
+
+// The driver runs in a container, so the orchestrator uses a propagated copy of each mount.
+func checkReadOnlyInPeerMount(t *testing.T, driver *driverProcess) {
+	mount := driver.newMount(t, driver.provisionVolume(t, newCreateRequest("peer", "ext4")))
+	driverDirectory, peerDirectory := t.TempDir(), t.TempDir()
+	for _, directory := range []string{driverDirectory, peerDirectory} {
+		require.NoError(t, syscall.Mount(driverDirectory, directory, "", syscall.MS_BIND, ""))
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(directory, syscall.MNT_DETACH)) })
+		require.NoError(t, syscall.Mount("", directory, "", syscall.MS_SHARED, ""))
+	}
+	mount.targetPath = filepath.Join(driverDirectory, "volume")
+	require.NoError(t, mount.stageVolume())
+	require.NoError(t, mount.publishVolume(true))
+	require.ErrorIs(t, os.WriteFile(filepath.Join(peerDirectory, "volume", "data"), nil, 0o600), syscall.EROFS)
 	mount.unmountVolume()
 }
 
