@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -28,16 +29,26 @@ type flushRequest struct {
 
 // flushVolume publishes every write that was acknowledged before the call, and then the
 // change of request. The writer does that if it answers, and otherwise this node does.
-// Neither way ends an attachment.
+// Neither way ends an attachment. Only the writer can grow a block device, so that resize waits for it.
 func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
-	for {
+	for start := time.Now(); ; {
 		volume, err := m.config.Catalog.GetVolume(ctx, request.Volume)
 		if err != nil {
 			return err
 		}
 		request.Epoch, err = volume.Epoch, errNoWriter
-		if volume.Attachment != nil {
+		needsWriter := request.SizeBytes != 0 && volume.Attachment != nil && volume.Attachment.Device
+		if needsWriter {
+			_, err = callNode[empty](ctx, m, volume.Attachment.Node, targetTimeout, flushMethod, request)
+		} else if volume.Attachment != nil {
 			err = callWriter(ctx, m, volume.Attachment.Node, flushMethod, request)
+		}
+		if isWriterAbsent(err) && needsWriter {
+			if errors.Is(err, errNoWriter) && time.Since(start) < targetTimeout && retry.Sleep(ctx, pingInterval) == nil {
+				continue // The writer is starting or being replaced.
+			}
+			return fmt.Errorf("%w: %s has not grown the block device of volume %q; see `varve cluster status`, and repeat the resize",
+				ErrNodeUnavailable, volume.Attachment.Node, volume.Name)
 		}
 		if isWriterAbsent(err) {
 			err = m.flushWithoutWriter(ctx, volume, request)

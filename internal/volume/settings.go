@@ -3,13 +3,11 @@ package volume
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/labels"
 )
 
@@ -32,24 +30,7 @@ func (m *Manager) Resize(ctx context.Context, name string, sizeBytes uint64) (in
 			return Info{}, err
 		}
 	}
-	if err := m.growDevice(ctx, volume.ID); err != nil {
-		return Info{}, fmt.Errorf("the block device of volume %q may not have grown, so repeat the resize: %w", name, err)
-	}
 	return m.Get(ctx, name)
-}
-
-// growDevice waits for the node of a volume's block device, if it has one. flushVolume proceeds without a slow writer.
-func (m *Manager) growDevice(ctx context.Context, volumeID id.Volume) error {
-	volume, err := m.config.Catalog.GetVolume(ctx, volumeID)
-	if err != nil || volume.Attachment == nil || !volume.Attachment.Device {
-		return err
-	}
-	request := flushRequest{Volume: volumeID, Epoch: volume.Epoch, SizeBytes: volume.SizeBytes}
-	_, err = callNode[empty](ctx, m, volume.Attachment.Node, targetTimeout, flushMethod, request)
-	if errors.Is(err, errNoWriter) {
-		return nil // The next writer exports the new size.
-	}
-	return err
 }
 
 // SetRetention changes the retention of a volume. A shorter one destroys history, so it needs allowShorten.
