@@ -97,7 +97,7 @@ func (s *Set) resumeDevice(e *entry, backend nbd.Backend) error {
 			return err
 		}
 	}
-	return e.device.Resize(e.session.ctx, backend.GetSize())
+	return e.session.resizeDevice()
 }
 
 func (s *Set) removeDevice(e *entry) error {

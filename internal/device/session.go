@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,9 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
+// resizeExitTimeout is how long a canceled resize may take before it counts as waiting for the requests in flight.
+const resizeExitTimeout = 2 * time.Second
+
 // session serves one device from one backend. It wraps the backend, so that it can close
 // its server before the error of a stopped backend reaches the kernel.
 type session struct {
@@ -29,6 +33,10 @@ type session struct {
 	logger *slog.Logger
 	ctx    context.Context // canceled by stop
 	cancel context.CancelFunc
+
+	// resizeMutex is held for writing during the resize of an NBD device. It precedes mutex.
+	resizeMutex  sync.RWMutex
+	deferredStop sync.Once
 
 	mutex  sync.Mutex
 	server io.Closer
@@ -42,10 +50,46 @@ func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
 	}
 }
 
-// stop leaves the requests in flight unanswered.
+// stop leaves the requests in flight unanswered, unless the resize of an NBD device waits for them. The kernel accepts
+// no new socket until they end, so the server then stays open, and they receive the results of the present backend.
 func (s *session) stop() {
 	s.cancel()
-	s.replaceServer(nil)
+	closeServer := func() {
+		defer s.resizeMutex.RUnlock()
+		s.replaceServer(nil)
+	}
+	if s.resizeMutex.TryRLock() {
+		closeServer()
+		return
+	}
+	s.deferredStop.Do(func() {
+		closed := make(chan struct{})
+		go func() {
+			defer close(closed)
+			s.resizeMutex.RLock()
+			closeServer()
+		}()
+		select {
+		case <-closed:
+		case <-time.After(resizeExitTimeout):
+			s.logger.Error("backend stopped during a resize of the block device; its requests in flight fail")
+		}
+	})
+}
+
+func (s *session) resizeDevice() error {
+	sizeBytes := s.GetSize()
+	if s.device.HasSize(sizeBytes) {
+		return nil
+	}
+	if s.device.Driver == kernel.DriverNBD {
+		if err := s.device.DrainRequests(s.ctx); err != nil {
+			return err
+		}
+		s.resizeMutex.Lock()
+		defer s.resizeMutex.Unlock()
+	}
+	return s.device.Resize(s.ctx, sizeBytes)
 }
 
 // replaceServer closes the present server, and also next if the session has stopped.

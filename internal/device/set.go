@@ -4,7 +4,7 @@
 // Invariants:
 //   - A device belongs to one attachment for its whole life, and outlives the node process.
 //   - While a device has no backend, its requests wait. The next backend receives all
-//     that were not answered. Only the removal of the device fails them.
+//     that were not answered. Only the removal of the device fails them, or the exception in session.stop.
 //   - The path of a device is reported only after the kernel confirmed its label.
 package device
 

@@ -3,6 +3,7 @@ package fusefile
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"unsafe"
 
@@ -20,6 +21,7 @@ const (
 	opcodeLookup      = 1
 	opcodeForget      = 2
 	opcodeGetattr     = 3
+	opcodeSetattr     = 4
 	opcodeOpen        = 14
 	opcodeRead        = 15
 	opcodeWrite       = 16
@@ -40,6 +42,9 @@ const (
 	requestBufferSize = maxTransferSize + block.Size
 	// maxRequestsInFlight is enforced by the kernel. It bounds the server's goroutines and read buffers.
 	maxRequestsInFlight = 128
+	// attributeTimeoutSeconds and CAP_WRITEBACK_CACHE keep the kernel from asking for the file's size; all I/O is still direct.
+	// That request would fail in a process that is killed during a resize, and the loop driver would then set the size 0.
+	attributeTimeoutSeconds = math.MaxInt32
 )
 
 var (
@@ -62,7 +67,7 @@ func negotiateFeatures(connection int) error {
 	}
 	return writeMessage(connection, request.Unique, 0, encodeMessage(&fuse.InitOut{
 		Major: protocolMajor, Minor: protocolMinor,
-		Flags:         fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_ASYNC_DIO | fuse.CAP_MAX_PAGES,
+		Flags:         fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_ASYNC_DIO | fuse.CAP_MAX_PAGES | fuse.CAP_WRITEBACK_CACHE,
 		MaxBackground: maxRequestsInFlight, CongestionThreshold: maxRequestsInFlight,
 		MaxWrite: maxTransferSize, MaxPages: uint16(maxTransferSize / os.Getpagesize()),
 	}))

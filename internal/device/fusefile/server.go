@@ -128,12 +128,12 @@ func (s *Server) startRequest(data []byte) {
 func answerMetadataRequest(header fuse.InHeader) ([]byte, syscall.Errno) {
 	switch header.Opcode {
 	case opcodeLookup:
-		return encodeMessage(&fuse.EntryOut{NodeId: fileAttributes.Ino, Attr: fileAttributes}), 0
-	case opcodeGetattr:
+		return encodeMessage(&fuse.EntryOut{NodeId: fileAttributes.Ino, Attr: fileAttributes, AttrValid: attributeTimeoutSeconds}), 0
+	case opcodeGetattr, opcodeSetattr: // The kernel sets only times.
 		if header.NodeId == rootAttributes.Ino {
 			return encodeMessage(&fuse.AttrOut{Attr: rootAttributes}), 0
 		}
-		return encodeMessage(&fuse.AttrOut{Attr: fileAttributes}), 0
+		return encodeMessage(&fuse.AttrOut{Attr: fileAttributes, AttrValid: attributeTimeoutSeconds}), 0
 	case opcodeOpen:
 		return encodeMessage(&fuse.OpenOut{OpenFlags: fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH | fuse.FOPEN_PARALLEL_DIRECT_WRITES}), 0
 	case opcodeStatfs: // The loop driver takes its discard granularity from Bsize.

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 )
@@ -22,6 +21,7 @@ type operation string
 const (
 	operationCreate    operation = "create"
 	operationReconnect operation = "reconnect"
+	operationDrain     operation = "drain"
 	operationResize    operation = "resize"
 	operationFindUser  operation = "inspect"
 	operationRemove    operation = "remove"
@@ -55,11 +55,15 @@ func (d Device) Reconnect(ctx context.Context, socket *os.File) error {
 	return err
 }
 
-// Resize sets the size of the device, which may be in use.
+// DrainRequests waits for the requests in flight, if the kernel's Resize would. Unlike Resize, it does not block Reconnect.
+func (d Device) DrainRequests(ctx context.Context) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationDrain})
+	return err
+}
+
+// Resize sets the size of the device, which may be in use. The server of an NBD device must answer its requests until
+// the call returns, also after ctx ends: from Linux 6.9, the driver waits for them with the lock of generic netlink held.
 func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
-	if d.readAttribute("size") == strconv.FormatUint(sizeBytes/sectorSize, 10) {
-		return nil
-	}
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationResize, SizeBytes: sizeBytes})
 	return err
 }
@@ -99,7 +103,7 @@ func newSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	return command
 }
 
-// runChild does not wait for the child after ctx ends, because the child may wait for the next server.
+// runChild does not wait for the child after ctx ends, because the child may wait for the next server. The exception is in Resize.
 func runChild(ctx context.Context, request controlRequest, files ...*os.File) (string, error) {
 	var stdout, stderr strings.Builder
 	command := newSelfCommand(ctx, request.formatArguments()...)
@@ -113,7 +117,9 @@ func runChild(ctx context.Context, request controlRequest, files ...*os.File) (s
 		exited <- command.Wait()
 	}()
 	err := <-started
-	if err == nil {
+	if err == nil && request.Driver == DriverNBD && request.Operation == operationResize {
+		err = <-exited
+	} else if err == nil {
 		select {
 		case err = <-exited:
 		case <-ctx.Done():
@@ -147,6 +153,8 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 		user, err := findUser(request.GetPath())
 		fmt.Fprint(stdout, user)
 		return err
+	case request.Operation == operationDrain: // Setting a queue limit freezes the queue.
+		return request.tuneQueue("max_sectors_kb", request.readAttribute("queue/max_sectors_kb"))
 	case request.Driver == DriverNBD:
 		return controlNBD(request)
 	default:

@@ -57,6 +57,11 @@ func (d Device) GetPath() string { return "/dev/" + d.GetName() }
 // Exists reports whether the kernel has a device with this name and label.
 func (d Device) Exists() bool { return d.readLabel() == d.Label }
 
+// HasSize reports whether the kernel has applied sizeBytes.
+func (d Device) HasSize(sizeBytes uint64) bool {
+	return d.readAttribute("size") == strconv.FormatUint(sizeBytes/sectorSize, 10)
+}
+
 func (d Device) readLabel() string {
 	return strings.TrimPrefix(d.readAttribute(labelAttributes[d.Driver]), "/")
 }
@@ -67,7 +72,7 @@ func (d Device) readAttribute(name string) string {
 	return strings.TrimSpace(string(content))
 }
 
-// tuneQueue sets an attribute that affects only speed, so it accepts a container's read-only sysfs.
+// tuneQueue sets an attribute that the device also works without, so it accepts a container's read-only sysfs.
 func (d Device) tuneQueue(name, value string) error {
 	err := os.WriteFile(filepath.Join(sysfsDirectory, d.GetName(), "queue", name), []byte(value), 0)
 	if errors.Is(err, unix.EROFS) {

@@ -110,6 +110,10 @@ func passSocket(device Device, command uint8, attributes *netlink.AttributeEncod
 	if err := sendNBDCommand(command, attributes); err != nil {
 		return err
 	}
+	// The write can wait for the requests in flight, which never end if the kernel has ignored the socket.
+	if device.readAttribute("queue/io_timeout") == resendIntervalMilliseconds {
+		return nil
+	}
 	return device.tuneQueue("io_timeout", resendIntervalMilliseconds)
 }
 

@@ -1,0 +1,108 @@
+package device
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+)
+
+// isFreezingQueue reports whether a child process of s waits for the requests in flight.
+func isFreezingQueue(s *Set) bool {
+	threads, _ := filepath.Glob("/proc/[0-9]*/task/*")
+	return slices.ContainsFunc(threads, func(thread string) bool {
+		containsText := func(name, text string) bool {
+			content, _ := os.ReadFile(filepath.Join(thread, name))
+			return bytes.Contains(content, []byte(text))
+		}
+		return containsText("wchan", "blk_mq_freeze_queue") && containsText("cmdline", s.getLabelPrefix())
+	})
+}
+
+// startAttach returns once Attach has ended or waits for the requests in flight.
+func startAttach(t *testing.T, s *Set, backend *testBackend) (waitForResult func() error) {
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.Attach(testKey, backend)
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return len(result) > 0 || isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)
+	return func() error {
+		require.Eventually(t, func() bool { return len(result) > 0 }, testTimeout, time.Millisecond)
+		return <-result
+	}
+}
+
+func TestDeviceResumesAfterBackendStopsDuringResize(t *testing.T) {
+	for name, hasLateWrite := range map[string]bool{"write before the resize": false, "write during the resize": true} {
+		t.Run(name, func(t *testing.T) {
+			s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
+			received, results := make(chan struct{}, 2), make(chan error)
+			defer close(results)
+			backend.intercept = func() error {
+				received <- struct{}{}
+				return <-results
+			}
+			file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
+			hasGrown := func() bool {
+				sizeBytes, _ := file.Seek(0, io.SeekEnd)
+				return sizeBytes == testSize+block.Size
+			}
+			var writes errgroup.Group
+			startTransfers(&writes, file.WriteAt, data, testOffset)
+			<-received
+
+			backend.addedBytes.Store(block.Size)
+			waitForResize := startAttach(t, s, backend)
+			if hasLateWrite {
+				startTransfers(&writes, file.WriteAt, data, testOffset)
+				results <- nil
+				require.Eventually(t, func() bool { return len(received) > 0 && (hasGrown() || isFreezingQueue(s)) }, testTimeout, 10*time.Millisecond)
+			}
+			results <- errStopped
+			_ = waitForResize() // The result depends on the kernel.
+
+			successor.addedBytes.Store(block.Size)
+			require.NoError(t, startAttach(t, s, successor)())
+			require.True(t, hasGrown())
+			if err := writes.Wait(); !hasLateWrite || !strings.Contains(file.Name(), "nbd") { // See session.stop.
+				require.NoError(t, err)
+			}
+			require.NoError(t, getError(file.WriteAt(data, testSize)))
+			require.Equal(t, data, successor.CopyContent()[testSize:][:block.Size])
+		})
+	}
+}
+
+func TestRefusedNBDSocketIsOfferedAgain(t *testing.T) {
+	s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
+	received := make(chan struct{})
+	backend.intercept = func() error {
+		close(received)
+		<-t.Context().Done()
+		return errStopped
+	}
+	file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
+	if !strings.Contains(file.Name(), "nbd") {
+		t.Skip("needs the kernel module nbd; test/devices/kernelnbd runs this test")
+	}
+	var write errgroup.Group
+	startTransfers(&write, file.WriteAt, data, testOffset)
+	<-received
+	next := NewSet(s.config)
+	defer next.Close()
+	waitForAttach := startAttach(t, next, successor)
+	s.Close()
+	require.NoError(t, waitForAttach())
+	require.NoError(t, write.Wait())
+	require.Equal(t, data, successor.CopyContent()[testOffset:][:block.Size])
+}
