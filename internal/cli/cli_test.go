@@ -83,6 +83,7 @@ func TestUsageErrorsPrintNothingOnStandardOutput(t *testing.T) {
 		"volume show":                          "volume show NAME",
 		"volume create data":                   `"size"`,
 		"volume create data --size 0":          "greater than zero",
+		"volume create data --retention 3M":    "minutes or months",
 		"volume restore --to @1":               "either volume names or --selector",
 		"volume restore data -l a=b --to @1":   "either volume names or --selector",
 		"volume label data team":               "KEY=VALUE",
@@ -225,4 +226,23 @@ func TestRecordWithRemoteVotersRequiresClockUncertainty(t *testing.T) {
 	runner.requireFailure(ExitUsage, "verify check "+path, "--clock-uncertainty is required")
 	_, stdout, _ := runner.executeCommand("verify check --clock-uncertainty 2ms " + path)
 	require.Contains(t, stdout, "clock uncertainty: 0.002 s")
+}
+
+func TestRepeatedCopyAndPartialPurgeAreReported(t *testing.T) {
+	runner := startTestCluster(t)
+	runner.requireSuccess("volume create data --size 1Mi")
+	for _, line := range []string{"snapshot create data first", "volume clone data copy"} {
+		_, _, stderr := runner.executeCommand(line)
+		require.Empty(t, stderr)
+		require.Eventually(t, func() bool {
+			exitStatus, _, stderr := runner.executeCommand(line)
+			return exitStatus == ExitSuccess && strings.Contains(stderr, "is unchanged")
+		}, time.Minute, 100*time.Millisecond)
+	}
+	for name, hasSnapshot := range map[string]bool{"data": true, "copy": false} {
+		runner.requireSuccess("volume delete " + name)
+		exitStatus, _, stderr := runner.executeCommand("volume purge " + name)
+		require.Equal(t, ExitSuccess, exitStatus)
+		require.Equal(t, hasSnapshot, strings.Contains(stderr, "snapshots keep their data"), name)
+	}
 }

@@ -36,7 +36,7 @@ The cluster retains the data that it names until the backup is released.`,
 	}
 	path := addBackupOutputFlag(command)
 	var keep time.Duration
-	addDurationFlag(command, &keep, "keep", "1d", "release the backups that are older than this")
+	addRetentionFlag(command, &keep, "keep", "1d", "release the backups that are older than this")
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
 		// A backup that cannot be saved would pin data for nothing.
 		if err := checkWritableFile(*path); err != nil {

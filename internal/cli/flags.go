@@ -49,6 +49,10 @@ func addDurationFlag(command *cobra.Command, target *time.Duration, name, defaul
 	addParsedFlag(command, parsedFlag[time.Duration]{target: target, parse: units.ParseDuration, typeName: "DURATION"}, name, defaultText, usage)
 }
 
+func addRetentionFlag(command *cobra.Command, target *time.Duration, name, defaultText, usage string) {
+	addParsedFlag(command, parsedFlag[time.Duration]{target: target, parse: units.ParseRetention, typeName: "DURATION"}, name, defaultText, usage)
+}
+
 func addInstantFlag(command *cobra.Command, target *units.Instant, name, usage string) {
 	parse := func(text string) (units.Instant, error) { return units.ParseInstant(text, time.Local) }
 	addParsedFlag(command, parsedFlag[units.Instant]{target: target, parse: parse, typeName: "TIME"}, name, "", usage)

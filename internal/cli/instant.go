@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -93,6 +94,14 @@ func readClusterTime(ctx context.Context, cluster *client.Client) (now *timestam
 		return retry.Permanent(err)
 	})
 	return now, err
+}
+
+// reportEarlierResult tells a copy of the present from the result of an earlier, identical command.
+func (app *application) reportEarlierResult(subject string, resultTime, startTime *timestamppb.Timestamp) {
+	const clockMargin = time.Second
+	if startTime.AsTime().Sub(resultTime.AsTime()) > clockMargin {
+		fmt.Fprintf(app.stderr, "The %s exists since %s and is unchanged; choose another name to copy the present.\n", subject, formatTime(resultTime))
+	}
 }
 
 func newTimeInstant(time *timestamppb.Timestamp) *varvev1.Instant {

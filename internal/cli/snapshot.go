@@ -37,9 +37,16 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		startTime, err := readClusterTime(ctx, cluster)
+		if err != nil {
+			return err
+		}
 		snapshot, err := cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: arguments[0], Name: arguments[1], At: instant})
 		if err != nil {
 			return err
+		}
+		if instant == nil {
+			app.reportEarlierResult("snapshot "+snapshot.Name, snapshot.Time, startTime)
 		}
 		return app.printResult(snapshot, func(w io.Writer) { printSnapshots(w, snapshot) })
 	})

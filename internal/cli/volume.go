@@ -101,7 +101,7 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	request := &varvev1.CreateVolumeRequest{}
 	var retention time.Duration
 	addSizeFlag(command, &request.SizeBytes, "size", "", "size, such as 10G (10^9) or 10Gi (2^30), rounded up to 4 KiB")
-	addDurationFlag(command, &retention, "retention", "7d", "how long every write stays restorable")
+	addRetentionFlag(command, &retention, "retention", "7d", "how long every write stays restorable")
 	addLabelFlag(command, &request.Labels)
 	addWriteLimitFlags(command, &request.MaxWritesPerSecond, &request.MaxWriteBytesPerSecond)
 	requireFlags(command, "size")
@@ -172,7 +172,7 @@ func newVolumeCloneCommand(app *application) *cobra.Command {
 	var at units.Instant
 	var retention time.Duration
 	addInstantFlag(command, &at, "at", "instant to copy (default: the present)")
-	addDurationFlag(command, &retention, "retention", "", "retention of the copy (default: that of SOURCE)")
+	addRetentionFlag(command, &retention, "retention", "", "retention of the copy (default: that of SOURCE)")
 	addLabelFlag(command, &request.Labels)
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (_ *varvev1.Volume, err error) {
 		request.Source, request.Name = arguments[0], arguments[1]
@@ -182,7 +182,15 @@ func newVolumeCloneCommand(app *application) *cobra.Command {
 		if request.At, err = app.resolveAndReportInstant(ctx, cluster, at); err != nil {
 			return nil, err
 		}
-		return cluster.CloneVolume(ctx, request)
+		startTime, err := readClusterTime(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+		clone, err := cluster.CloneVolume(ctx, request)
+		if err == nil && request.At == nil {
+			app.reportEarlierResult("volume "+clone.Name, clone.CreatedTime, startTime)
+		}
+		return clone, err
 	})
 	return command
 }
@@ -233,7 +241,7 @@ func newVolumeUndeleteCommand(app *application) *cobra.Command {
 func newVolumePurgeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "purge NAME",
-		Short:   "Destroy a deleted volume for good and free its name (administrators only)",
+		Short:   "Destroy a deleted volume for good, except its snapshots (administrators only)",
 		Example: "  varve volume delete scratch\n  varve volume purge scratch",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 	}
@@ -241,6 +249,9 @@ func newVolumePurgeCommand(app *application) *cobra.Command {
 		request := &varvev1.PurgeVolumeRequest{Name: arguments[0]}
 		if _, err := cluster.PurgeVolume(ctx, request); err != nil {
 			return err
+		}
+		if remaining, _ := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: request.Name}); remaining.GetDeletedTime() != nil {
+			fmt.Fprintf(app.stderr, "Its snapshots keep their data and the name until they are deleted; see `varve snapshot list %s --all`.\n", request.Name)
 		}
 		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Purged volume %s.\n", request.Name) })
 	})

@@ -56,7 +56,7 @@ func newVolumeSetRetentionCommand(app *application) *cobra.Command {
 		Args:    acceptNames(cobra.ExactArgs(1)),
 	}
 	var retention time.Duration
-	addDurationFlag(command, &retention, "retention", "", "how long every write stays restorable")
+	addRetentionFlag(command, &retention, "retention", "", "how long every write stays restorable")
 	requireFlags(command, "retention")
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
 		return cluster.SetRetention(ctx, &varvev1.SetRetentionRequest{Name: arguments[0], Retention: durationpb.New(retention)})

@@ -78,7 +78,7 @@ type volumeParameters struct {
 func parseVolumeParameters(parameters map[string]string) (volumeParameters, error) {
 	parsed := volumeParameters{namespace: parameters[namespaceParameter], claim: parameters[claimParameter]}
 	if text, isSet := parameters[retentionParameter]; isSet {
-		retention, err := units.ParseDuration(text)
+		retention, err := units.ParseRetention(text)
 		if err != nil {
 			return parsed, status.Errorf(codes.InvalidArgument, "parameter %s: %v", retentionParameter, err)
 		}

@@ -12,6 +12,7 @@ const Day = 24 * time.Hour
 
 var (
 	durationTermPattern = regexp.MustCompile(`^` + numberPattern + ` ?(\pL+) ?`)
+	monthPattern        = regexp.MustCompile(`^\s*` + numberPattern + `\s*M\s*$`)
 
 	durationUnits = map[string]time.Duration{
 		"ns": time.Nanosecond, "us": time.Microsecond, "µs": time.Microsecond, "ms": time.Millisecond,
@@ -44,6 +45,14 @@ func ParseDuration(text string) (time.Duration, error) {
 			return time.Duration(total), nil
 		}
 	}
+}
+
+// ParseRetention is ParseDuration without "3M": minutes in place of months would discard history.
+func ParseRetention(text string) (time.Duration, error) {
+	if monthPattern.MatchString(text) {
+		return 0, fmt.Errorf("retention %q could mean minutes or months; write minutes as 15m, and months in days, such as 90d", text)
+	}
+	return ParseDuration(text)
 }
 
 // FormatDuration formats a non-negative duration so that ParseDuration returns it exactly.

@@ -44,6 +44,10 @@ func TestParseDuration(t *testing.T) {
 	}, "", "7", "-5s", "d", "1y", "5s later", "106752d", "100000d100000d")
 }
 
+func TestParseRetentionRefusesPossibleMonths(t *testing.T) {
+	checkParser(t, ParseRetention, map[string]time.Duration{"3m": 3 * time.Minute, "3MIN": 3 * time.Minute, "1H30M": 90 * time.Minute, "7D": 7 * Day}, "3M", " 1.5 M ")
+}
+
 func TestParseInstant(t *testing.T) {
 	berlin, err := time.LoadLocation("Europe/Berlin")
 	require.NoError(t, err)

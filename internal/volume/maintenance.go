@@ -137,25 +137,34 @@ func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume id.
 
 // removeOrphanedPins is safe whatever members says, because a command publishes only
 // while its pin exists. It waits one interval, in case members lags behind a restart.
+// It also ends the views of removed nodes.
 func (t *maintainer) removeOrphanedPins(ctx context.Context, members *membership.Snapshot) error {
 	config := t.manager.config
 	pins, err := config.Catalog.ListPins(ctx)
 	if err != nil {
 		return err
 	}
+	views, err := t.manager.listOrphanedViews(ctx, members)
+	if err != nil {
+		return err
+	}
 	previous := t.orphanedSince
 	t.orphanedSince = map[id.Pin]time.Time{}
 	for _, pin := range pins {
+		view, isOrphanedView := views[pin.ID]
 		switch since, wasOrphaned := previous[pin.ID]; {
-		case !isOrphanedPin(pin, members):
+		case !isOrphanedPin(pin, members) && !isOrphanedView:
 		case !wasOrphaned:
 			t.orphanedSince[pin.ID] = time.Now()
 		case time.Since(since) < config.MaintenanceInterval, pin.Purpose == catalog.PinMap && time.Since(since) < mappedBlockLifetime:
 			t.orphanedSince[pin.ID] = since
+		case isOrphanedView:
+			err = t.manager.deleteViewRecord(ctx, view)
 		default:
-			if err := config.Catalog.RemovePin(ctx, pin.ID); err != nil {
-				return err
-			}
+			err = config.Catalog.RemovePin(ctx, pin.ID)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

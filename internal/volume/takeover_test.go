@@ -3,6 +3,7 @@ package volume_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -170,6 +172,27 @@ func TestFailedExportLeavesTheVolumeDetached(t *testing.T) {
 	_, err := f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Device: true})
 	require.ErrorContains(t, err, "no loop device")
 	require.Nil(t, f.getRecord("data").Attachment)
+}
+
+func TestViewsOfRemovedNodesAreEndedWithTheirPins(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("data", volumeBytes)
+	var views []volume.Attachment
+	for index := range 3 {
+		view, err := f.manager.AttachAt(f.ctx, volume.AttachAtRequest{Name: "data", Node: f.Nodes[index].Name, At: f.readInstant()})
+		require.NoError(t, err)
+		views = append(views, view)
+		f.StopNode(index)
+	}
+	f.Log.Members.SetState(f.Nodes[1].Name, membership.Destroyed)
+	f.Log.Members.RemoveNode(f.Nodes[2].Name)
+	f.waitUntil("one pin is left", func() bool {
+		pins, err := f.Catalog.ListPins(f.ctx)
+		return err == nil && len(slices.DeleteFunc(pins, func(pin catalog.Pin) bool { return pin.Owner != catalog.Member{} })) == 1
+	})
+	remaining, err := f.manager.ListViews(f.ctx, "data")
+	require.NoError(t, err)
+	require.Equal(t, views[:1], remaining, "the view of a node that is only down remains")
 }
 
 func TestPinsOfDeadProcessesAreRemoved(t *testing.T) {

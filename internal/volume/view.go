@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
@@ -54,7 +55,7 @@ func newViewSet(c *catalog.Catalog) viewSet {
 }
 
 // AttachAt exports a read-only view of an instant, beside the volume's writer. The view
-// keeps that instant beyond the retention, until DetachView. An identical view is reused.
+// keeps that instant beyond the retention, until DetachView or the removal of its node. An identical view is reused.
 func (m *Manager) AttachAt(ctx context.Context, request AttachAtRequest) (Attachment, error) {
 	request.Node = cmp.Or(request.Node, m.config.Self)
 	if err := m.checkTargetNode(request.Node); err != nil {
@@ -141,13 +142,29 @@ func (m *Manager) removeViews(ctx context.Context, volumeID id.Volume, view id.A
 		if view != 0 && record.Attachment.ID != view {
 			return nil
 		}
-		if err := m.views.records.Delete(ctx, record.getKey(), catalog.DeletePin(record.Pin)); err != nil {
+		if err := m.deleteViewRecord(ctx, record); err != nil {
 			return err
 		}
 		// A node that does not answer learns of the change from its watch.
 		_, _ = callNode[empty](ctx, m, record.Attachment.Node, writerTimeout, syncViewsMethod, empty{})
 		return nil
 	})
+}
+
+func (m *Manager) deleteViewRecord(ctx context.Context, record viewRecord) error {
+	return m.views.records.Delete(ctx, record.getKey(), catalog.DeletePin(record.Pin))
+}
+
+// listOrphanedViews returns, by pin, the views whose node was drained or declared destroyed.
+func (m *Manager) listOrphanedViews(ctx context.Context, members *membership.Snapshot) (map[id.Pin]viewRecord, error) {
+	records, err := m.listViewRecords(ctx, "", 0)
+	orphaned := map[id.Pin]viewRecord{}
+	for _, record := range records {
+		if node, exists := members.GetNode(record.Attachment.Node); !exists || node.State == membership.Destroyed {
+			orphaned[record.Pin] = record
+		}
+	}
+	return orphaned, err
 }
 
 // listViewRecords returns the records under keyPrefix, of all volumes if volumeID is zero.
