@@ -68,16 +68,16 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 }
 
 func TestCorruptRecordIsDiscardedAndReported(t *testing.T) {
-	detectors := map[string]func(t *testing.T, store *Store, victim block.Block){
-		"get": func(t *testing.T, store *Store, victim block.Block) {
-			_, err := store.Get(victim.Hash, nil)
+	detectors := map[string]func(t *testing.T, store *Store, damaged block.Block){
+		"get": func(t *testing.T, store *Store, damaged block.Block) {
+			_, err := store.Get(damaged.Hash, nil)
 			require.ErrorIs(t, err, ErrNotFound)
 			require.ErrorIs(t, err, block.ErrCorrupt)
 		},
-		"raise": func(t *testing.T, store *Store, victim block.Block) {
-			missing, err := store.RaiseStamps(t.Context(), makeEntries([]block.Block{victim, makeBlock(6)}, 2))
+		"raise": func(t *testing.T, store *Store, damaged block.Block) {
+			missing, err := store.RaiseStamps(t.Context(), makeEntries([]block.Block{damaged, makeBlock(6)}, 2))
 			require.NoError(t, err)
-			require.Equal(t, []block.Hash{victim.Hash}, missing)
+			require.Equal(t, []block.Hash{damaged.Hash}, missing)
 			require.NoError(t, checkBlocks(store, makeBlocks(6, 1), 2))
 		},
 		"scrub": func(t *testing.T, store *Store, _ block.Block) {

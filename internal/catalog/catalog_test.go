@@ -186,7 +186,7 @@ func TestPinsAndSnapshotsVerifyTheirSource(t *testing.T) {
 	roots, err := c.ListRoots(ctx)
 	require.NoError(t, err)
 	require.Equal(t, catalog.Roots{
-		Revision: roots.Revision, Volumes: []catalog.Volume{current}, Pins: []catalog.Pin{pin}, Snapshots: []catalog.Snapshot{snapshot},
+		Volumes: []catalog.Volume{current}, Pins: []catalog.Pin{pin}, Snapshots: []catalog.Snapshot{snapshot},
 	}, roots)
 	require.NoError(t, c.RemoveSnapshot(ctx, old.ID, "s"))
 	_, err = c.CreatePin(ctx, catalog.Pin{Root: snapshot.Root}, catalog.RequireSnapshot(snapshot))

@@ -39,12 +39,6 @@ func (c *Collection[T]) Get(ctx context.Context, key string) (Record[T], error) 
 	return c.decodeRecord(entry)
 }
 
-// CompareAndSwap stores value if the record has the expected revision, which is
-// zero for an absent record. It returns the new revision, or ErrConflict.
-func (c *Collection[T]) CompareAndSwap(ctx context.Context, key string, expected id.Revision, value T, options ...Option) (id.Revision, error) {
-	return c.catalog.Transact(ctx, append([]Option{c.RequireRevision(key, expected), c.PutRecord(key, value)}, options...)...)
-}
-
 // Update stores the result of mutate, which receives the zero value if the record is
 // absent. mutate runs again after a conflict.
 func (c *Collection[T]) Update(ctx context.Context, key string, mutate func(value *T, exists bool) error, options ...Option) (Record[T], error) {
@@ -71,18 +65,6 @@ func (c *Collection[T]) Update(ctx context.Context, key string, mutate func(valu
 func (c *Collection[T]) Delete(ctx context.Context, key string, options ...Option) error {
 	_, err := c.catalog.Transact(ctx, append(options[:len(options):len(options)], c.DeleteRecord(key))...)
 	return err
-}
-
-// RequireRevision fails the transaction with ErrConflict unless the record has the
-// expected revision, which is zero for an absent record.
-func (c *Collection[T]) RequireRevision(key string, expected id.Revision) Option {
-	return func(tx *Transaction) error {
-		entry, err := tx.readEntry(c.prefix + key)
-		if err == nil && entry.Revision != expected {
-			return fmt.Errorf("%s %q has revision %d, expected %d: %w", c.name, key, entry.Revision, expected, ErrConflict)
-		}
-		return err
-	}
 }
 
 // PutRecord is Write as an Option.

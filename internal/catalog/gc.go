@@ -21,8 +21,6 @@ type GCState struct {
 
 // Roots is everything that the garbage collector must retain, read at one revision.
 type Roots struct {
-	Revision  id.Revision
-	GCState   GCState
 	Volumes   []Volume
 	Pins      []Pin
 	Snapshots []Snapshot
@@ -110,7 +108,7 @@ func (c *Catalog) ListRoots(ctx context.Context) (Roots, error) {
 }
 
 func (c *Catalog) readRoots(ctx context.Context) (Roots, error) {
-	states, revision, err := c.gcState.listAtRevision(ctx, gcStateKey, 0)
+	_, revision, err := c.gcState.listAtRevision(ctx, gcStateKey, 0) // The smallest read that yields a revision.
 	if err != nil {
 		return Roots{}, err
 	}
@@ -120,9 +118,5 @@ func (c *Catalog) readRoots(ctx context.Context) (Roots, error) {
 	if err := errors.Join(volumesErr, pinsErr, snapshotsErr); err != nil {
 		return Roots{}, err
 	}
-	roots := Roots{Revision: revision, Volumes: convertVolumes(volumes), Pins: collectValues(pins), Snapshots: collectValues(snapshots)}
-	if len(states) > 0 {
-		roots.GCState = states[0].Value
-	}
-	return roots, nil
+	return Roots{Volumes: convertVolumes(volumes), Pins: collectValues(pins), Snapshots: collectValues(snapshots)}, nil
 }

@@ -130,7 +130,7 @@ func TestCollectSurvivesNodeLossDuringMark(t *testing.T) {
 			f.putBlocks(garbage)
 			coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
 			others := slices.DeleteFunc(f.ListNodes(), func(node *pooltest.Node) bool { return node.Name == coordinator })
-			victim := map[string]id.Node{"coordinator": coordinator, "worker": others[1].Name}[role]
+			target := map[string]id.Node{"coordinator": coordinator, "worker": others[1].Name}[role]
 
 			var request errgroup.Group
 			var report Report
@@ -141,13 +141,13 @@ func TestCollectSurvivesNodeLossDuringMark(t *testing.T) {
 			for range 5 {
 				<-marking
 			}
-			disk := f.CrashNode(victim)
-			f.Members.SetUp(victim, false)
+			disk := f.CrashNode(target)
+			f.Members.SetUp(target, false)
 			close(resume)
 			require.NoError(t, request.Wait())
 			require.Equal(t, role == "coordinator", report.Generation > 1, "only a new coordinator starts a new cycle")
 			require.Zero(t, f.countCopies(garbage))
-			f.StartNode(victim, disk)
+			f.StartNode(target, disk)
 			require.NoError(t, f.checkCopies(live))
 		})
 	}

@@ -45,11 +45,11 @@ func interleaveWithCycles(f *fixture, newParty func(*fixture) party) error {
 	}
 	for _, schedule := range listSchedules(len(newParty(f).steps), 2*len(listCycleSteps())) {
 		f.removeVolumes()
-		racer, steps := newParty(f), append(listCycleSteps(), listCycleSteps()...)
+		concurrent, steps := newParty(f), append(listCycleSteps(), listCycleSteps()...)
 		for i, position := range slices.Backward(schedule) {
-			steps = slices.Insert(steps, position, racer.steps[i])
+			steps = slices.Insert(steps, position, concurrent.steps[i])
 		}
-		for _, runStep := range append(steps, func(context.Context) error { return racer.check() }) {
+		for _, runStep := range append(steps, func(context.Context) error { return concurrent.check() }) {
 			if err := runStep(f.ctx); err != nil {
 				return fmt.Errorf("party steps before cycle steps %v: %w", schedule, err)
 			}

@@ -1,5 +1,5 @@
-// Package scheduling adapts the Go runtime to a process whose requests are short and wait for disks.
-// journal/write-latency.md gives the gain of each setting.
+// Package scheduling adapts the Go runtime to a process whose requests are short and wait for disks,
+// and paces background work beside them. journal/write-latency.md gives the gain of each setting.
 //
 // Invariants:
 //   - Nothing here affects a result, only latency and CPU time.

@@ -25,16 +25,16 @@ func BenchmarkRecovery(b *testing.B) {
 		b.Run(name+"-leader-and-follower", func(b *testing.B) {
 			measureRecovery(b, func(c *testCluster) []int {
 				leader := c.findLeader()
-				victims := []int{leader, (leader + 1 + rand.N(4)) % 5}
-				c.signalNodes(sent, victims...)
-				return victims
+				targets := []int{leader, (leader + 1 + rand.N(4)) % 5}
+				c.signalNodes(sent, targets...)
+				return targets
 			})
 		})
 		b.Run(name+"-two-followers", func(b *testing.B) {
 			measureRecovery(b, func(c *testCluster) []int {
-				victims := c.listIndexes(c.findLeader())[rand.N(3):][:2]
-				c.signalNodes(sent, victims...)
-				return victims
+				targets := c.listIndexes(c.findLeader())[rand.N(3):][:2]
+				c.signalNodes(sent, targets...)
+				return targets
 			})
 		})
 	}
@@ -47,20 +47,20 @@ func BenchmarkRecovery(b *testing.B) {
 	})
 }
 
-func measureRecovery(b *testing.B, injectFault func(*testCluster) (victims []int)) {
+func measureRecovery(b *testing.B, injectFault func(*testCluster) (targets []int)) {
 	c := startCluster(b, 5, 5, 0)
 	volume := c.createVolume("volume")
 	var longest time.Duration
 	for b.Loop() {
 		start := time.Now()
-		victims := injectFault(c)
+		targets := injectFault(c)
 		var err error
 		volume, err = c.catalog.UpdateVolume(c.ctx, volume, incrementEpoch)
 		require.NoError(b, err)
 		longest = max(longest, time.Since(start))
 		b.StopTimer()
-		c.killNodes(victims...)
-		c.startNodes(victims...)
+		c.killNodes(targets...)
+		c.startNodes(targets...)
 		c.waitUntilUp(c.listIndexes()...)
 		b.StartTimer()
 	}

@@ -65,14 +65,14 @@ func TestCommitsApplyExactlyOnceUnderRandomFaults(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 8 {
 		c.waitUntilUp(c.listIndexes()...)
-		victims := random.Perm(5)[:2+random.IntN(4)]
-		c.killNodes(victims...)
-		for _, index := range victims[:2] {
+		targets := random.Perm(5)[:2+random.IntN(4)]
+		c.killNodes(targets...)
+		for _, index := range targets[:2] {
 			if c.eraseDisks(index); random.IntN(3) > 0 {
 				revertDisk[index]()
 			}
 		}
-		c.startNodes(victims...)
+		c.startNodes(targets...)
 	}
 	c.waitUntilUp(c.listIndexes()...)
 	isDone.Store(true)

@@ -19,42 +19,20 @@ import (
 type Status struct {
 	// Available means that a leader answered. A leader without a quorum resigns within a second.
 	Available bool
-	Leader    id.Node
-	Voters    []MemberStatus
 	// WaitingFor lists the names, or else the addresses, of the nodes that block a cold start.
 	WaitingFor []string
 	// Message explains why the catalog is unavailable, and what to do.
 	Message string
 }
 
-// MemberStatus describes one voter or learner.
-type MemberStatus struct {
-	// Name is empty for a voter that has never answered.
-	Name      id.Node
-	Address   string
-	Phase     Phase
-	IsLearner bool
-}
-
 // GetStatus polls the voters. It needs no quorum, and waits a second for a silent voter.
 func (s *Service) GetStatus(ctx context.Context) Status {
 	result := s.pollVoters(ctx, false)
-	leader, hasLeader := result.findLeader()
-	status := Status{Available: hasLeader, Leader: leader.Process.Node}
-	if !hasLeader {
-		plan := result.planColdStart(s.config.InitialVoters)
-		status.WaitingFor, status.Message = plan.waitingFor, plan.message
+	if _, hasLeader := result.findLeader(); hasLeader {
+		return Status{Available: true}
 	}
-	members := result.newest.Members
-	if !result.newest.isEstablished() {
-		for _, address := range s.config.InitialVoters {
-			members = append(members, member{Address: address, Process: result.reports[address].Process})
-		}
-	}
-	for _, m := range members {
-		status.Voters = append(status.Voters, MemberStatus{Name: m.Process.Node, Address: m.Address, Phase: result.getPhase(m), IsLearner: m.IsLearner})
-	}
-	return status
+	plan := result.planColdStart(s.config.InitialVoters)
+	return Status{WaitingFor: plan.waitingFor, Message: plan.message}
 }
 
 // ErrRunning reports an attempt to declare a node destroyed that still answers.

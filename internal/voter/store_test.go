@@ -57,7 +57,8 @@ func checkPagedList(ctx context.Context, t *testing.T, store catalog.Store) {
 }
 
 func checkConditions(ctx context.Context, t *testing.T, store catalog.Store) {
-	revision, err := catalog.NewCollection[int](catalog.New(store), "condition").CompareAndSwap(ctx, "present", 0, 1)
+	metadata := catalog.New(store)
+	revision, err := metadata.Transact(ctx, catalog.NewCollection[int](metadata, "condition").PutRecord("present", 1))
 	require.NoError(t, err)
 	for condition, expected := range map[catalog.Condition]bool{
 		{Key: "condition/present", Revision: revision}:                   true,
@@ -78,8 +79,9 @@ func checkConditions(ctx context.Context, t *testing.T, store catalog.Store) {
 }
 
 func checkWatch(ctx context.Context, t *testing.T, store catalog.Store) {
-	watched := catalog.NewCollection[int](catalog.New(store), "watched")
-	revision, err := watched.CompareAndSwap(ctx, "key", 0, 1)
+	metadata := catalog.New(store)
+	watched := catalog.NewCollection[int](metadata, "watched")
+	revision, err := metadata.Transact(ctx, watched.PutRecord("key", 1))
 	require.NoError(t, err)
 	require.NoError(t, watched.Delete(ctx, "key"))
 
@@ -103,7 +105,7 @@ func TestClientReportsCompactionAndOversizedRecords(t *testing.T) {
 
 	blobs := catalog.NewCollection[[]byte](c.catalog, "blob")
 	for _, size := range []int{maxRequestBytes, 2 * maxRequestBytes} {
-		_, err = blobs.CompareAndSwap(c.ctx, "key", 0, make([]byte, size))
+		_, err = c.catalog.Transact(c.ctx, blobs.PutRecord("key", make([]byte, size)))
 		require.Error(t, err)
 		require.NotErrorIs(t, err, catalog.ErrUnavailable)
 	}

@@ -16,7 +16,6 @@ const minReportedWait = 250 * time.Millisecond
 // Wait describes a recovery or read that needs a reply from some of Nodes. It
 // continues when they return or are declared destroyed.
 type Wait struct {
-	Volume     id.Volume
 	VolumeName string
 	Nodes      []id.Node
 	Since      time.Time
@@ -44,7 +43,7 @@ func (c *Client) ListWaits() []Wait {
 func (r *waitRegistry) addWait(volume catalog.Volume) *Wait {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wait := &Wait{Volume: volume.ID, VolumeName: volume.Name, Since: time.Now()}
+	wait := &Wait{VolumeName: volume.Name, Since: time.Now()}
 	r.waits = append(r.waits, wait)
 	return wait
 }

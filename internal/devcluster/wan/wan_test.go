@@ -18,11 +18,11 @@ func TestConnectionsShareRateAndDelay(t *testing.T) {
 	server, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
-	entrance, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	link := &Link{Shape: Shape{BitsPerSecond: 8 * 4 * connectionCount * length, RoundTrip: 50 * time.Millisecond}}
 	go func() {
-		assert.NoError(t, link.Serve(t.Context(), []Forwarding{{Listener: entrance, Target: server.Addr().String(), TargetSide: 1}}))
+		assert.NoError(t, link.Serve(t.Context(), []Forwarding{{Listener: listener, Target: server.Addr().String(), TargetSide: 1}}))
 	}()
 
 	start := time.Now()
@@ -33,7 +33,7 @@ func TestConnectionsShareRateAndDelay(t *testing.T) {
 				_, _ = io.Copy(conn, conn)
 			}
 		}()
-		conn, err := net.Dial("tcp", entrance.Addr().String())
+		conn, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		sent, received := make([]byte, length), make([]byte, length)
 		_, _ = rand.Read(sent)
