@@ -65,13 +65,13 @@ func TestToleratedGarbageIsRelativeToRemainingData(t *testing.T) {
 
 func TestScrubOnDiskReportsExactlyTheCorruptHashes(t *testing.T) {
 	store, blocks := openStoreOnDisk(t), makeBlocks(0, 500)
-	var expected, reported []Loss
-	store.engine.config.OnLoss = func(loss Loss) { reported = append(reported, loss) }
+	var expected, reported []HashRange
+	store.engine.config.OnLoss = func(loss HashRange) { reported = append(reported, loss) }
 	putBlocks(t, store, blocks, 1)
 	for index := 0; index < len(blocks); index += 25 {
 		corruptRecord(t, store, blocks[index].Hash, recordHeaderSize+1)
 		prefix := GetPrefix(blocks[index].Hash)
-		expected = append(expected, Loss{Range: HashRange{prefix, prefix}, BlockCount: 1})
+		expected = append(expected, HashRange{prefix, prefix})
 	}
 	result, err := store.Scrub(t.Context())
 	require.NoError(t, err)

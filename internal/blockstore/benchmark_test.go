@@ -80,11 +80,10 @@ func BenchmarkGet(b *testing.B) {
 	const blockCount = 300_000
 	store := openStore(b, Config{Directories: []string{b.TempDir()}})
 	putGeneratedBlocks(b, store, 0, blockCount, 256, makeBlock(0).Encoded)
-	var buffer []byte
 	var err error
 	measureCPU(b, func() {
 		for i := 0; i < b.N && err == nil; i++ {
-			buffer, err = store.Get(makeHash(rand.Uint64N(blockCount)), buffer[:0])
+			err = store.GetMany([]block.Hash{makeHash(rand.Uint64N(blockCount))}, func(encoded block.Encoded) { require.True(b, encoded != nil) })
 		}
 	})
 	require.NoError(b, err)

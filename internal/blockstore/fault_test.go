@@ -70,7 +70,11 @@ func TestPowerLossBeforeEveryWrite(t *testing.T) {
 func TestCorruptRecordIsDiscardedAndReported(t *testing.T) {
 	detectors := map[string]func(t *testing.T, store *Store, damaged block.Block){
 		"get": func(t *testing.T, store *Store, damaged block.Block) {
-			_, err := store.Get(damaged.Hash, nil)
+			_, err := getBlock(store, damaged.Hash)
+			require.ErrorIs(t, err, ErrNotFound)
+		},
+		"verify": func(t *testing.T, store *Store, damaged block.Block) {
+			err := store.Verify(damaged.Hash)
 			require.ErrorIs(t, err, ErrNotFound)
 			require.ErrorIs(t, err, block.ErrCorrupt)
 		},
@@ -93,7 +97,7 @@ func TestCorruptRecordIsDiscardedAndReported(t *testing.T) {
 			t.Run(name+"/"+field, func(t *testing.T) {
 				blocks, config := makeBlocks(0, 100), makeConfig(vfs.NewMem())
 				var isReported atomic.Bool
-				config.OnLoss = func(loss Loss) { isReported.Store(loss.Range.Contains(blocks[5].Hash)) }
+				config.OnLoss = func(loss HashRange) { isReported.Store(loss.containsHash(blocks[5].Hash)) }
 				store := openStore(t, config)
 				putBlocks(t, store, blocks, 1)
 				dropBlocks(t, store, blocks[:1], 1)
@@ -219,7 +223,7 @@ func TestOneFailedDiskOfSeveral(t *testing.T) {
 			var injector faultInjector
 			var lossCount atomic.Int32
 			config := makeConfig(injector.wrapFS(vfs.NewMem()), "/disk1", "/disk2")
-			config.OnLoss = func(Loss) { lossCount.Add(1) }
+			config.OnLoss = func(HashRange) { lossCount.Add(1) }
 			store, blocks := openStore(t, config), makeBlocks(0, 400)
 			putBlocks(t, store, blocks[:300], 1)
 			require.NoError(t, store.engine.writeCheckpoint(t.Context().Err))
@@ -288,7 +292,7 @@ func TestOnlyDiskFailsAndReturns(t *testing.T) {
 	putBlocks(t, store, blocks, 1)
 	injector.setFunction(func(errorfs.Op) error { return unix.EIO })
 	for _, b := range blocks {
-		_, err := store.Get(b.Hash, nil)
+		_, err := getBlock(store, b.Hash)
 		require.ErrorIs(t, err, ErrUnavailable)
 	}
 	injector.setFunction(nil)

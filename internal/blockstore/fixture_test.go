@@ -86,10 +86,18 @@ func makeEntries(blocks []block.Block, stamp id.Generation) (entries []Entry) {
 
 func markNothing(Entry) (bool, error) { return false, nil }
 
+func getBlock(store *Store, hash block.Hash) (encoded block.Encoded, err error) {
+	err = store.GetMany([]block.Hash{hash}, func(stored block.Encoded) { encoded = slices.Clone(stored) })
+	if err == nil && encoded == nil {
+		err = ErrNotFound
+	}
+	return encoded, err
+}
+
 // checkBlocks returns an error unless every block is readable and stamped at least minimumStamp.
 func checkBlocks(store *Store, blocks []block.Block, minimumStamp id.Generation) error {
 	for _, b := range blocks {
-		encoded, err := store.Get(b.Hash, nil)
+		encoded, err := getBlock(store, b.Hash)
 		if err != nil {
 			return fmt.Errorf("get %s: %w", b.Hash, err)
 		}
@@ -214,4 +222,8 @@ func rebuildIndex(t testingT, store *Store) {
 		defer store.mutex.RUnlock()
 		return store.engine != nil && store.engine != failed
 	}, testTimeout, pollInterval)
+}
+
+func (r HashRange) containsHash(hash block.Hash) bool {
+	return r.First <= GetPrefix(hash) && GetPrefix(hash) <= r.Last
 }

@@ -9,24 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 )
 
-// Get appends the block's encoding to buffer. It verifies the record's checksums but not the hash.
-func (s *Store) Get(hash block.Hash, buffer []byte) (block.Encoded, error) {
-	e, err := s.acquireEngine()
-	if err != nil {
-		return nil, err
-	}
-	defer e.release()
-	e.metrics.gets.Inc()
-	err = e.readBlock(hash, func(payload block.Encoded) error {
-		buffer = append(buffer, payload...)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return buffer, nil
-}
-
 // Verify checks a copy against its hash, and discards it if it is corrupt.
 func (s *Store) Verify(hash block.Hash) error {
 	e, err := s.acquireEngine()
@@ -148,6 +130,6 @@ func (e *engine) discardEntries(entries []indexEntry) {
 	// One range for all entries would make repair compare every partition between them.
 	for _, entry := range entries {
 		prefix := GetPrefix(entry.Hash)
-		e.config.OnLoss(Loss{Range: HashRange{prefix, prefix}, BlockCount: 1})
+		e.config.OnLoss(HashRange{prefix, prefix})
 	}
 }

@@ -16,8 +16,8 @@ const (
 	maxReadGap = 3 * sectorSize
 )
 
-// GetMany calls visit once per hash, in order, with what Get would return, or with
-// nil instead of ErrNotFound. The encoding is valid only during that call.
+// GetMany calls visit once per hash, in order, with the block's encoding, or with nil if there is no
+// intact copy. It verifies checksums but not hashes. The encoding is valid only during that call.
 // Neighboring records are read together, and all reads overlap.
 func (s *Store) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
 	e, err := s.acquireEngine()

@@ -255,14 +255,6 @@ func (e *engine) findTruncatedPacks() {
 	}
 }
 
-// countLostBlocks returns an upper bound on the entries that lie outside their packs.
-func (e *engine) countLostBlocks() (count uint64) {
-	for identifier := range e.truncatedSizes {
-		count += e.getPack(identifier).state.live.BlockCount
-	}
-	return count
-}
-
 // replayPack adds the records after the pack's checkpoint to the index.
 func (e *engine) replayPack(p *pack) error {
 	scanner := newPackScanner(p, p.state.indexedSize)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,7 +54,8 @@ var ruleScenarios = map[defect.Name]func(t *testing.T, fs *vfs.MemFS, store *Sto
 			}
 			return nil
 		})
-		return checkBlocks(store, blocks[:1], 1)
+		// GetMany repeats a failed read once anyway, so one relocation would not reveal the defect.
+		return errors.Join(store.Verify(blocks[0].Hash), checkBlocks(store, blocks[:1], 1))
 	},
 	defect.RemovePackBeforeCheckpoint: func(t *testing.T, fs *vfs.MemFS, store *Store, blocks []block.Block) error {
 		store.engine.appenders.sealPacks(store.engine.listPacks())

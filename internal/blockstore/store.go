@@ -79,7 +79,7 @@ func Open(config Config) (*Store, error) {
 		config.CountNodeRequests = func() uint64 { return 0 }
 	}
 	if config.OnLoss == nil {
-		config.OnLoss = func(Loss) {}
+		config.OnLoss = func(HashRange) {}
 	}
 	s := &Store{config: config, stopped: make(chan struct{}), availabilityChanged: make(chan struct{}), failure: ErrUnavailable}
 	s.hasWriteFailure = make(chan struct{}, 1)
@@ -141,14 +141,13 @@ func (s *Store) startEngine(discardIndex bool) (*engine, error) {
 		e := newEngine(s)
 		err := e.recoverState(discardIndex)
 		if err == nil {
-			lostCount := e.countLostBlocks()
 			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
 			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
 			e.users.Go(func() { e.runOnSignal(e.reserveSignal, "reserve allocation", e.resizeReserveFiles) })
 			e.users.Go(e.runCompactions)
 			s.setEngine(e, nil)
 			if e.recoveredWithLoss {
-				s.config.OnLoss(Loss{Range: AllHashes, BlockCount: lostCount})
+				s.config.OnLoss(AllHashes)
 			}
 			return e, nil
 		}

@@ -31,10 +31,7 @@ func TestRealFilesRoundTrip(t *testing.T) {
 
 	require.NoError(t, store.Put(t.Context(), blocks, 1, PutOptions{}))
 	require.Equal(t, before.FileBytes, store.GetUsage().FileBytes, "a put with the same stamp must write nothing")
-	appended, err := store.Get(blocks[0].Hash, []byte("prefix"))
-	require.NoError(t, err)
-	require.Equal(t, append(block.Encoded("prefix"), blocks[0].Encoded...), appended)
-	_, err = Open(config)
+	_, err := Open(config)
 	require.ErrorIs(t, err, errDirectoryInUse)
 
 	require.NoError(t, store.Close())
@@ -127,7 +124,7 @@ func TestScanAndSummarizeMatchModel(t *testing.T) {
 		hashRange := HashRange{bound.Draw(t, "first"), bound.Draw(t, "last")}
 		var expectedHashes, actualHashes []block.Hash
 		for _, b := range blocks {
-			if hashRange.Contains(b.Hash) {
+			if hashRange.containsHash(b.Hash) {
 				expectedHashes = append(expectedHashes, b.Hash)
 			}
 		}

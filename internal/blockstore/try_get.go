@@ -5,7 +5,7 @@ import (
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
-// TryGet is a Get that does not wait for its read. It calls done once, possibly later and on a
+// TryGet reads one block without waiting. It calls done once, possibly later and on a
 // goroutine that done must not block. The encoding is valid only during that call. Nil says
 // nothing about the block, and the caller continues with GetMany.
 func (s *Store) TryGet(hash block.Hash, done func(block.Encoded)) {

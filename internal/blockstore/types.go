@@ -42,8 +42,9 @@ type Config struct {
 	CheckpointChangeCount int
 	// CountNodeRequests, if set, counts the node's foreground requests. Background work slows down while it rises.
 	CountNodeRequests func() uint64
-	// OnLoss is called after the store discarded corrupt or unreadable copies. It must not block.
-	OnLoss     func(Loss)
+	// OnLoss is called after the store discarded corrupt or unreadable copies, with a range that
+	// contains their hashes. It must not block.
+	OnLoss     func(HashRange)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -90,12 +91,6 @@ var AllHashes = HashRange{Last: math.MaxUint64}
 // GetPrefix returns the top 64 bits of hash.
 func GetPrefix(hash block.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-// Contains reports whether the prefix of hash is in r.
-func (r HashRange) Contains(hash block.Hash) bool {
-	prefix := GetPrefix(hash)
-	return r.First <= prefix && prefix <= r.Last
-}
-
 // Summary is an order-independent digest of a set of (hash, stamp) pairs. It is comparable with ==.
 type Summary struct {
 	Count uint64
@@ -103,13 +98,6 @@ type Summary struct {
 	ContentBytes uint64
 	// HashDigest covers the hashes alone and StampDigest the (hash, stamp) pairs.
 	HashDigest, StampDigest uint64
-}
-
-// Loss reports copies that the store no longer has.
-type Loss struct {
-	// Range contains every lost hash.
-	Range      HashRange
-	BlockCount uint64
 }
 
 // Totals counts a set of blocks.

@@ -108,7 +108,7 @@ type process struct {
 	log        *writelog.Client
 	index      *timeindex.Store
 	repair     atomic.Pointer[repair.Service] // The block store may report a loss before this is set.
-	earlyLoss  atomic.Pointer[blockstore.Loss]
+	earlyLoss  atomic.Pointer[blockstore.HashRange]
 	exporter   *exporter
 	volumes    *volume.Manager
 	collector  *gc.Collector

@@ -32,8 +32,8 @@ func (p *process) openRepair() error {
 }
 
 // reportLoss keeps only the loss of a disk until openRepair, because repair starts by comparing every partition.
-func (p *process) reportLoss(loss blockstore.Loss) {
-	if loss.Range == blockstore.AllHashes {
+func (p *process) reportLoss(loss blockstore.HashRange) {
+	if loss == blockstore.AllHashes {
 		p.earlyLoss.Store(&loss)
 	}
 	if service := p.repair.Load(); service != nil {

@@ -146,9 +146,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // ReportLoss schedules the repair of copies that the store has discarded. It does not block.
-func (s *Service) ReportLoss(loss blockstore.Loss) {
-	if loss.Range == blockstore.AllHashes {
+func (s *Service) ReportLoss(loss blockstore.HashRange) {
+	if loss == blockstore.AllHashes {
 		s.diskLosses.addLocalLoss()
 	}
-	s.backlog.addLoss(loss.Range)
+	s.backlog.addLoss(loss)
 }

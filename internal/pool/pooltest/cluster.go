@@ -73,7 +73,7 @@ type Node struct {
 	Server       *pool.Server
 	Client       *pool.Client
 
-	onLoss     atomic.Pointer[func(blockstore.Loss)]
+	onLoss     atomic.Pointer[func(blockstore.HashRange)]
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	components errgroup.Group
@@ -154,7 +154,7 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 
 func (c *Cluster) openStore(node *Node) pool.Store {
 	config := blockstore.Config{FS: node.Disk, Directories: []string{"/pool"}, PackBytes: 1 << 20}
-	config.OnLoss = func(loss blockstore.Loss) {
+	config.OnLoss = func(loss blockstore.HashRange) {
 		if observe := node.onLoss.Load(); observe != nil {
 			(*observe)(loss)
 		}
@@ -210,7 +210,7 @@ func (n *Node) RunComponent(run func(context.Context) error) {
 }
 
 // ObserveLosses sets the function that receives the losses of the node's store.
-func (n *Node) ObserveLosses(observe func(blockstore.Loss)) { n.onLoss.Store(&observe) }
+func (n *Node) ObserveLosses(observe func(blockstore.HashRange)) { n.onLoss.Store(&observe) }
 
 // ListHolders returns the holders of hash in the node's table, owners first.
 func (n *Node) ListHolders(hash block.Hash) []id.Node {
