@@ -58,7 +58,7 @@ their next use. Writing zeros to tmpfs ran at 301 MB/s, and at 1,500 when repeat
 
 ## fstrim
 
-ext4 sends one discard per block group and waits for it, so an empty 2 TiB file system took 16,384 commits. No queue limit merges them. The device now
+ext4 sends one discard per block group and waits for it, so an empty 2 TiB file system took 16,384 commits. No queue limit merges them. The writer now
 answers the discard of an unallocated range as it would a read. Six runs per row on 8 vCPUs, alternating with the first row, with mount and unmount:
 
 | Version | Seconds |
@@ -69,7 +69,8 @@ answers the discard of an unallocated range as it would a read. Six runs per row
 | For comparison, 16,384 direct reads of holes (one run) | 2.7 |
 
 `mkfs.ext4` went from 0.6–1.2 s to 0.4–0.5 s. The check waits on the serving goroutine, for at most 1 ms: a discard that another goroutine logged later could
-follow its own resent copy and newer writes. The NBD socket still logs every request, because it promises their order in the history.
+follow its own resent copy and newer writes. The check began in the device layer. It is now in the volume's writer, which
+knows the unacknowledged requests of every connection, so NBD socket clients get it too.
 
 ## What failed
 

@@ -27,7 +27,6 @@ const resizeExitTimeout = 2 * time.Second
 // its server before the error of a stopped backend reaches the kernel.
 type session struct {
 	nbd.Backend
-	writes *discardFilter
 	config Config
 	device kernel.Device
 	logger *slog.Logger
@@ -45,8 +44,7 @@ type session struct {
 func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
 	ctx, cancel := context.WithCancel(s.ctx)
 	return &session{
-		Backend: backend, writes: &discardFilter{Backend: backend, ctx: ctx},
-		config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
+		Backend: backend, config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
 	}
 }
 
@@ -114,12 +112,12 @@ func (s *session) checkResult(err error) error {
 
 // StartWrite implements nbd.Backend.
 func (s *session) StartWrite(offset block.Offset, data []byte, done func(error)) {
-	s.writes.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
+	s.Backend.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
 }
 
 // StartZero implements nbd.Backend.
 func (s *session) StartZero(offset block.Offset, length uint64, done func(error)) {
-	s.writes.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
+	s.Backend.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
 }
 
 // Read implements nbd.Backend.

@@ -56,7 +56,7 @@ func (w *Writer) StartWrite(offset block.Offset, data []byte, done func(error)) 
 // StartZero is StartWrite for a range of zeros of any length. A full pool does not
 // refuse an aligned range, because zeroing is how a volume releases space.
 func (w *Writer) StartZero(offset block.Offset, length uint64, done func(error)) {
-	if err := checkRange(offset, length, w.GetSize()); err != nil || length == 0 {
+	if err := checkRange(offset, length, w.GetSize()); err != nil || length == 0 || w.canSkipZero(offset, length) {
 		done(err)
 		return
 	}

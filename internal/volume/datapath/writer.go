@@ -55,6 +55,7 @@ type Writer struct {
 	// queuedBytes is the length of the writes that are staged or pending.
 	queuedBytes                  atomic.Int64
 	hasDeepQueue, hasWriteLimits atomic.Bool
+	isCheckingZero               atomic.Bool
 
 	// completionMutex serializes acknowledgements and guards completions. It precedes mutex.
 	completionMutex sync.Mutex
