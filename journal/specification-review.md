@@ -16,8 +16,29 @@ The method was to read the code. Only the faults were tested; the rest is reason
 | `verify --resume` left volumes and snapshots behind | It knew only the volumes with a scan and no later delete request, and none of their snapshots. | It deletes the others, and all inherited snapshots. |
 | A timeout blamed the catalog's quorum when the node had only stopped answering | A failed ping counted as a ping that reports no quorum. | The message distinguishes them. |
 | `go test` reported process-level tests as cached after a change to the product | The harness imported the product, but the linker drops unused code, and the cache also matches on the test binary's content. | The harness opens the product's directories. |
+| A loop device whose backend stopped during a resize had size 0 until its next growth | The stop kills the child. Recent loop drivers then fail to get the FUSE file's size, and use 0. A repeated resize has the same limit and changes nothing. | The kernel keeps the size itself (`FUSE_WRITEBACK_CACHE`, attributes that do not expire). `fstrim` of 2 TiB: 4.8 to 5.8 s before and 5.0 to 6.3 after, in three alternating runs at a load average of 50 to 80, which include the move of the discard check below. |
+| The same event deadlocked kernel NBD | [Below](#the-resize-of-a-kernel-nbd-device). | Partial. |
+| A reconnect could wait forever after the kernel had ignored its socket | It then wrote `io_timeout`, which freezes the queue in some kernels. Found in the source; Debian's 6.12.124 does not freeze there. | It writes only a different value. |
+| A read-only CSI publish was writable outside the driver's container | A bind mount propagates, but the remount that follows does not. | `mount_setattr` precedes `move_mount`. |
+| A device could skip a discard while an earlier write through the NBD socket was unacknowledged | The device counted only its own writes. Found by reading. | The volume's writer decides. |
+| Without direct I/O, a restart could count a log entry whose sync had failed as a copy | Its pages stay in the cache, marked clean. The test shows the cached read, and injects no failed sync. | The load evicts them first. |
 
 Pinging an unlisted writer was rejected: the address comes from the same view, so the ping would always fail.
+
+## The resize of a kernel NBD device
+
+From Linux 6.9, `nbd_set_size` waits for the requests in flight while it holds the lock of generic netlink. If the socket closes then, those
+requests wait for a new one, which waits for that lock. A guest with Linux 6.12 showed both stacks, and only a reboot ends that state.
+
+A resize now first freezes the queue through sysfs, which does not hold that lock, so I/O that is already stalled waits there. If the backend stops
+during the driver's own wait, the socket stays open, and the requests in flight fail. A node process that is killed during that wait still causes the deadlock.
+
+| Rejected | Reason |
+| --- | --- |
+| A driver timeout during the resize | It would fail slow requests with no crash. |
+| A process that relays the requests during the resize | It dies with the node's container. |
+| Loop devices from Linux 6.9 | Every device would depend on the holder, and a restart of both processes is far more likely. |
+| A loop device with a size limit on an NBD device of constant size | It should remove the deadlock, but adds a layer to every request. Not built or measured. |
 
 ## Suspicions that were wrong
 
@@ -28,6 +49,9 @@ Pinging an unlisted writer was rejected: the address comes from the same view, s
 - A pack closed during an asynchronous direct read. The kernel holds its own reference to the file.
 - A direct read of a range with dirty pages. `RWF_NOWAIT` fails it, and the buffered read follows.
 - A scrub of snapshots without pins. It can put garbage again, which the next cycle deletes, and it reports nothing without a pinned walk.
+- A lost edge between the poller's nested epoll sets. `EPOLL_CTL_MOD` polls again, and each leader ends with it.
+- An I/O error after a crash in the middle of a read reply. The kernel's NBD driver resends that request.
+- A skipped discard of a block that has only a patch. Listing extents includes patches.
 - `--takeover-delay 0` turning a guarded detach into a plain one. The driver refuses that value.
 
 ## Limits that remain

@@ -124,6 +124,7 @@ func (f *logFile) readContent() ([]byte, error) {
 	if err := f.handle.SyncData(); err != nil {
 		return nil, err
 	}
+	fileio.EvictRange(f.handle, 0, 0) // Without direct I/O, a failed sync leaves clean pages that are not on the disk.
 	content := fileio.AllocateAligned(alignUp(int(f.size)))
 	count, err := f.handle.ReadAt(content, 0)
 	if err != nil && !errors.Is(err, io.EOF) {

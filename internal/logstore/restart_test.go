@@ -100,3 +100,20 @@ func TestStoreOpensOnFullDisk(t *testing.T) {
 		require.Equal(t, expected, openStore(t, disk, firstBoot+1).sealAndVerify(testSegment))
 	})
 }
+
+// After a failed sync, the page cache has clean pages that are not on the disk.
+func TestLoadReadsBufferedFilesFromDisk(t *testing.T) {
+	config := Config{Directory: t.TempDir(), Boot: firstBoot, BufferedIO: true}
+	var fileSystem unix.Statfs_t
+	require.NoError(t, unix.Statfs(config.Directory, &fileSystem))
+	if fileSystem.Type != unix.EXT4_SUPER_MAGIC && fileSystem.Type != unix.XFS_SUPER_MAGIC {
+		t.Skip("needs TMPDIR on ext4 or XFS")
+	}
+	store := openWithConfig(t, config, testSegment)
+	require.NoError(t, store.Close())
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	openWithConfig(t, config)
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.GreaterOrEqual(t, (after.Inblock-before.Inblock)*512, int64(MinFileSize))
+}
