@@ -123,6 +123,9 @@ func TestStallCountsAsLatencyAndDelaysNoOtherVolume(t *testing.T) {
 		faultyBackend{filterWrite: func(block.Offset, []byte) (bool, error) { remainingWrites.Wait(); return true, nil }},
 		faultyBackend{filterWrite: func(block.Offset, []byte) (bool, error) { remainingWrites.Done(); return true, nil }})
 	require.NoError(t, result.Err())
+	require.InDelta(t, result.Commit.MaxMicroseconds, result.LongestRequest.Microseconds, 1)
+	require.GreaterOrEqual(t, result.LongestRequest.StartTime, result.StartTime)
+	require.Positive(t, result.LongestPause.Microseconds)
 	require.Greater(t, result.Volumes[0].Commit.Count, uint64(8*maxQueueDepth))
 	require.Greater(t, result.Volumes[0].Commit.P50, uint64(400_000))
 }

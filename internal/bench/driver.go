@@ -44,6 +44,7 @@ type driver struct {
 	backlog        []operation
 	blocks         []blockState
 	latencies      [classCount]Histogram
+	longestRequest LongestDelay
 	writtenBlocks  uint64
 	lastCompletion time.Duration
 	failures       Failures
@@ -152,6 +153,7 @@ func (d *driver) completeOperation(completed operation, versions []Version, data
 	}
 	if completed.measured {
 		d.latencies[completed.class].RecordLatency(now - completed.scheduledAt)
+		d.longestRequest.recordDelay(d.startTime.Add(completed.scheduledAt), now-completed.scheduledAt)
 		d.lastCompletion = max(d.lastCompletion, now)
 		if completed.class != classRead {
 			d.writtenBlocks += uint64(completed.length)

@@ -61,6 +61,10 @@ type Result struct {
 	// SendDelay is the load generator's own lag behind the schedule. The latencies include it.
 	SendDelay Histogram      `json:"send_delay"`
 	Volumes   []VolumeResult `json:"volumes"`
+
+	LongestRequest LongestDelay `json:"longest_request"`
+	// LongestPause is the longest time that the generator did not run. Unlike SendDelay, it excludes waits for a full socket.
+	LongestPause LongestDelay `json:"longest_generator_pause"`
 }
 
 func (f *Failures) addFailures(other Failures) {
@@ -88,7 +92,7 @@ func (r *Result) addDrivers(config Config, drivers []*driver) {
 		commit, bulk, read := d.latencies[classCommit], d.latencies[classBulk], d.latencies[classRead]
 		r.addTotals(Result{
 			ElapsedSeconds: (d.lastCompletion - config.Warmup).Seconds(), WrittenBlocks: d.writtenBlocks, Failures: d.failures,
-			Commit: commit, Bulk: bulk, Read: read,
+			Commit: commit, Bulk: bulk, Read: read, LongestRequest: d.longestRequest,
 			Volumes: []VolumeResult{{
 				Name: d.target.Name, Node: d.target.Node, Shape: config.getShape(index), Failures: d.failures,
 				Commit: commit.ComputePercentiles(), Bulk: bulk.ComputePercentiles(), Read: read.ComputePercentiles(),
@@ -107,6 +111,8 @@ func (r *Result) addTotals(part Result) {
 	r.Bulk.AddHistogram(part.Bulk)
 	r.Read.AddHistogram(part.Read)
 	r.SendDelay.AddHistogram(part.SendDelay)
+	r.LongestRequest.mergeDelay(part.LongestRequest)
+	r.LongestPause.mergeDelay(part.LongestPause)
 	r.Volumes = append(r.Volumes, part.Volumes...)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/units"
 )
 
@@ -134,9 +135,25 @@ func runSchedule(ctx context.Context, config Config, drivers []*driver, sampleCP
 			return nil
 		})
 	}
+	group.Go(func() error {
+		result.LongestPause = measureLongestPause(ctx, measurementStart, config.Duration)
+		return nil
+	})
 	group.Go(func() error { return paceOperations(ctx, config, drivers, startTime, &result.SendDelay) })
 	err := group.Wait()
 	return result, err
+}
+
+// measureLongestPause returns the longest pause of this process that overlaps the measurement.
+func measureLongestPause(ctx context.Context, measurementStart time.Time, duration time.Duration) (longest LongestDelay) {
+	ctx, cancel := context.WithDeadline(ctx, measurementStart.Add(duration))
+	defer cancel()
+	for start, pause := range scheduling.SamplePauses(ctx) {
+		if start.Add(pause).After(measurementStart) {
+			longest.recordDelay(start, pause)
+		}
+	}
+	return longest
 }
 
 func paceOperations(ctx context.Context, config Config, drivers []*driver, startTime time.Time, sendDelay *Histogram) (err error) {

@@ -24,6 +24,7 @@ func (s *Store) wakeCommitterLocked() {
 // dequeueGroupLocked acquires the exclusive right to commit, which finishCommit releases.
 func (s *Store) dequeueGroupLocked() *group {
 	next := s.queue[0]
+	next.startTime = time.Now()
 	s.queue, s.isCommitting = slices.Delete(s.queue, 0, 1), true
 	return next
 }
@@ -116,7 +117,6 @@ func (s *Store) writeGroup(current *group) error {
 // encodeGroup returns the bytes for the active file. They are padded to whole
 // pages, so a torn write cannot damage an earlier group.
 func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
-	current.startTime = time.Now()
 	padded := current.buffer[:alignUp(len(current.buffer))]
 	clear(padded[len(current.buffer):])
 	for _, queued := range current.entries {
@@ -132,7 +132,9 @@ func (s *Store) recordWrite(current *group, err error) error {
 		return fmt.Errorf("commit to %s at offset %d: %w", file.path, file.writeOffset, err)
 	}
 	s.metrics.writtenBytes.Add(float64(alignUp(len(current.buffer))))
-	s.metrics.commitSeconds.Observe(time.Since(current.startTime).Seconds())
+	duration := time.Since(current.startTime)
+	s.metrics.commitSeconds.Observe(duration.Seconds())
+	s.metrics.slowCommits.ObserveDuration(current.startTime, duration)
 	return nil
 }
 

@@ -10,11 +10,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // addSyncHook returns a file system that runs hook before each fdatasync, which fails with its error.
@@ -164,4 +166,26 @@ func TestFlippedBitInOneFileHeaderLosesNothing(t *testing.T) {
 
 func TestEmptyDiskIsReportedAsLoss(t *testing.T) {
 	require.Equal(t, IntegrityLost, openStore(t, vfs.NewMem(), firstBoot+1).sealAndVerify(testSegment).Integrity)
+}
+
+func TestSlowCommitIsCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncDuration atomic.Int64
+		disk := addSyncHook(vfs.NewMem(), func() error {
+			time.Sleep(time.Duration(syncDuration.Load()))
+			return nil
+		})
+		registry := prometheus.NewRegistry()
+		store := openWithConfig(t, Config{FS: disk, Directory: testDirectory, Boot: firstBoot, Registerer: registry}, testSegment)
+		store.appendRange(testSegment, 1, 4, 100)
+		syncDuration.Store(int64(scheduling.StallThreshold))
+		store.appendRange(testSegment, 4, 6, 100)
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		counts := map[string]float64{}
+		for _, family := range families {
+			counts[family.GetName()] = family.GetMetric()[0].GetCounter().GetValue()
+		}
+		require.EqualValues(t, 2, counts["varve_logstore_slow_commits_total"])
+	})
 }

@@ -3,10 +3,13 @@ package logstore
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 type metrics struct {
 	commitSeconds  prometheus.Histogram
+	slowCommits    *scheduling.StallReporter
 	commitFailures prometheus.Counter
 	writtenBytes   prometheus.Counter
 	relocatedBytes prometheus.Counter
@@ -25,6 +28,9 @@ func newMetrics(registerer prometheus.Registerer, store *Store) *metrics {
 			Name: "varve_logstore_commit_seconds", Help: "Time to write and sync one commit group.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 2, 16),
 		}),
+		slowCommits: scheduling.NewStallReporter(store.config.Logger, "log commit was slow", factory.NewCounter(prometheus.CounterOpts{
+			Name: "varve_logstore_slow_commits_total", Help: "Commit groups whose write and sync took at least " + scheduling.StallThreshold.String() + ".",
+		})),
 		commitFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "varve_logstore_commit_failures_total", Help: "Commit groups that could not be written or synced.",
 		}),

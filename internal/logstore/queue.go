@@ -19,7 +19,7 @@ type group struct {
 	buffer  []byte
 	entries []queuedEntry
 	waiters []func(error)
-	// startTime is the start of the write.
+	// startTime is the start of the commit, before any wait for a spare file.
 	startTime time.Time
 }
 

@@ -57,9 +57,8 @@ type Config struct {
 	// PreallocatedBytes is the size of the files that the store creates in the background at its start,
 	// and keeps, because creating them under load delays commits. It is limited to 1% of the free space.
 	PreallocatedBytes uint64
-	// BufferedIO writes through the page cache instead of with O_DIRECT. It is off
-	// because it costs more CPU and evicts other programs' pages. Turn it on for a
-	// file system whose direct I/O is slow. See journal/log-files.md.
+	// BufferedIO writes through the page cache instead of with O_DIRECT. Only tests and benchmarks
+	// set it, because it costs more CPU and evicts other programs' pages. See journal/log-files.md.
 	BufferedIO bool
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

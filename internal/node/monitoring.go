@@ -13,12 +13,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/version"
 )
 
 const httpHeaderTimeout = 10 * time.Second
 
 func (p *process) openMonitoring() error {
+	p.startPauseMonitor()
 	if p.options.MetricsAddress == "" {
 		return nil
 	}
@@ -33,6 +35,14 @@ func (p *process) openMonitoring() error {
 		return server.Serve(listener)
 	})
 	return nil
+}
+
+func (p *process) startPauseMonitor() {
+	pauses := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "varve_node_pauses_total", Help: "Times that this process did not run for at least " + scheduling.StallThreshold.String() + " while it served requests.",
+	})
+	p.registry.MustRegister(pauses)
+	p.startTask("pause monitor", scheduling.NewStallReporter(p.logger, "process was paused", pauses).ReportPauses)
 }
 
 func (p *process) registerProcessMetrics() {

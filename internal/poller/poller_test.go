@@ -93,6 +93,27 @@ func TestNoEventIsLostAndHandlersDoNotOverlap(t *testing.T) {
 	})
 }
 
+// With one event in flight, no later event can hide a lost wake-up. The varying delay
+// moves the event across the worker's changes of leadership and its exit.
+func TestSingleEventIsNotLost(t *testing.T) {
+	runInEachMode(t, func(t *testing.T) {
+		var sentCount, handledCount atomic.Int64
+		sendEvent := watchEvents(t, func() { handledCount.Store(sentCount.Load()) })
+		for index := range 2000 {
+			sendTime := readMonotonic() + time.Duration(index%200)*100*time.Nanosecond
+			for readMonotonic() < sendTime {
+				runtime.Gosched()
+			}
+			sentCount.Add(1)
+			for sendEvent(); handledCount.Load() < sentCount.Load(); runtime.Gosched() {
+				if readMonotonic()-sendTime > testTimeout {
+					t.Fatalf("event %d was not handled", index)
+				}
+			}
+		}
+	})
+}
+
 func TestBlockedHandlersDelayNoOtherAndRunAgain(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	runInEachMode(t, func(t *testing.T) {
