@@ -40,3 +40,9 @@ within nine seeds.
 `models/log.pml` has seven instances, the largest with 5.2 million states (22 s), and 13 mutations that each fail. Two drafts
 were wrong. Leases together with appends took 16 million states, so they are separate instances. Removing the revision check
 gave no counterexample with one recovery; it needs two, and the property that a closed end never changes.
+
+## Two recoveries of one log
+
+After a writer's machine died, the coordinator and a command often recover its log at once. If one published and freed the records while the other
+was about to read them, the second got a miss from every running member, and then waited for the dead one without limit. A test of clock steps hung
+in this way in about one run in 30. Fault campaigns could not show it, because their nodes return within 15 s. Every wait for members now also watches the volume record.

@@ -97,6 +97,9 @@ func (r *segmentReader) waitForBatches(
 	wait := waits.addWait(volume)
 	defer waits.removeWait(wait)
 	waits.setNodes(wait, r.nodes)
+	isPublished := func(latest catalog.Volume) bool { return latest.PublishedSequence >= from }
+	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, isPublished)
+	defer cancel()
 	var misses sync.Map
 	noteMiss := func(node id.Node) {
 		misses.Store(node, nil)
@@ -112,9 +115,9 @@ func (r *segmentReader) waitForBatches(
 		}
 		latest, err := r.client.catalog.GetVolume(ctx, volume.ID)
 		if err != nil {
-			return retry.Permanent(err)
+			return retry.Permanent(cmp.Or(context.Cause(ctx), err))
 		}
-		if latest.PublishedSequence >= from {
+		if isPublished(latest) {
 			return retry.Permanent(ErrPublished)
 		}
 		return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))

@@ -18,8 +18,8 @@ import (
 
 const (
 	copyHedgeDelay = 50 * time.Millisecond
-	// revisionCheckInterval is the time between catalog reads of a recovery that waits for members.
-	revisionCheckInterval = time.Second
+	// The catalog reads of a recovery that waits for members are minCheckInterval to maxCheckInterval apart.
+	minCheckInterval, maxCheckInterval = 125 * time.Millisecond, time.Second
 )
 
 // Recover seals and closes the open segments of volume, and returns its record with
@@ -73,7 +73,11 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 	if len(segments) == 0 {
 		return volume, nil
 	}
-	if err := c.sealSegments(ctx, volume, segments, wait); err != nil {
+	memberContext, cancel := c.watchVolume(ctx, volume.ID, catalog.ErrConflict, func(latest catalog.Volume) bool {
+		return latest.Revision != volume.Revision
+	})
+	defer cancel()
+	if err := c.sealSegments(memberContext, segments, wait); err != nil {
 		return volume, err
 	}
 	if err := assignRanges(segments, volume.PublishedSequence); err != nil {
@@ -81,7 +85,7 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 	}
 	for _, segment := range segments {
 		c.waits.setNodes(wait, segment.listUnansweredMembers())
-		if err := c.replicateTail(ctx, volume.ID, segment, segments); err != nil {
+		if err := c.replicateTail(memberContext, volume.ID, segment, segments); err != nil {
 			return volume, err
 		}
 	}
@@ -112,10 +116,9 @@ type sealReply struct {
 }
 
 // sealSegments collects seal replies until they prove which records are absent.
-func (c *Client) sealSegments(ctx context.Context, volume catalog.Volume, segments []*sealedSegment, wait *Wait) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() { cancel(c.waitForChange(ctx, volume)) }()
+func (c *Client) sealSegments(ctx context.Context, segments []*sealedSegment, wait *Wait) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	replies := make(chan sealReply)
 	for _, segment := range segments {
 		for _, member := range segment.Members {
@@ -161,16 +164,20 @@ func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member 
 	}
 }
 
-// waitForChange returns catalog.ErrConflict once the record no longer has volume.Revision.
-func (c *Client) waitForChange(ctx context.Context, volume catalog.Volume) error {
-	for {
-		if err := retry.Sleep(ctx, revisionCheckInterval); err != nil {
-			return err
+// watchVolume returns a context that ends with cause once the volume's record satisfies isSuperseded.
+// If another node publishes the log, the running members free it, and only that ends the wait for one that is down.
+func (c *Client) watchVolume(
+	ctx context.Context, volume id.Volume, cause error, isSuperseded func(catalog.Volume) bool,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for interval := minCheckInterval; retry.Sleep(ctx, interval) == nil; interval = min(2*interval, maxCheckInterval) {
+			if latest, err := c.catalog.GetVolume(ctx, volume); err != nil || isSuperseded(latest) {
+				cancel(cmp.Or(err, cause))
+			}
 		}
-		if latest, err := c.catalog.GetVolume(ctx, volume.ID); err != nil || latest.Revision != volume.Revision {
-			return cmp.Or(err, catalog.ErrConflict)
-		}
-	}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // replicateTail gives three copies to each record of target that may never have had

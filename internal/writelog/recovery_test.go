@@ -252,3 +252,26 @@ func TestRecoveryFromAStaleRecord(t *testing.T) {
 		require.Zero(t, successor.destageCount.Load(), "the successor's segment must not be sealed")
 	})
 }
+
+func TestReadOfPublishedLogDoesNotWaitForMemberThatIsDown(t *testing.T) {
+	for name, stopMember := range map[string]func(*fixture){
+		"crashed":  func(f *fixture) { f.CrashNode("node0") },
+		"isolated": func(f *fixture) { f.Network.Isolate("node0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+				writer := f.openWriter("node0")
+				writer.writeEach("a")
+				writer.Abort()
+				stopMember(f)
+				stale := f.recoverLog("node1", f.getVolume())
+				f.publishThrough(1)
+				for _, node := range f.Names[1:] {
+					f.waitUntil("the segment is dropped", func() bool { return f.GetNode(node).Store.GetUsage().SegmentCount == 0 })
+				}
+				err := f.GetNode("node1").Client.ReadRecords(f.ctx, stale, 1, func(writelog.Record) error { return nil })
+				require.ErrorIs(t, err, writelog.ErrPublished)
+			})
+		})
+	}
+}
