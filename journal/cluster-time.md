@@ -9,8 +9,10 @@ is the interval's width, so the width must stay below one append (a round trip p
   would give 20 ms. A sample that is disjoint from the previous bounds means a stepped clock, and replaces them.
 - **Drift is assumed to be 15 ppm,** NTP's tolerance. The 200 ppm often quoted for undisciplined oscillators would add
   800 µs to the width between rounds 2 s apart, more than a whole append. Faster probing would cost the voters of a
-  1,000-node cluster more than the present 1,500 probes/s each. A clock that drifts faster is wrong by the excess for at
-  most one round.
+  1,000-node cluster more than the present 1,500 probes/s each. A clock that drifts faster was wrong by the excess in every
+  round: 10 ms at 0.5%, which a test caught. Two periods that deviate in one direction now raise the assumed drift to 1.5 times the measured rate,
+  and shorten the rounds to as little as 200 ms. In simulation the bounds then hold for slews of 0.05 to 8.3%, through their end. Compensating the rate
+  would keep the bounds narrow, but a slew ends without notice.
 - **The median is over the voters that answer,** if they are a majority. Keeping a dead voter's last estimate was
   rejected on arithmetic: if it was the median, its growing bound would add about 2 ms a minute to every write, exactly
   while machines are failing. The price is a step, no larger than the skew between the middle voters, when the set changes.

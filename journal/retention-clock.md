@@ -45,5 +45,30 @@ inherits the uncorrected steps, because a reboot is a common way to correct a cl
 close in time: otherwise two unrelated steps of 3 s would make a week of history unavailable. A refusal must not amount to a loss, so an
 administrator can lift it.
 
-Not detected: a slew, which moves the monotonic clock too; a step back during a longer outage of all nodes; and the start of an error
+## Writers that follow a step late
+
+A range for the whole cluster assumed that every writer follows a step within 4 s. It left three wrong answers: the first seconds that were skipped,
+the whole time that a writer was cut off from the voters, and any of those after a move, which carries only the volume's record.
+
+| Option | Fault |
+| --- | --- |
+| Start the cluster's range earlier, and let late nodes widen it | Refuses real history of idle volumes, a whole day if one node was paused that long. A writer that dies never reports. |
+| Stamp only within 4 s of hearing the voters | Puts the voters on the acknowledgement path. |
+| Shift the stale stamps afterwards | Needs the exact instant at which the median moved, which no node observes. |
+| Confirm stamps before their publish (chosen) | Five probes before a publish of stamps that are newer than the last round, and a catalog read per recovered tail. |
+
+A confirmation ends at the first majority that agrees, so a paused voter does not delay a forced attach. Paced publishes are older than a round and send nothing.
+A live writer knows its last stamp before it followed. A recovery does not know whether the dead writer followed, so it marks the tail if
+any step falls after the last publish; the catalog keeps the steps for processes that started later. The ranges are now short and per volume, so the threshold fell from 2 s to 100 ms,
+below the smallest step that `ntpd` makes.
+
+Two first versions refused too much. A barrier's stamp counted as a write, which extended the range to the next query. And a late node reported
+its observation as a new step of the whole cluster; it now recognizes a stored step, or a sum of several.
+
+`TestForwardStepOfClusterTimeExpiresNothing` failed in 10 of 200 runs under load, before this change too: a node that sampled late recorded the time after the step as a gap,
+which delayed expiry. The step's window now bounds the gap.
+
+## Not detected
+
+A slew, which moves the monotonic clock too; a step back during a longer outage of all nodes; and the start of an error
 that was present when the cluster was created. In those cases T means the cluster time of the moment.

@@ -58,7 +58,7 @@ type Volume struct {
 // AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired ranges.
 func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
 	v.AmbiguousTimes = slices.DeleteFunc(v.AmbiguousTimes, func(other clock.Interval) bool {
-		overlaps := other.Earliest <= added.Latest && added.Earliest <= other.Latest
+		overlaps := other.Overlaps(added)
 		if overlaps {
 			added = clock.Interval{Earliest: min(added.Earliest, other.Earliest), Latest: max(added.Latest, other.Latest)}
 		}

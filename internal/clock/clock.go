@@ -40,6 +40,16 @@ func (i Interval) Midpoint() Timestamp { return i.Earliest.Add(i.ErrorBound()) }
 // ErrorBound returns half the width of the interval.
 func (i Interval) ErrorBound() time.Duration { return i.Latest.Sub(i.Earliest) / 2 }
 
+// Contains reports whether instant is in i.
+func (i Interval) Contains(instant Timestamp) bool {
+	return i.Earliest <= instant && instant <= i.Latest
+}
+
+// Overlaps reports whether i and other have an instant in common.
+func (i Interval) Overlaps(other Interval) bool {
+	return i.Earliest <= other.Latest && other.Earliest <= i.Latest
+}
+
 // FromTime converts a time.Time between the years 1678 and 2262.
 func FromTime(instant time.Time) Timestamp { return Timestamp(instant.UnixNano()) }
 

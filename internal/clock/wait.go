@@ -22,3 +22,14 @@ func WaitUntilPast(ctx context.Context, cluster Cluster, stamp Timestamp) error 
 		}
 	}
 }
+
+// ReadConfirmed returns a reading during the call that has missed no step.
+func ReadConfirmed(ctx context.Context, tracker Tracker) (Interval, error) {
+	for {
+		last := tracker.ListSteps(0).GetLastNumber()
+		now := tracker.ReadInterval()
+		if err := tracker.ConfirmThrough(ctx, now.Latest); err != nil || len(tracker.ListSteps(last)) == 0 {
+			return now, err
+		}
+	}
+}

@@ -7,9 +7,12 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 )
 
-// maxDriftPerMillion is the assumed rate difference between two clocks. It is the
+// nominalDrift is the assumed rate difference between two clocks. It is the
 // frequency tolerance of NTP, which also disciplines the monotonic clock.
-const maxDriftPerMillion = 15
+const nominalDrift = 15e-6
+
+// minStepSize is the smallest change of cluster time that counts as a step. Time daemons slew smaller errors.
+const minStepSize = 100 * time.Millisecond
 
 // maxAgreementSkew is the largest difference between two clocks that are both correct.
 const maxAgreementSkew = time.Second
@@ -18,12 +21,24 @@ const maxAgreementSkew = time.Second
 type estimate struct {
 	interval   clock.Interval
 	measuredAt clock.Monotonic
+	// excessDrift is the rate difference to assume beyond nominalDrift.
+	excessDrift float64
+}
+
+// measureStep returns how far measured is from expected, or zero if that is no step. Slow probes
+// move a midpoint within the error bounds.
+func measureStep(expected, measured clock.Interval) time.Duration {
+	step := measured.Midpoint().Sub(expected.Midpoint())
+	if step.Abs() < minStepSize+expected.ErrorBound()+measured.ErrorBound() {
+		return 0
+	}
+	return step
 }
 
 // extrapolateTo returns the bounds at a later reading, widened by the possible drift.
 func (e estimate) extrapolateTo(now clock.Monotonic) clock.Interval {
 	elapsed := now.Sub(e.measuredAt)
-	drift := elapsed / (1_000_000 / maxDriftPerMillion)
+	drift := time.Duration(float64(elapsed.Abs()) * (nominalDrift + e.excessDrift))
 	return clock.Interval{
 		Earliest: e.interval.Earliest.Add(elapsed - drift),
 		Latest:   e.interval.Latest.Add(elapsed + drift),
@@ -50,7 +65,8 @@ func (e estimate) refineWith(sample estimate) estimate {
 //
 // If some of voterCount voters have no estimate, a wrong minority can hold the median of the
 // others. A clock that agrees with expected then replaces it, if it could be the median of all.
-func computeMedian(estimates []estimate, voterCount int, expected clock.Timestamp, now clock.Monotonic) estimate {
+// isCertain means that all such clocks agree.
+func computeMedian(estimates []estimate, voterCount int, expected clock.Timestamp, now clock.Monotonic) (median estimate, isCertain bool) {
 	var lowerBounds, upperBounds []clock.Timestamp
 	for _, voter := range estimates {
 		interval := voter.extrapolateTo(now)
@@ -63,10 +79,11 @@ func computeMedian(estimates []estimate, voterCount int, expected clock.Timestam
 	}
 	middle, maxRank := (len(estimates)-1)/2, (voterCount-1)/2
 	minRank := maxRank - (voterCount - len(estimates))
+	isCertain = measureStep(getInterval(max(minRank, 0)), getInterval(maxRank)) == 0
 	for _, rank := range []int{middle, middle + 1, middle - 1} {
 		if minRank <= rank && rank <= maxRank && getInterval(rank).Midpoint().Sub(expected).Abs() <= maxAgreementSkew {
-			return estimate{interval: getInterval(rank), measuredAt: now}
+			return estimate{interval: getInterval(rank), measuredAt: now}, isCertain
 		}
 	}
-	return estimate{interval: getInterval(middle), measuredAt: now}
+	return estimate{interval: getInterval(middle), measuredAt: now}, isCertain
 }

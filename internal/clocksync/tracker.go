@@ -5,6 +5,7 @@
 //     node keeps its last offset, and the error bound grows with the possible drift.
 //   - After the first synchronization, the node's own wall clock has no influence
 //     except as one of the voters.
+//   - A listed step's window starts no later than the last round that excluded the step.
 package clocksync
 
 import (
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -30,8 +33,6 @@ const (
 	probesPerRound = 3
 	// unsynchronizedBound is the error bound reported before the first synchronization.
 	unsynchronizedBound = time.Second
-	// minReportedStep is the smallest step of cluster time that is logged.
-	minReportedStep = 100 * time.Millisecond
 )
 
 // Config configures a Tracker.
@@ -43,18 +44,33 @@ type Config struct {
 	Logger     *slog.Logger
 }
 
-// Tracker implements clock.Cluster by probing the voters.
+// Tracker implements clock.Tracker by probing the voters.
 type Tracker struct {
 	config       Config
-	median       atomic.Pointer[estimate]
+	median       atomic.Pointer[trackedMedian]
 	synchronized chan struct{}
-	voters       map[id.Node]estimate // Of the last round. Only Run uses it.
+	// confirmedAt is when the last probes that a majority answered were sent.
+	confirmedAt atomic.Pointer[clock.Monotonic]
+
+	// roundLock admits one round at a time, and guards the fields below.
+	roundLock *semaphore.Weighted
+	voters    map[id.Node]estimate // Of the last round.
+	// certainAt is the start of the last round whose median no unreachable voter could have moved.
+	certainAt clock.Monotonic
+	drift     driftMeter
+}
+
+// trackedMedian changes as a whole, so that no reading misses a listed step.
+type trackedMedian struct {
+	estimate
+
+	steps clock.StepList
 }
 
 // NewTracker returns a tracker that is not yet synchronized.
 func NewTracker(config Config) *Tracker {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Tracker{config: config, synchronized: make(chan struct{})}
+	return &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1)}
 }
 
 // ReadInterval implements clock.Cluster. Before WaitUntilSynchronized has returned,
@@ -67,6 +83,14 @@ func (t *Tracker) ReadInterval() clock.Interval {
 	return clock.Interval{Earliest: wall.Add(-unsynchronizedBound), Latest: wall.Add(unsynchronizedBound)}
 }
 
+// ListSteps implements clock.Tracker.
+func (t *Tracker) ListSteps(after clock.StepNumber) clock.StepList {
+	if median := t.median.Load(); median != nil {
+		return median.steps.GetSuffix(after)
+	}
+	return nil
+}
+
 // WaitUntilSynchronized returns once a majority of the voters has answered.
 func (t *Tracker) WaitUntilSynchronized(ctx context.Context) error {
 	return notify.Wait(ctx, t.synchronized)
@@ -76,20 +100,34 @@ func (t *Tracker) WaitUntilSynchronized(ctx context.Context) error {
 // first ones include connection setup and give wide bounds.
 func (t *Tracker) Run(ctx context.Context) {
 	for interval := initialRoundInterval; ; {
-		t.runRound(ctx)
+		interval = min(interval, t.runRound(ctx, func() bool { return false }))
 		if retry.Sleep(ctx, interval) != nil {
 			return
 		}
 		if t.median.Load() != nil {
-			interval = min(2*interval, roundInterval)
+			interval *= 2
 		}
 	}
 }
 
-func (t *Tracker) runRound(ctx context.Context) {
+// runRound measures all voters, unless an earlier round has made isSatisfied true. It returns the longest delay of the next round.
+func (t *Tracker) runRound(ctx context.Context, isSatisfied func() bool) time.Duration {
+	if t.roundLock.Acquire(ctx, 1) != nil {
+		return 0
+	}
+	defer t.roundLock.Release(1)
+	if !isSatisfied() {
+		// A round that its caller cancels would take the median of the fastest voters.
+		t.measureMedian(context.WithoutCancel(ctx))
+	}
+	return t.drift.getRoundInterval()
+}
+
+func (t *Tracker) measureMedian(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	var (
+		start     = t.config.Local.ReadMonotonic()
 		names     = t.config.ListVoters()
 		voters    = map[id.Node]estimate{}
 		estimates []estimate
@@ -107,9 +145,14 @@ func (t *Tracker) runRound(ctx context.Context) {
 	}
 	probes.Wait()
 	t.voters = voters
-	if len(estimates) > len(names)/2 {
-		t.storeMedian(computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic()))
+	if len(estimates) <= len(names)/2 {
+		return
 	}
+	median, isCertain := computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
+	if isNewOffset := t.storeMedian(median); isNewOffset || isCertain {
+		t.certainAt = start
+	}
+	t.confirmedAt.Store(&start)
 }
 
 func (t *Tracker) measureVoter(ctx context.Context, voter id.Node) (measured estimate, hasAnswered bool) {
@@ -119,21 +162,36 @@ func (t *Tracker) measureVoter(ctx context.Context, voter id.Node) (measured est
 		if err != nil {
 			break
 		}
+		sample.excessDrift = t.drift.excess
 		measured, hasAnswered = measured.refineWith(sample), true
 	}
 	return measured, hasAnswered
 }
 
-func (t *Tracker) storeMedian(median estimate) {
-	previous := t.median.Swap(&median)
+// storeMedian reports whether median is the first, or follows a step.
+func (t *Tracker) storeMedian(median estimate) (isNewOffset bool) {
+	previous := t.median.Load()
 	if previous == nil {
+		t.drift.reference = median
+		t.median.Store(&trackedMedian{estimate: median})
 		close(t.synchronized)
-		return
+		return true
 	}
+	wasDrifting := t.drift.excess > 0
+	t.drift.observeMedian(median)
+	median.excessDrift = t.drift.excess
 	expected := previous.extrapolateTo(median.measuredAt)
-	step := median.interval.Midpoint().Sub(expected.Midpoint())
-	// Slow probes move the midpoint within the error bounds, without any step.
-	if step.Abs() >= minReportedStep+expected.ErrorBound()+median.interval.ErrorBound() {
+	step, steps := measureStep(expected, median.interval), previous.steps
+	if step != 0 {
+		steps = steps.AddStep(clock.Interval{Earliest: previous.extrapolateTo(t.certainAt).Earliest, Latest: expected.Latest}, step)
+	}
+	t.median.Store(&trackedMedian{estimate: median, steps: steps})
+	if step != 0 {
 		t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", step)
 	}
+	if t.drift.excess > 0 && !wasDrifting {
+		t.config.Logger.Warn("this machine's clock and cluster time run at different rates, which delays writes; check the time daemons",
+			"parts_per_million", int(t.drift.lastRate*1e6))
+	}
+	return step != 0
 }

@@ -15,14 +15,22 @@ import (
 )
 
 // simulatedClock follows the time of the synctest bubble, with an error in its wall clock.
-type simulatedClock struct{ wallError atomic.Int64 }
+type simulatedClock struct {
+	wallError atomic.Int64
+	// slew, if set, returns a further error at a true time.
+	slew atomic.Pointer[func(time.Time) time.Duration]
+}
 
 func (*simulatedClock) ReadMonotonic() clock.Monotonic {
 	return clock.Monotonic(time.Now().UnixNano()).Add(-1000 * time.Hour)
 }
 
 func (c *simulatedClock) ReadWall() clock.Timestamp {
-	return clock.FromTime(time.Now()).Add(time.Duration(c.wallError.Load()))
+	now := time.Now()
+	if slew := c.slew.Load(); slew != nil {
+		now = now.Add((*slew)(now))
+	}
+	return clock.FromTime(now).Add(time.Duration(c.wallError.Load()))
 }
 
 var voterNames = []id.Node{"v0", "v1", "v2", "v3", "v4"}

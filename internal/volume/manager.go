@@ -42,7 +42,7 @@ import (
 
 const (
 	defaultMaintenanceInterval = 5 * time.Second
-	// clockSampleInterval is shorter than a round of clock synchronization, so every step is seen.
+	// clockSampleInterval bounds the delay until a step that this node has followed is stored.
 	clockSampleInterval = time.Second
 	// maxTailCount bounds the log tails of other writers that a node holds in memory.
 	maxTailCount = 8
@@ -61,7 +61,7 @@ type Config struct {
 	Pool     destage.Pool
 	Index    *timeindex.Store
 	// Clock must be synchronized before Run and before any command.
-	Clock clock.Cluster
+	Clock clock.Tracker
 	// Local defaults to clock.System.
 	Local    clock.Local
 	Exporter Exporter
@@ -109,8 +109,9 @@ func NewManager(config Config) *Manager {
 	config.Local = cmp.Or[clock.Local](config.Local, clock.System{})
 	config.Limits = cmp.Or(config.Limits, datapath.DefaultLimits)
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, defaultMaintenanceInterval)
+	retentionClock := retention.NewClock(config.Catalog, config.Clock, config.Local)
 	service := destage.NewService(destage.Config{
-		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader,
+		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader, Retention: retentionClock,
 		Logger: config.Logger, Registerer: config.Registerer,
 	})
 	m := &Manager{
@@ -121,7 +122,7 @@ func NewManager(config Config) *Manager {
 			Heat: heat.NewStore(heat.Config{Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader}),
 		},
 		destage:     service,
-		retention:   retention.NewClock(config.Catalog, config.Clock, config.Local),
+		retention:   retentionClock,
 		tailSlots:   semaphore.NewWeighted(maxTailCount),
 		trimSlot:    scheduling.NewStaggerSlot(),
 		views:       newViewSet(config.Catalog),

@@ -97,7 +97,7 @@ func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
 		return newError("before the retention window")
 	}
 	for _, ambiguous := range volume.AmbiguousTimes {
-		if ambiguous.Earliest <= instant && instant <= ambiguous.Latest {
+		if ambiguous.Contains(instant) {
 			return fmt.Errorf("%w: the instants of volume %q from %s to %s are ambiguous, because cluster time stepped or log records were lost; "+
 				"choose another time or a snapshot, or run `varve volume salvage %[2]s --accept-inexact-times`",
 				ErrTimeOutOfRange, volume.Name, ambiguous.Earliest, ambiguous.Latest)

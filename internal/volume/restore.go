@@ -71,7 +71,10 @@ func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, sou
 	}
 	defer publisher.Close()
 
-	now := m.config.Clock.ReadInterval()
+	now, err := clock.ReadConfirmed(ctx, m.config.Clock)
+	if err != nil {
+		return 0, err
+	}
 	stamp := max(volume.PublishedTime+1, now.Latest)
 	restore := catalog.VolumeRestore{To: source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence}
 	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.

@@ -2,6 +2,8 @@
 package clocktest
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +15,10 @@ func readExactInterval(local clock.Local) clock.Interval {
 	return clock.Interval{Earliest: now, Latest: now}
 }
 
-// Manual is a clock.Local and clock.Cluster that moves only on request.
+// Manual is a clock.Local and clock.Tracker that moves only on request.
 type Manual struct {
+	stepMutex sync.Mutex
+	steps     clock.StepList
 	// The wall clock is monotonic plus wallOffset, so Advance moves both atomically.
 	monotonic, wallOffset atomic.Int64
 }
@@ -30,7 +34,26 @@ func NewManual(start clock.Timestamp) *Manual {
 func (m *Manual) Advance(duration time.Duration) { m.monotonic.Add(int64(duration)) }
 
 // StepWall moves the wall clock alone, in either direction.
-func (m *Manual) StepWall(step time.Duration) { m.wallOffset.Add(int64(step)) }
+func (m *Manual) StepWall(step time.Duration) { m.stepFrom(m, step) }
+
+func (m *Manual) stepFrom(local clock.Local, step time.Duration) {
+	m.stepMutex.Lock()
+	defer m.stepMutex.Unlock()
+	// Readings up to the present were correct.
+	start := local.ReadWall() + 1
+	m.steps = m.steps.AddStep(clock.Interval{Earliest: start, Latest: start}, step)
+	m.wallOffset.Add(int64(step))
+}
+
+// ListSteps implements clock.Tracker.
+func (m *Manual) ListSteps(after clock.StepNumber) clock.StepList {
+	m.stepMutex.Lock()
+	defer m.stepMutex.Unlock()
+	return m.steps.GetSuffix(after)
+}
+
+// ConfirmThrough implements clock.Tracker. The clock follows its steps at once.
+func (*Manual) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
 
 // ReadMonotonic implements clock.Local.
 func (m *Manual) ReadMonotonic() clock.Monotonic { return clock.Monotonic(m.monotonic.Load()) }
@@ -43,11 +66,14 @@ func (m *Manual) ReadWall() clock.Timestamp {
 // ReadInterval implements clock.Cluster.
 func (m *Manual) ReadInterval() clock.Interval { return readExactInterval(m) }
 
-// Shifted is a clock.Local and clock.Cluster that runs with the system's clocks,
+// Shifted is a clock.Local and clock.Tracker that runs with the system's clocks,
 // plus what Advance and StepWall have added. The zero value is ready for use.
 type Shifted struct {
 	Manual
 }
+
+// StepWall moves the wall clock alone, in either direction.
+func (s *Shifted) StepWall(step time.Duration) { s.stepFrom(s, step) }
 
 // ReadMonotonic implements clock.Local.
 func (s *Shifted) ReadMonotonic() clock.Monotonic {

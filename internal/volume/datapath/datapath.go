@@ -85,7 +85,7 @@ type Config struct {
 	Members membership.View
 	Pool    pool.Writer
 	Destage *destage.Service
-	Clock   clock.Cluster
+	Clock   clock.Tracker
 	Budget  *Budget
 	Heat    *heat.Store
 	Logger  *slog.Logger

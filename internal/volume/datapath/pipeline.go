@@ -49,6 +49,9 @@ func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
 		if err := w.publisher.Reload(w.ctx); err != nil {
 			return err
 		}
+		if err := w.confirmStamps(position.stamp); err != nil {
+			return err
+		}
 		if change.Index.Time = position.stamp; skipsTail {
 			change.Index.Time = w.publisher.GetVolume().PublishedTime
 		}
@@ -83,7 +86,7 @@ func (w *Writer) freezeStartedWrites(ctx context.Context) (barrier, error) {
 		return barrier{}, err
 	}
 	w.mutex.Lock()
-	position := barrier{sequence: w.sequenced, stamp: w.takeStamp()}
+	position := barrier{sequence: w.sequenced, stamp: w.takeBarrierStamp()}
 	w.mutex.Unlock()
 	w.Dispatch()
 	return position, w.waitUntil(ctx, func() bool {
@@ -217,15 +220,23 @@ func (w *Writer) runPublisher() {
 			var change destage.Change
 			change.Index.Events = w.clock.takeBoundEvents(w.config.Clock.ReadInterval().Earliest)
 			w.mutex.Unlock()
-			w.retryUntilStopped("publish", func() error {
-				return w.usePublisher(func() error { return w.publisher.Publish(w.ctx, w.listStoredPrefix(), change) })
-			})
+			w.publishStoredPrefix("publish", func(prefix []*destage.StoredBatch) error { return w.publisher.Publish(w.ctx, prefix, change) })
 		case <-w.mergeReady:
-			w.retryUntilStopped("publish merges", func() error {
-				return w.usePublisher(func() error { return w.publisher.PublishMerges(w.ctx, w.listStoredPrefix()) })
-			})
+			w.publishStoredPrefix("publish merges", func(prefix []*destage.StoredBatch) error { return w.publisher.PublishMerges(w.ctx, prefix) })
 		}
 	}
+}
+
+func (w *Writer) publishStoredPrefix(step string, publish func([]*destage.StoredBatch) error) {
+	w.retryUntilStopped(step, func() error {
+		return w.usePublisher(func() error {
+			prefix, lastStamp := w.listStoredPrefix()
+			if err := w.confirmStamps(lastStamp); err != nil {
+				return err
+			}
+			return publish(prefix)
+		})
+	})
 }
 
 func (w *Writer) runPublisherJob(ctx context.Context, run func() error) error {
@@ -317,15 +328,14 @@ func (w *Writer) dropPublishedRecords() {
 	}
 }
 
-func (w *Writer) listStoredPrefix() []*destage.StoredBatch {
+func (w *Writer) listStoredPrefix() (prefix []*destage.StoredBatch, lastStamp clock.Timestamp) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	var prefix []*destage.StoredBatch
 	for _, batch := range w.image.Batches {
 		if w.stored[batch] == nil {
 			break
 		}
-		prefix = append(prefix, w.stored[batch])
+		prefix, lastStamp = append(prefix, w.stored[batch]), batch.GetLastStamp()
 	}
-	return prefix
+	return prefix, lastStamp
 }

@@ -32,6 +32,11 @@ type clockState struct {
 	ambiguous clock.Interval
 	// widestBound is the largest error bound of a stamp since the last publish.
 	widestBound, reportedBound time.Duration
+	lastWriteStamp             clock.Timestamp
+	// lastStep is the last step that noteSteps has seen.
+	lastStep clock.StepNumber
+	// stale holds the ranges of stamps that may have missed a step, and that the volume record does not account for.
+	stale []clock.Interval
 }
 
 // canAcknowledge reports whether every restorable instant after earliest is also after stamp.
@@ -56,10 +61,46 @@ func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
 
 // takeStamp requires w.mutex.
 func (w *Writer) takeStamp() clock.Timestamp {
+	w.noteSteps()
+	w.clock.lastWriteStamp = w.takeBarrierStamp()
+	return w.lastStamp
+}
+
+// takeBarrierStamp requires w.mutex. A stale barrier misorders no write.
+func (w *Writer) takeBarrierStamp() clock.Timestamp {
 	now := w.config.Clock.ReadInterval()
 	w.clock.widestBound = max(w.clock.widestBound, now.ErrorBound())
 	w.lastStamp = max(w.lastStamp+1, now.Latest)
 	return w.lastStamp
+}
+
+// noteSteps requires w.mutex.
+func (w *Writer) noteSteps() {
+	for _, step := range w.config.Clock.ListSteps(w.clock.lastStep) {
+		if w.clock.lastStep = step.Number; w.clock.lastWriteStamp >= step.Window.Earliest {
+			w.clock.stale = append(w.clock.stale, clock.Interval{Earliest: step.Window.Earliest, Latest: w.clock.lastWriteStamp})
+		}
+	}
+}
+
+// confirmStamps must precede the publish of the stamps up to last. Only runPublisher calls it.
+func (w *Writer) confirmStamps(last clock.Timestamp) error {
+	if err := w.config.Clock.ConfirmThrough(w.ctx, last); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	w.noteSteps()
+	stale := w.clock.stale
+	w.mutex.Unlock()
+	for _, stamps := range stale {
+		if err := w.config.Destage.MarkStaleStamps(w.ctx, w.volumeID, stamps.Earliest, stamps); err != nil {
+			return err
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.clock.stale = w.clock.stale[len(stale):]
+	return nil
 }
 
 // MarkAmbiguousTimes records in volume that cluster time has stepped back, if stamp is too

@@ -132,6 +132,10 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	if err != nil {
 		return err
 	}
+	// A recovery assumes that the writer has followed the steps before the volume's PublishedTime.
+	if _, err := clock.ReadConfirmed(ctx, w.config.Clock); err != nil {
+		return err
+	}
 	if err := waitForLease(ctx); err != nil {
 		return err
 	}

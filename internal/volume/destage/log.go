@@ -1,11 +1,13 @@
 package destage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
@@ -26,17 +28,25 @@ func (p *Publisher) ReadTail(ctx context.Context, log *writelog.Client) (batches
 
 func (p *Publisher) readTailOnce(ctx context.Context, log *writelog.Client) ([]*tail.Batch, error) {
 	var batches []*tail.Batch
+	var firstStamp clock.Timestamp
 	needsBatch := true
 	err := log.ReadRecords(ctx, p.volume, p.volume.PublishedSequence+1, func(record writelog.Record) error {
 		if needsBatch {
 			batches = append(batches, new(tail.Batch))
 		}
 		batch := batches[len(batches)-1]
-		err := batch.Append(record.Sequence, record.Payload)
+		if err := batch.Append(record.Sequence, record.Payload); err != nil {
+			return err
+		}
 		needsBatch = !record.Continued && batch.GetMemoryBytes() >= recoveredBatchBytes
-		return err
+		firstStamp = cmp.Or(firstStamp, batch.GetLastStamp())
+		return nil
 	})
-	return batches, err
+	if err != nil || len(batches) == 0 {
+		return nil, err
+	}
+	stamps := clock.Interval{Earliest: firstStamp, Latest: batches[len(batches)-1].GetLastStamp()}
+	return batches, p.service.MarkStaleStamps(ctx, p.volume.ID, getConfirmedTime(p.volume), stamps)
 }
 
 // PublishTail publishes the records of the volume's closed segments, without a writer.

@@ -9,6 +9,8 @@
 //     references need no check, because the volume's GC hold lasts until they are published.
 //   - An acknowledged write is destaged even if the pool is full, into its reserve. It never
 //     takes the part of the reserve that index pages need.
+//   - A stamp is published only after the voters' clocks have confirmed it, or after the
+//     volume record refuses the instants that it may misorder.
 package destage
 
 import (
@@ -24,6 +26,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
 // Pool is the block pool. *pool.Client satisfies it.
@@ -35,9 +38,10 @@ type Pool interface {
 
 // Config configures a Service.
 type Config struct {
-	Catalog *catalog.Catalog
-	Pool    Pool
-	Index   *timeindex.Store
+	Catalog   *catalog.Catalog
+	Pool      Pool
+	Index     *timeindex.Store
+	Retention *retention.Clock
 	// OpenReader returns the reader of a root with imports. It defaults to Pool.
 	OpenReader func(imports []id.Move) pool.Reader
 	Logger     *slog.Logger

@@ -27,7 +27,7 @@ var errUnchanged = errors.New("retention state is unchanged")
 // Clock compares cluster time with one node's monotonic clock. It is safe for concurrent use.
 type Clock struct {
 	states  *catalog.Collection[State]
-	cluster clock.Cluster
+	cluster clock.Tracker
 	local   clock.Local
 
 	mutex         sync.Mutex
@@ -41,7 +41,9 @@ type Clock struct {
 	beforeStep clock.Interval
 
 	firstTime clock.Timestamp
-	// steps are uncorrected. Until hasInherited, they are all the steps that this process has seen.
+	// These are the last steps of cluster that observeTime, updateSteps and savePending have seen.
+	sampledStep, observedStep, savedStep clock.StepNumber
+	// steps are uncorrected.
 	steps        []Step
 	hasInherited bool
 	// unsaved is an ambiguity that the catalog may lack. saveNeeded holds one pending signal of it.
@@ -50,7 +52,7 @@ type Clock struct {
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
-func NewClock(c *catalog.Catalog, cluster clock.Cluster, local clock.Local) *Clock {
+func NewClock(c *catalog.Catalog, cluster clock.Tracker, local clock.Local) *Clock {
 	return &Clock{states: catalog.NewCollection[State](c, "retention"), cluster: cluster, local: local, saveNeeded: make(chan struct{}, 1)}
 }
 
@@ -80,13 +82,16 @@ func (c *Clock) Run(ctx context.Context, interval time.Duration) error {
 func (c *Clock) savePending(ctx context.Context) error {
 	var pending Ambiguity
 	var hasUnsavedStep bool
+	var observed []clock.Step
 	_, err := c.states.Update(ctx, stateKey, func(state *State, _ bool) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		observed = c.cluster.ListSteps(c.savedStep) // updateSteps must see a step before it is stored.
 		c.observeTime()
-		c.inheritSteps(*state)
+		c.updateSteps(*state)
 		hasUnsavedStep = state.lacksForwardStep(c.steps)
-		if pending = state.Pending.mergeWith(c.unsaved); pending == state.Pending {
+		hasAdded := state.addRecentSteps(observed, c.lastTime)
+		if pending = state.Pending.mergeWith(c.unsaved); pending == state.Pending && !hasAdded {
 			return errUnchanged
 		}
 		state.Pending = pending
@@ -94,6 +99,9 @@ func (c *Clock) savePending(ctx context.Context) error {
 	})
 	if err != nil && !errors.Is(err, errUnchanged) {
 		return err
+	}
+	if len(observed) > 0 {
+		c.savedStep = observed[len(observed)-1].Number
 	}
 	if c.noteSaved(pending); !hasUnsavedStep {
 		return nil
@@ -123,29 +131,34 @@ func (c *Clock) ClearPending(ctx context.Context, recorded Ambiguity) error {
 
 // addStep requires c.mutex.
 func (c *Clock) addStep(step Step) {
-	if !c.hasInherited {
-		c.steps = append(c.steps[max(0, len(c.steps)-maxStepCount+1):], step)
-		return
-	}
 	var ambiguity Ambiguity
 	c.steps, ambiguity = applyStep(c.steps, step)
 	c.unsaved = c.unsaved.mergeWith(ambiguity)
 	notify.Send(c.saveNeeded)
 }
 
-// inheritSteps adopts, once, the steps that preceded this process. It requires c.mutex.
-func (c *Clock) inheritSteps(stored State) {
-	if c.hasInherited {
-		return
+// updateSteps applies the steps that this process has followed since the last call. It requires c.mutex.
+func (c *Clock) updateSteps(stored State) {
+	if !c.hasInherited {
+		c.inheritSteps(stored)
 	}
-	observed := c.steps
+	for _, step := range c.cluster.ListSteps(c.observedStep) {
+		c.observedStep = step.Number
+		if isLate(step) && containsStep(stored.RecentSteps, step) {
+			c.steps = stored.Steps
+		} else if step.Size.Abs() > minStepSize {
+			c.addStep(Step{Before: step.Window.Earliest, After: step.GetEnd(), Size: step.Size})
+		}
+		notify.Send(c.saveNeeded)
+	}
+}
+
+// inheritSteps adopts the steps that preceded this process. It requires c.mutex.
+func (c *Clock) inheritSteps(stored State) {
 	c.steps, c.hasInherited = stored.Steps, true
 	size := min(c.firstTime, c.lastTime).Sub(stored.ConfirmedTime)
 	if stored.ConfirmedTime != 0 && (size > minOutageSize || stored.ConfirmedTime.Sub(c.lastTime) > minStepSize) {
 		c.addStep(Step{Before: stored.ConfirmedTime, After: c.lastTime, Size: size, MayBeOutage: true})
-	}
-	for _, step := range observed {
-		c.addStep(step)
 	}
 }
 
@@ -163,18 +176,25 @@ func (c *Clock) observeTime() clock.Timestamp {
 	now, monotonic := c.sampleClocks()
 	if c.lastTime == 0 {
 		c.continuousSince, c.firstTime, c.lastTime, c.lastMonotonic = now.Earliest, now.Midpoint(), now.Midpoint(), monotonic
+		c.observedStep = c.cluster.ListSteps(0).GetLastNumber() // inheritSteps accounts for the time before the first sample.
 	}
 	elapsed := monotonic.Sub(c.lastMonotonic)
-	if size := now.Midpoint().Sub(c.lastTime) - elapsed; size.Abs() > minStepSize+elapsed/driftDivisor {
-		c.addStep(Step{Before: c.lastTime, After: now.Midpoint(), Size: size})
+	steps := c.cluster.ListSteps(c.sampledStep)
+	if len(steps) > 0 {
+		c.sampledStep = steps.GetLastNumber()
+		notify.Send(c.saveNeeded)
 	}
 	c.lead = max(c.lead+now.Midpoint().Sub(c.lastTime)-elapsed-elapsed/driftDivisor, 0)
-	c.lastTime, c.lastMonotonic = now.Midpoint(), monotonic
 	if c.lead > maxLead {
-		// Assuming that the step happened just now makes no instant seem older than it is.
-		c.beforeStep = clock.Interval{Earliest: c.continuousSince, Latest: now.Earliest.Add(-c.lead)}
-		c.continuousSince, c.lead = now.Earliest, 0
+		// Assuming that the step happened as late as possible makes no instant seem older than it is.
+		afterStep := now.Earliest
+		if len(steps) == 1 && steps[0].Size >= c.lead {
+			afterStep = min(afterStep, steps[0].GetEnd())
+		}
+		c.beforeStep = clock.Interval{Earliest: c.continuousSince, Latest: afterStep.Add(-c.lead)}
+		c.continuousSince, c.lead = afterStep, 0
 	}
+	c.lastTime, c.lastMonotonic = now.Midpoint(), monotonic
 	end := now.Earliest.Add(-c.lead)
 	if end < c.continuousSince {
 		c.continuousSince, c.beforeStep = end, clock.Interval{}
@@ -187,7 +207,7 @@ func (c *Clock) advanceState(state *State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	end := c.observeTime()
-	c.inheritSteps(*state)
+	c.updateSteps(*state)
 	state.Steps, state.Pending = c.steps, state.Pending.mergeWith(c.unsaved)
 	if c.beforeStep.Latest > max(state.ConfirmedTime, c.beforeStep.Earliest) {
 		state.confirmRange(c.beforeStep.Earliest, c.beforeStep.Latest)

@@ -22,7 +22,7 @@ const (
 	ambiguityResolution = clock.Timestamp(time.Second)
 )
 
-// Step is a change of cluster time relative to a monotonic clock.
+// Step is a large clock.Step, the remainder of several, or a difference across a restart.
 type Step struct {
 	// Before and After are the samples of cluster time around the step.
 	Before, After clock.Timestamp

@@ -15,7 +15,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
@@ -60,20 +59,10 @@ type Node struct {
 	*writelogtest.Node
 	Manager  *volume.Manager
 	Exporter *Exporter
+	Clock    *NodeClock
 
 	// stopManager is nil once the node is down.
 	stopManager func(timeout time.Duration) error
-}
-
-// skewedClock is a correct clock.Cluster whose midpoint is off by offset.
-type skewedClock struct {
-	exact  clock.Local
-	offset time.Duration
-}
-
-func (c skewedClock) ReadInterval() clock.Interval {
-	estimate := c.exact.ReadWall().Add(c.offset)
-	return clock.Interval{Earliest: estimate.Add(-c.offset.Abs()), Latest: estimate.Add(c.offset.Abs())}
 }
 
 // NewCluster starts a cluster that stops when the test ends.
@@ -94,11 +83,11 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 }
 
 func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
-	estimate := skewedClock{exact: c.Clock}
+	estimate := newNodeClock(c.Clock)
 	if index < len(c.options.ClockErrors) {
 		estimate.offset = c.options.ClockErrors[index]
 	}
-	node := &Node{Node: process, Exporter: &Exporter{backends: map[id.Attachment]volume.Backend{}}}
+	node := &Node{Node: process, Clock: estimate, Exporter: &Exporter{backends: map[id.Attachment]volume.Backend{}}}
 	node.Manager = volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
