@@ -26,3 +26,9 @@ builds the same database offline, and the group starts from it.
 
 The same reasoning found a hazard that involves no backup: if all five voters lose their disks, they create an empty catalog, whose
 first GC cycle would delete every block on the other nodes. Each node now stores the catalog's ID and refuses any other.
+
+## A forgotten backup
+
+One backup, such as the upgrade runbook takes, pins a whole retention of history until the next, and nothing showed that. An expiry would
+make the only backup unrestorable. A status cannot list the pins, of which each backup has one per volume, but a GC cycle reads them anyway.
+Its report has the time of the oldest, and the status names it after 8 days.

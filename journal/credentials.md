@@ -23,6 +23,7 @@ The hold requests first had a field `hold`, so the empty request *released* a ho
 Checking only at the handshake would leave a stolen credential working on its open connections. The API checks every request, which also lets
 it state the reason. For the other services the port closes the connections. Those services take the `*tls.Conn` itself, so no wrapper can observe
 `Close`, and the port tracks them through weak pointers. Nodes only ever add to their list, so restoring an older catalog revives no credential on them.
+But a restore follows the loss of voters' disks, and their replacements accepted those credentials. Each node now writes the revocations that the catalog lacks back to it.
 
 ## Audit log
 

@@ -29,3 +29,13 @@ with the catalog quorum. The five voters compute it, only while scraped, and in 
 - A drained node exits with status 0 and joins again when it is started, so `Restart=always` alone would undo `node remove`.
 - The README restored to `5s ago` a volume that was younger than that when the commands were pasted.
 - With 16,384 partitions, a nearly empty cluster took 9 to 19 s to be healthy after each restart, on a saturated machine.
+- `--retention 3M` meant three minutes, where systemd and many users mean months. Only retentions refuse it: elsewhere the mistake loses nothing.
+- A read-only view on a drained or destroyed node kept its pin, which has no owner, forever. The scan for orphaned pins now ends it.
+- `varve verify` assumed one clock, which gives false violations on separate machines. Measuring the offset would trust the clock under test, so it asks for the value there.
+
+## The format fixture
+
+The first fixture had one volume, whose index fitted in few pages, and no move, backup or configuration file. Catalog records are CBOR maps
+keyed by Go field names, so a rename would read as zero without an error, and no fixture holds the fields that exist only briefly. The manifest
+therefore also lists every stored field, found by type-checking the source. Extending the version test found that a replica with an
+unknown version counted as corrupt, so that a start would have replaced it.

@@ -115,7 +115,7 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 		Long: `Move a node's data to the others and remove it; its process then exits.
 
 --destroyed declares that the node's disk is gone for good. That releases every recovery
-that waits for it, also while the catalog is down. Never start that disk again.`,
+that waits for it, also while the catalog is down. If the node starts after all, it joins again.`,
 		Example: "  varve node remove n6\n  varve node remove n3 --destroyed",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 	}

@@ -248,3 +248,10 @@ func TestFindUserNamesProcess(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, user, file.Name()+" is open in process")
 }
+
+// A later release finds the devices of this one by their labels.
+func TestLabelFormatIsUnchanged(t *testing.T) {
+	set := NewSet(Config{Owner: "issuer/node"})
+	defer set.cancel()
+	require.Equal(t, "varve1-14bad0a29d923333-0000000000000001-00000000000000ff", set.getLabelPrefix()+fmt.Sprintf(keyFormat, 1, 255))
+}

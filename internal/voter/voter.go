@@ -115,6 +115,11 @@ func Open(config Config) (*Service, error) {
 	if err := catalog.LoadCacheFile(s.getPath(stateFileName), &s.state, config.Logger); err != nil {
 		return nil, err
 	}
+	// Any other error makes the replica count as empty, and a start replaces it.
+	incarnationPath := filepath.Join(s.getPath(replicaDirectoryName), incarnationFileName)
+	if err := catalog.LoadCacheFile(incarnationPath, new(any), config.Logger); errors.Is(err, catalog.ErrUnknownFormat) {
+		return nil, err
+	}
 	if err := s.SetCredential(config.Credential); err != nil {
 		return nil, err
 	}

@@ -2,12 +2,6 @@
 package formats
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"fmt"
 	"net"
 	"os"
@@ -16,61 +10,60 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
 const (
-	clusterName = "fixture"
-	nodeCount   = config.VoterCount
+	nodeCount = config.VoterCount
+	// Addresses are constant, because the catalog stores those of its voters and peers.
+	host      = "127.254.86.1"
+	firstPort = 7880
+	// credentialValidity is nearly that of the authority.
+	credentialValidity = 29 * 365 * units.Day
 )
 
 func TestMain(m *testing.M) { harness.RunTests(m) }
 
-// storedCluster has one data directory for each node, named after it.
-type storedCluster struct {
-	harness.Cluster
-	runtimeDirectory string
+// fixture has two paired clusters. A volume is moving from source to main.
+type fixture struct {
+	directory    string
+	main, source *storedCluster
 }
 
-func getNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+// storedCluster has its configuration files, and one data directory for each node, named after it.
+type storedCluster struct {
+	harness.Cluster
+	name, runtimeDirectory string
+	firstPort              int
+}
 
-// getAddress is constant, because the catalog stores the addresses of its voters.
-func getAddress(index int) string { return fmt.Sprintf("127.254.86.1:%d", 7860+index) }
-
-// newStoredCluster returns a cluster with new credentials and no data.
-func newStoredCluster(t *testing.T) *storedCluster {
+// newFixture returns clusters without files.
+func newFixture(t *testing.T) *fixture {
 	lockAddresses(t)
 	runtimeDirectory, err := os.MkdirTemp("/tmp", "varve-test-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(runtimeDirectory)) })
-	c := &storedCluster{Cluster: harness.Cluster{Directory: t.TempDir()}, runtimeDirectory: runtimeDirectory}
-	c.Environment = []string{"VARVE_CONFIG=" + filepath.Join(c.Directory, config.ClientFileName)}
-
-	options := config.InitOptions{Name: clusterName, PartitionCount: 16}
-	for index := range nodeCount {
-		options.Voters = append(options.Voters, getAddress(index))
+	directory := t.TempDir()
+	newCluster := func(name string, firstPort int) *storedCluster {
+		c := &storedCluster{name: name, runtimeDirectory: runtimeDirectory, firstPort: firstPort}
+		c.Directory = filepath.Join(directory, name)
+		c.Environment = []string{"VARVE_CONFIG=" + c.getConfigPath()}
+		return c
 	}
-	join, client, err := config.NewCluster(options)
-	require.NoError(t, err)
-	client.Authority = newAuthority(t)
-	join.Credential, err = client.Authority.Issue(pki.RoleNode, "node", 365*24*time.Hour)
-	require.NoError(t, err)
-	client.Credential, err = client.Authority.Issue(pki.RoleAdministrator, "administrator", 365*24*time.Hour)
-	require.NoError(t, err)
-	require.NoError(t, config.InitCluster(c.Directory, join, client))
-	return c
+	return &fixture{directory: directory, main: newCluster("main", firstPort), source: newCluster("source", firstPort+2*nodeCount)}
 }
 
 // lockAddresses excludes other runs of these tests on this machine, by binding one further port.
 func lockAddresses(t *testing.T) {
-	harness.WaitUntil(t, "no other test uses "+getAddress(nodeCount), func() bool {
-		listener, err := net.Listen("tcp", getAddress(nodeCount))
+	address := formatAddress(firstPort - 1)
+	harness.WaitUntil(t, "no other test uses "+address, func() bool {
+		listener, err := net.Listen("tcp", address)
 		if err == nil {
 			t.Cleanup(func() { require.NoError(t, listener.Close()) })
 		}
@@ -78,40 +71,57 @@ func lockAddresses(t *testing.T) {
 	})
 }
 
-// newAuthority returns a new key under a constant name. Data directories store only
-// that name, so a fixture has no private key and nothing that expires.
-func newAuthority(t *testing.T) *pki.Authority {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	require.NoError(t, err)
-	template := &x509.Certificate{
-		Subject:  pkix.Name{Organization: []string{clusterName}, CommonName: "Varve fixture authority"},
-		NotAfter: time.Now().AddDate(1, 0, 0), KeyUsage: x509.KeyUsageCertSign, BasicConstraintsValid: true, IsCA: true,
-	}
-	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	require.NoError(t, err)
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	require.NoError(t, err)
-	return &pki.Authority{
-		Certificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})),
-		Key:         string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})),
-	}
+func formatAddress(port int) string { return fmt.Sprintf("%s:%d", host, port) }
+
+func getNodeName(index int) string { return fmt.Sprintf("node-%d", index) }
+
+func (c *storedCluster) getConfigPath() string {
+	return filepath.Join(c.Directory, config.ClientFileName)
 }
 
 func (c *storedCluster) getDataDirectory(index int) string {
 	return filepath.Join(c.Directory, getNodeName(index))
 }
 
-func (c *storedCluster) getNodeArguments(index int) []string {
-	return []string{
-		"node", "run", "--join", filepath.Join(c.Directory, config.JoinFileName), "--name", getNodeName(index), "--advertise", getAddress(index),
-		"--data-dir", c.getDataDirectory(index), "--runtime-dir", c.runtimeDirectory, "--metrics-address", getMetricsAddress(index), "--log-level", "warn",
-	}
+func (c *storedCluster) getMetricsAddress(index int) string {
+	return formatAddress(c.firstPort + nodeCount + index)
 }
 
-func getMetricsAddress(index int) string { return getAddress(nodeCount + 1 + index) }
+// writeConfiguration is `cluster init` with long-lived credentials.
+func (c *storedCluster) writeConfiguration(t *testing.T) {
+	options := config.InitOptions{Name: c.name, PartitionCount: 16}
+	for index := range nodeCount {
+		options.Voters = append(options.Voters, formatAddress(c.firstPort+index))
+	}
+	join, client, err := config.NewCluster(options)
+	require.NoError(t, err)
+	join.Credential, err = client.Authority.Issue(pki.RoleNode, "node", credentialValidity)
+	require.NoError(t, err)
+	client.Credential, err = client.Authority.Issue(pki.RoleAdministrator, "administrator", credentialValidity)
+	require.NoError(t, err)
+	require.NoError(t, config.InitCluster(c.Directory, join, client))
+}
 
-// startNodes waits until the cluster is healthy. The result crashes all nodes, which the end of the test also does.
+func (c *storedCluster) getNodeArguments(index int) []string {
+	arguments := []string{
+		"node", "run", "--join", filepath.Join(c.Directory, config.JoinFileName), "--name", getNodeName(index), "--advertise", formatAddress(c.firstPort + index),
+		"--data-dir", c.getDataDirectory(index), "--runtime-dir", c.runtimeDirectory, "--metrics-address", c.getMetricsAddress(index), "--log-level", "warn",
+	}
+	if index == nodeCount-1 {
+		arguments = append(arguments, "--extra-disk", filepath.Join(c.Directory, "extra-disk"))
+	}
+	return arguments
+}
+
+// startNodes is startProcesses, and waits until the cluster is healthy.
 func (c *storedCluster) startNodes(t *testing.T) (killNodes func()) {
+	killNodes = c.startProcesses(t)
+	c.WaitUntilHealthy(t)
+	return killNodes
+}
+
+// startProcesses returns a function that crashes all nodes, which the end of the test also does.
+func (c *storedCluster) startProcesses(t *testing.T) (killNodes func()) {
 	var commands []*exec.Cmd
 	killNodes = sync.OnceFunc(func() {
 		for _, command := range commands {
@@ -128,6 +138,22 @@ func (c *storedCluster) startNodes(t *testing.T) (killNodes func()) {
 		require.NoError(t, command.Start())
 		commands = append(commands, command)
 	}
-	c.WaitUntilHealthy(t)
 	return killNodes
+}
+
+func (f *fixture) pairClusters(t *testing.T, rate string) {
+	f.main.Run(t, "cluster", "pair", "--peer-config", f.source.getConfigPath(), "--wan-rate", rate)
+}
+
+func (f *fixture) getBackupPath() string { return filepath.Join(f.directory, "catalog.backup") }
+
+func (f *fixture) getRestoreArguments(index int) []string {
+	return []string{"cluster", "restore", f.getBackupPath(), "--data-dir", f.main.getDataDirectory(index), "--no-peers"}
+}
+
+// restoreBackup replaces the catalog of the stopped main cluster.
+func (f *fixture) restoreBackup(t *testing.T) {
+	for index := range nodeCount {
+		f.main.Run(t, f.getRestoreArguments(index)...)
+	}
 }

@@ -1,13 +1,18 @@
 package formats
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/config"
 )
 
 const unknownVersion = 99
@@ -53,13 +58,27 @@ func listFiles(t *testing.T, directory, pattern string) []string {
 	return paths
 }
 
+// editFile changes the file at path until the test ends.
+func editFile(t *testing.T, path string, edit func(fileName string, content []byte)) {
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.WriteFile(path, original, 0o600)) })
+	content := bytes.Clone(original)
+	edit(filepath.Base(path), content)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
 func TestNodeRefusesUnknownVersionAndKeepsItsFiles(t *testing.T) {
+	cluster := extractFixture(t, listFixtures(t)[0]).main
+	directory := cluster.getDataDirectory(0)
 	for name, format := range map[string]struct {
 		pattern    string
 		setVersion func(fileName string, content []byte)
 	}{
 		"identity":    {"identity", setCatalogValueVersion},
+		"revocations": {"revocations", setCatalogValueVersion},
 		"voter state": {"catalog/state", setCatalogValueVersion},
+		"incarnation": {"catalog/replica/incarnation", setCatalogValueVersion},
 		"members":     {"membership/members", setCatalogValueVersion},
 		"log":         {"log/*.log", setLogVersion},
 		"boots":       {"log/boots", setEnvelopeVersion},
@@ -68,13 +87,7 @@ func TestNodeRefusesUnknownVersionAndKeepsItsFiles(t *testing.T) {
 		"hash index":  {"pool/index/MANIFEST", setEnvelopeVersion},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := extractFixture(t, listFixtures(t)[0])
-			directory := cluster.getDataDirectory(0)
-			path := listFiles(t, directory, format.pattern)[0]
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			format.setVersion(filepath.Base(path), content)
-			require.NoError(t, os.WriteFile(path, content, 0o600))
+			editFile(t, listFiles(t, directory, format.pattern)[0], format.setVersion)
 			patterns := []string{format.pattern, "log/*.log", "pool/*.pack", "pool/index/*.segment", "catalog/replica/member/wal/*.wal"}
 			expected := computeFileDigests(t, directory, patterns...)
 
@@ -82,4 +95,37 @@ func TestNodeRefusesUnknownVersionAndKeepsItsFiles(t *testing.T) {
 			require.Subset(t, computeFileDigests(t, directory, patterns...), expected)
 		})
 	}
+}
+
+func TestCommandsRefuseFilesOfUnknownVersion(t *testing.T) {
+	f := extractFixture(t, listFixtures(t)[0])
+	editFile(t, f.getBackupPath(), func(_ string, content []byte) { setCatalogValueVersion("backup", content) })
+	require.Contains(t, f.main.RequireFailure(t, 1, f.getRestoreArguments(0)...), "format version 99")
+
+	for fileName, arguments := range map[string][]string{config.JoinFileName: f.main.getNodeArguments(0), config.ClientFileName: {"volume", "list"}} {
+		editFile(t, filepath.Join(f.main.Directory, fileName), func(_ string, content []byte) {
+			copy(content, bytes.Replace(content, []byte("format_version: 1"), []byte("format_version: 9"), 1))
+		})
+		require.Contains(t, f.main.RequireFailure(t, 1, arguments...), "format_version is 9")
+	}
+}
+
+func TestCatalogRecordOfUnknownVersionStopsCollection(t *testing.T) {
+	f := extractFixture(t, listFixtures(t)[0])
+	editFile(t, f.getBackupPath(), func(_ string, content []byte) {
+		backup, err := catalog.DecodeBackup(content)
+		require.NoError(t, err)
+		for _, entry := range backup.Entries {
+			if strings.HasPrefix(entry.Key, "snapshot/") {
+				setCatalogValueVersion(entry.Key, entry.Value)
+			}
+		}
+		edited, err := catalog.EncodeBackup(backup)
+		require.NoError(t, err)
+		require.Len(t, edited, copy(content, edited))
+	})
+	f.restoreBackup(t)
+	f.main.startProcesses(t)
+	require.Contains(t, f.main.RequireFailure(t, 1, "snapshot", "list"), "format version 99")
+	require.Contains(t, f.main.RequireFailure(t, 1, "cluster", "gc"), "format version 99")
 }

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -104,4 +105,29 @@ func FuzzReceiveMessage(f *testing.F) {
 			require.NotEqual(t, kindAdd, m.kind, "the packet had no descriptor")
 		}
 	})
+}
+
+// A holder of this release serves the nodes of later ones.
+func TestPacketFormatIsUnchangedAndUnknownVersionIsRefused(t *testing.T) {
+	address := &net.UnixAddr{Net: network, Name: createSocketPath(t)}
+	listener, err := net.ListenUnix(network, address)
+	require.NoError(t, err)
+	sender, err := net.DialUnix(network, nil, address)
+	require.NoError(t, err)
+	receiver, err := listener.AcceptUnix()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, errors.Join(listener.Close(), sender.Close(), receiver.Close())) }()
+	parsePacket := func(packet string) (message, error) {
+		_, err := sender.Write([]byte(packet))
+		require.NoError(t, err)
+		return receiveMessage(receiver)
+	}
+
+	for packet, kind := range map[string]messageKind{"\x01\x02loop1000": kindRemove, "\x01\x03": kindEndOfList} {
+		received, err := parsePacket(packet)
+		require.NoError(t, err)
+		require.Equal(t, message{kind: kind, name: packet[2:], descriptor: noDescriptor}, received)
+	}
+	_, err = parsePacket("\x02\x03")
+	require.ErrorContains(t, err, "version 1")
 }
