@@ -34,6 +34,7 @@ build_debian_package() {
   local root=$staging_directory/package
   install -D "$archive_root/varve" "$root/usr/bin/varve"
   install -D -m 644 -t "$root/lib/systemd/system" deploy/systemd/varve.service
+  install -D -t "$root/usr/lib/varve" deploy/systemd/unmount-devices
   install -D -m 644 -t "$root/etc/varve" deploy/systemd/node.env
   install -D -m 644 -t "$root/usr/share/varve" deploy/prometheus/alerts.yaml
   install -D -m 644 -t "$root/usr/share/doc/varve" README.md CHANGELOG.md

@@ -72,6 +72,13 @@ answers the discard of an unallocated range as it would a read. Six runs per row
 follow its own resent copy and newer writes. The check began in the device layer. It is now in the volume's writer, which
 knows the unacknowledged requests of every connection, so NBD socket clients get it too.
 
+## Stalls in the emulated guest
+
+On kernel NBD, I/O stalled for 13 to 43 s after a restart of the node, which suggested the 30 s request timer. It is not: `io_timeout` stays 2,000 ms,
+and I/O resumed within a second of the kernel's "reconnected socket". Five nodes share four emulated CPUs, and use half of them when idle. Of a stall of 22 s,
+9 s passed until the node was ready, and 13 s until it had recovered the log and reconnected. In two profiled restarts it was 77% and 93% busy, with SHA-256 and TLS in software.
+With the other nodes outside the guest, `systemctl restart` took 5 to 8 s until I/O had resumed and the cluster was healthy, with either driver.
+
 ## What failed
 
 - Deleting the node of a still-open loop device from a goroutine leaked it after `dev down`. The PostgreSQL failover test

@@ -27,6 +27,9 @@ with the catalog quorum. The five voters compute it, only while scraped, and in 
 ## What trying the runbooks found
 
 - A drained node exits with status 0 and joins again when it is started, so `Restart=always` alone would undo `node remove`.
+- A shutdown with a mounted device took over 5 minutes and left the file system unclean, because systemd stopped the node before the unmounts.
+  An order before `remote-fs-pre.target` covers only mounts with `_netdev`, and no container's copy. An order before `local-fs.target` is a cycle, because the node needs
+  the network. The unit has the first, and an `ExecStop` that unmounts the rest and waits for the devices' users. `test/release/systemd` covers it.
 - The README restored to `5s ago` a volume that was younger than that when the commands were pasted.
 - With 16,384 partitions, a nearly empty cluster took 9 to 19 s to be healthy after each restart, on a saturated machine.
 - `--retention 3M` meant three minutes, where systemd and many users mean months. Only retentions refuse it: elsewhere the mistake loses nothing.

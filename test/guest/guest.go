@@ -4,8 +4,8 @@
 // The guest sees this machine's /usr below a writable overlay, so it can run every installed
 // program, and modprobe loads any module. Everything else is in memory.
 //
-// Invariant: the guest can change only Config.SharedDirectory, and has no network unless
-// Config.QEMUArguments adds one.
+// Invariant: the guest can change only Config.SharedDirectory and Config.DiskPath, and has no
+// network without Config.Interface.
 package guest
 
 import (
@@ -44,10 +44,13 @@ type Config struct {
 	// SharedDirectory is /shared in the guest.
 	SharedDirectory string
 	// MemoryMiB defaults to 3072.
-	MemoryMiB     int
-	QEMUArguments []string
-	// CommandPrefix precedes QEMU's command line, for example `ip netns exec NAME`.
-	CommandPrefix []string
+	MemoryMiB int
+	// Interface, if set, is eth0 in the guest.
+	Interface *Interface
+	// DiskPath, if set, is a file that is /dev/vda in the guest once virtio_blk is loaded.
+	DiskPath string
+	// UseSystemd makes systemd process 1. Script then runs in a service, and an orderly shutdown follows.
+	UseSystemd bool
 	// Console defaults to the output of the test.
 	Console io.Writer
 }
@@ -64,20 +67,27 @@ type Guest struct {
 func Start(t testing.TB, config Config) *Guest {
 	t.Helper()
 	qemu, image, controlDirectory := testenv.RequireProgram(t, "qemu-system-x86_64"), buildImage(t), t.TempDir()
+	var deviceArguments []string
+	if config.Interface != nil {
+		deviceArguments, config.Script = config.Interface.formatQEMUArguments(), config.Interface.formatSetupScript()+config.Script
+	}
+	if config.DiskPath != "" {
+		deviceArguments = append(deviceArguments, "-drive", "if=virtio,format=raw,file="+escapeOptionValue(config.DiskPath))
+	}
 	require.NoError(t, os.WriteFile(filepath.Join(controlDirectory, "script"), []byte(config.Script), 0o600))
-	arguments := slices.Concat(config.CommandPrefix, []string{
+	arguments := slices.Concat([]string{
 		qemu, "-accel", "tcg", "-smp", strconv.Itoa(min(runtime.NumCPU(), 4)), "-m", strconv.Itoa(cmp.Or(config.MemoryMiB, 3072)),
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot",
 		"-kernel", filepath.Join(image, "vmlinuz"), "-initrd", filepath.Join(image, "initramfs"),
 		// Under load the watchdog would replace the TSC with a clock that needs emulated I/O for each reading.
-		"-append", "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 tsc=reliable",
+		"-append", "console=ttyS0 quiet panic=-1 no_timer_check maxcpus=1 tsc=reliable net.ifnames=0 use_systemd=" + strconv.FormatBool(config.UseSystemd),
 	},
 		formatShare("usr", "/usr", true),
 		formatShare("alternatives", "/etc/alternatives", true),
 		formatShare("modules", filepath.Join(image, "modules"), true),
 		formatShare("control", controlDirectory, false),
 		formatShare("shared", config.SharedDirectory, false),
-		config.QEMUArguments,
+		deviceArguments,
 	)
 	ctx, cancel := context.WithCancel(t.Context())
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -117,8 +127,10 @@ func (g *Guest) Wait(ctx context.Context) error {
 	return nil
 }
 
+func escapeOptionValue(value string) string { return strings.ReplaceAll(value, ",", ",,") }
+
 func formatShare(tag, path string, readOnly bool) []string {
-	option := fmt.Sprintf("local,mount_tag=%s,path=%s,security_model=none,multidevs=remap", tag, strings.ReplaceAll(path, ",", ",,"))
+	option := fmt.Sprintf("local,mount_tag=%s,path=%s,security_model=none,multidevs=remap", tag, escapeOptionValue(path))
 	if readOnly {
 		option += ",readonly=on"
 	}

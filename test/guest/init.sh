@@ -40,6 +40,22 @@ ip link set lo up
 # The kernel booted on one CPU, because parallel emulation can crash it while it patches its own code.
 for cpu in sys/devices/system/cpu/cpu*/online; do [ ! -e "$cpu" ] || echo 1 >"$cpu"; done
 
-export HOME=/root PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin
-exec /bin/busybox switch_root /guest /bin/sh -c \
-  'bash -euo pipefail /control/script; echo $? >/control/status; busybox poweroff -n -f'
+export HOME=/root PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/bin
+echo 'bash -euo pipefail /control/script; echo $? >/control/status' >run-script
+if [ "$use_systemd" = true ]; then
+  tr -d - <proc/sys/kernel/random/uuid >etc/machine-id # Without one, systemd enables every installed service.
+  mkdir -p etc/systemd/system/multi-user.target.wants
+  ln -s /dev/null etc/systemd/system/getty.target
+  ln -s ../script.service etc/systemd/system/multi-user.target.wants/
+  cat >etc/systemd/system/script.service <<'END'
+[Unit]
+SuccessAction=poweroff
+FailureAction=poweroff-immediate
+[Service]
+ExecStart=/bin/sh -c '. /run-script; grep -qx 0 /control/status'
+StandardOutput=tty
+TimeoutStopSec=1
+END
+  exec /bin/busybox switch_root /guest /lib/systemd/systemd
+fi
+exec /bin/busybox switch_root /guest /bin/sh -c '. /run-script; busybox poweroff -n -f'

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
+	"github.com/varve-storage/varve/test/guest"
 	"github.com/varve-storage/varve/test/kubernetes/controlplane"
 )
 
@@ -19,8 +20,7 @@ func TestMain(m *testing.M) {
 	testbed.RunTests(m)
 }
 
-// gatewayAddress is this machine's address in the network of the guests.
-const gatewayAddress = "10.97.0.1"
+const gatewayAddress = guest.GatewayAddress
 
 var voterAddresses = []string{gatewayAddress + ":7401", gatewayAddress + ":7402", gatewayAddress + ":7403", gatewayAddress + ":7404", gatewayAddress + ":7405"}
 

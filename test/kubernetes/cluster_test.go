@@ -53,22 +53,19 @@ func startControlPlane(t *testing.T) *testCluster {
 	c := &testCluster{ControlPlane: controlplane.Start(t), t: t, guests: map[string]*guest.Guest{}}
 	c.StartControllers()
 	c.InstallSnapshotCRDs()
-	controlplane.StartDaemon(t, "snapshot-controller", "--kubeconfig", c.KubeconfigPath)
+	harness.StartDaemon(t, "snapshot-controller", "--kubeconfig", c.KubeconfigPath)
 	return c
 }
 
 func (c *testCluster) startGuests(nodeNames ...string) {
 	kubeconfig := c.RunKubectl("config", "view", "--flatten")
 	require.NoError(c.t, os.WriteFile(filepath.Join(*guestDirectory, "kubeconfig"), []byte(kubeconfig), 0o600))
-	harness.RunProgram(c.t, "ip", "link", "add", "guests", "address", "02:00:00:00:01:00", "up", "type", "bridge")
-	harness.RunProgram(c.t, "ip", "address", "add", gatewayAddress+"/24", "dev", "guests")
-	for index, name := range nodeNames {
-		harness.RunProgram(c.t, "ip", "tuntap", "add", name, "mode", "tap")
-		harness.RunProgram(c.t, "ip", "link", "set", name, "master", "guests", "up")
+	network := guest.CreateNetwork(c.t)
+	for _, name := range nodeNames {
+		networkInterface := network.AddInterface(c.t)
 		c.guests[name] = guest.Start(c.t, guest.Config{
-			Script:          fmt.Sprintf("node_name=%s node_address=10.97.0.%d gateway_address=%s\n%s", name, 10+index, gatewayAddress, kubeletScript),
-			SharedDirectory: *guestDirectory, MemoryMiB: 5120,
-			QEMUArguments: []string{"-nic", fmt.Sprintf("tap,ifname=%s,script=no,downscript=no,model=virtio-net-pci,mac=02:00:00:00:00:%02x", name, index)},
+			Script:          fmt.Sprintf("node_name=%s node_address=%s\n%s", name, networkInterface.Address, kubeletScript),
+			SharedDirectory: *guestDirectory, MemoryMiB: 5120, Interface: networkInterface,
 		})
 	}
 	for _, name := range nodeNames {
@@ -81,7 +78,7 @@ func (c *testCluster) installVarve() {
 	files := initCluster(c.t)
 	c.varve.Environment = []string{"VARVE_CONFIG=" + files.administrator}
 	for _, address := range voterAddresses {
-		controlplane.StartDaemon(c.t, harness.GetBinary(c.t), "node", "run", "--join", files.join,
+		harness.StartDaemon(c.t, harness.GetBinary(c.t), "node", "run", "--join", files.join,
 			"--advertise", address, "--data-dir", c.t.TempDir(), "--runtime-dir", c.t.TempDir())
 	}
 	flags := files.getChartFlags("--set=controller.replicas=1,controller.hostNetwork=true,node.minReadySeconds=0", "--wait", waitFlag)

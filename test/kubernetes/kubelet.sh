@@ -1,10 +1,7 @@
-# The script of a guest. The test sets node_name, node_address and gateway_address.
+# The script of a guest. The test sets node_name and node_address.
 PATH=/shared/usr/bin:/shared/usr/sbin:$PATH
 hostname "$node_name"
-modprobe -a virtio_net crc32c_generic ext4 xfs
-ip address add "$node_address/24" dev eth0
-ip link set eth0 up
-ip route add default via "$gateway_address"
+modprobe -a crc32c_generic ext4 xfs
 mount --make-rshared /
 touch /etc/resolv.conf
 mkdir -p /etc/cni/net.d /etc/containerd

@@ -65,4 +65,5 @@ build_image shell '["sleep","infinity"]' sh sleep cat sync df
 for archive in "$work_directory"/*.deb; do dpkg --extract "$archive" "$guest_directory"; done
 cp "$(type -P kubelet)" "$guest_directory/usr/bin/"
 
+go test ../guest -count=1 -guest # Downloads the kernel, which the test's network namespace cannot.
 VARVE_TEST_BINARY=$work_directory/varve go test . -v -count=1 -timeout=90m -run TestWorkloads -guest-directory="$guest_directory" "$@"

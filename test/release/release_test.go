@@ -71,7 +71,7 @@ func TestReleaseFilesRunDemo(t *testing.T) {
 		unit, err := os.ReadFile(filepath.Join(directory, "root/lib/systemd/system/varve.service"))
 		require.NoError(t, err)
 		unitPath := filepath.Join(directory, "varve.service")
-		require.NoError(t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "/usr/bin/varve", packagedBinary)), 0o644))
+		require.NoError(t, os.WriteFile(unitPath, []byte(strings.ReplaceAll(string(unit), "=/usr/", "="+directory+"/root/usr/")), 0o644))
 		require.NotContains(t, runProgram(t, directory, "systemd-analyze", "verify", unitPath), "varve.service")
 	})
 }

@@ -67,8 +67,8 @@ func Start(t testing.TB) *ControlPlane {
 	require.NoError(t, err)
 	keyPath := c.writeFile("service-account.key", string(key))
 
-	StartDaemon(t, "etcd", "--data-dir", filepath.Join(c.directory, "etcd"))
-	StartDaemon(t, "kube-apiserver",
+	harness.StartDaemon(t, "etcd", "--data-dir", filepath.Join(c.directory, "etcd"))
+	harness.StartDaemon(t, "kube-apiserver",
 		"--etcd-servers=http://127.0.0.1:2379", "--cert-dir", c.directory,
 		"--advertise-address", ServiceAddress, "--secure-port=443", "--service-cluster-ip-range=10.96.0.0/24",
 		"--token-auth-file", c.writeFile("tokens", token+",administrator,administrator,system:masters"),
@@ -85,8 +85,8 @@ func Start(t testing.TB) *ControlPlane {
 // StartControllers runs kube-controller-manager and kube-scheduler.
 func (c *ControlPlane) StartControllers() {
 	common := []string{"--kubeconfig", c.KubeconfigPath, "--leader-elect=false", "--secure-port=0"}
-	StartDaemon(c.t, "kube-scheduler", common...)
-	StartDaemon(c.t, "kube-controller-manager", append(common,
+	harness.StartDaemon(c.t, "kube-scheduler", common...)
+	harness.StartDaemon(c.t, "kube-controller-manager", append(common,
 		"--root-ca-file", c.getCertificatePath(), "--flex-volume-plugin-dir", filepath.Join(c.directory, "plugins"))...)
 }
 

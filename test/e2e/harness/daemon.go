@@ -1,4 +1,4 @@
-package controlplane
+package harness
 
 import (
 	"os"
@@ -11,8 +11,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/testenv"
 )
-
-const logExcerptSize = 2000
 
 // StartDaemon runs a program until the test ends. After a failure it logs the end of the output.
 func StartDaemon(t testing.TB, program string, arguments ...string) {
