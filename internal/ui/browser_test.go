@@ -61,6 +61,7 @@ func (p browserPage) saveScreenshot(name string) {
 	}
 	image, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 	require.NoError(p.t, err)
+	require.NoError(p.t, os.MkdirAll(*screenshotDirectory, 0o755))
 	require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o644))
 }
 
