@@ -101,3 +101,9 @@ partitions, which doubles the time; ties now go to the nodes that have gained no
    Above 256 machines, the test network also delays packets to a peer that was idle for 30 s. These causes were not separated.
 2. **A status asks every node**, with a timeout of 1.5 s. It is cheap (0.2 to 0.5 s at 400 nodes), but during a read-back up to 283 running nodes missed it. It now shows those as `unresponsive` instead of `down`, and still cannot confirm their health.
 3. **Comparisons find paced blocks** that have reached only some owners, so fewer ranges compare as equal. The cost of those scans was not measured on a large index.
+
+## Three clusters
+
+One run of an **older version**, without paced puts and without the present overload control, held clusters of 400, 400, 192 and 10 nodes on 1,000 machines,
+with the same faults. It lost no acknowledged write, and no read was wrong, but nine of 21 recorders made no final read-back:
+one overloaded cluster did not recover, and it refused one restore. Its figures are above. It was not repeated.

@@ -93,3 +93,8 @@ Go's scheduler 11% and system calls 36%.
 - Acknowledgements are in order, so commits wait behind their own volume's checkpoints and 1 MiB writes.
 
 [poller.md](poller.md) and [background-work.md](background-work.md) continue from here.
+
+## Against the baseline
+
+In a series of `benchmarks/compare.sh`, p99 at 10,400 writes/s was 7.4 ms (6.7 to 7.4), against 11.3 ms (10.0 to 11.4) for the tag `baseline`. Write + flush
+took 539 µs (507 to 563) at p50, against 795 µs (725 to 876). Its p99, and the rate and CPU at depth 128, did not differ measurably.
