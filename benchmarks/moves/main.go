@@ -25,6 +25,7 @@ type options struct {
 	volumeCount, readerCount    int
 	workload                    string
 	isSynthetic                 bool
+	syntheticRunLength          uint64
 	warmTime, observeTime       time.Duration
 	neighborRate                float64
 	bitsPerSecond               uint64
@@ -55,6 +56,7 @@ func main() {
 	flag.IntVar(&o.readerCount, "readers", 8, "clients of the database workload")
 	flag.StringVar(&o.workload, "workload", "database", "database, or scan: eight readers of one cold range")
 	flag.BoolVar(&o.isSynthetic, "synthetic", false, "build a full map of repeating blocks directly, instead of writing the volume")
+	flag.Uint64Var(&o.syntheticRunLength, "synthetic-run-length", 256, "adjacent equal blocks of -synthetic; its index pages compress by up to this factor")
 	flag.DurationVar(&o.warmTime, "warm", 20*time.Second, "longest warm-up")
 	flag.DurationVar(&o.observeTime, "observe", time.Minute, "longest observation at the destination")
 	flag.Float64Var(&o.neighborRate, "neighbor-rate", 0, "writes per second of ten other volumes at the source")
@@ -82,6 +84,9 @@ func main() {
 func runRole(ctx context.Context, role string, o options) (any, error) {
 	if o.hotBytes < 1<<20 || o.hotBytes > o.sizeBytes/2 || o.workload != "database" && o.workload != "scan" {
 		return nil, errors.New("-hot must be between 1MiB and half of -size, and -workload must be database or scan")
+	}
+	if o.syntheticRunLength == 0 {
+		return nil, errors.New("-synthetic-run-length must be at least 1")
 	}
 	switch role {
 	case "local":

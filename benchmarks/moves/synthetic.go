@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net"
 	"slices"
 	"sync"
@@ -26,9 +27,7 @@ import (
 )
 
 const (
-	// A synthetic volume repeats each of syntheticContentCount blocks syntheticRunLength times, so that its pages compress.
 	syntheticContentCount = 1 << 16
-	syntheticRunLength    = 256
 
 	entriesPerPublish = 1 << 18
 	// entriesPerSweep bounds the timeline and the replaced pages that are held in memory.
@@ -36,8 +35,10 @@ const (
 	blocksPerPut    = 8192
 )
 
-func getSyntheticNumber(index block.Index) uint64 {
-	return uint64(index) / syntheticRunLength % syntheticContentCount
+// getSyntheticNumber selects the content of a run by Fibonacci hashing, so that the map has no period.
+func (o options) getSyntheticNumber(index block.Index) uint64 {
+	number, _ := bits.Mul64(uint64(index)/o.syntheticRunLength*0x9e3779b97f4a7c15, syntheticContentCount)
+	return number
 }
 
 // memoryBlocks holds the pages of the map while it is built.
@@ -78,7 +79,7 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 	}
 	for entries := make([]timeindex.Entry, 0, entriesPerPublish); first < end; {
 		for entries = entries[:0]; first < end && len(entries) < entriesPerPublish; first++ {
-			entries = append(entries, timeindex.Entry{Block: first, Hash: data[getSyntheticNumber(first)].Hash})
+			entries = append(entries, timeindex.Entry{Block: first, Hash: data[o.getSyntheticNumber(first)].Hash})
 		}
 		update, err := index.Prepare(ctx, timeindex.Change{Entries: entries, SizeBytes: o.sizeBytes})
 		if err != nil {

@@ -75,7 +75,7 @@ func (w *workload) generateContent(offset block.Offset, length int) []byte {
 	for buffer := range slices.Chunk(content, block.Size) {
 		number := uint64(index)
 		if w.isSynthetic {
-			number = getSyntheticNumber(index)
+			number = w.getSyntheticNumber(index)
 		}
 		generateBlock(buffer, w.volumeName, number)
 		index++

@@ -55,7 +55,7 @@ func (d *volumeDriver) runRandomAction(ctx context.Context) error {
 
 func (d *volumeDriver) forceAttach(ctx context.Context) error {
 	if len(d.cluster.RemoteNodes) > 0 && d.random.IntN(2) == 0 {
-		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, d.config.AttemptTimeout)
 		defer cancel()
 		// The outcome is in the record, and the next attach is valid after either.
 		_, _ = d.attachVolume(attemptCtx, selectElement(d.random, d.cluster.RemoteNodes), true)

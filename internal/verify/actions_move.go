@@ -51,7 +51,7 @@ func (d *volumeDriver) completeMove(ctx context.Context, destination Cluster) er
 
 // requireDeparture fails the run if the source still attaches the volume.
 func (d *volumeDriver) requireDeparture(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, d.config.AttemptTimeout)
 	defer cancel()
 	if _, err := d.cluster.Client.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: d.name, Force: true}); err == nil {
 		return fmt.Errorf("cluster %s attached volume %s after it had moved away", d.cluster.Name, d.name)

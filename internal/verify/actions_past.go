@@ -139,7 +139,7 @@ func (d *volumeDriver) deleteSnapshot(ctx context.Context, name string) error {
 
 // recordPastRead makes one attempt to read a past state. The checker judges a failure.
 func (d *volumeDriver) recordPastRead(ctx context.Context, request Request, read func(context.Context) ([]Run, error)) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, d.config.AttemptTimeout)
 	defer cancel()
 	recordResponse := d.recordCall(request)
 	recordResponse(newResponse(read(ctx)))

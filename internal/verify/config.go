@@ -10,7 +10,10 @@ import (
 	"github.com/varve-storage/varve/internal/client"
 )
 
-const maxVolumeCount = 1000
+const (
+	maxVolumeCount        = 1000
+	defaultAttemptTimeout = 5 * time.Second
+)
 
 // Cluster is a cluster under test.
 type Cluster struct {
@@ -40,6 +43,8 @@ type Config struct {
 	ActionInterval time.Duration
 	// GCInterval is the pause between the collections that the workload requests. Zero requests none.
 	GCInterval time.Duration
+	// AttemptTimeout limits the first attempt of a step. Each further attempt gets this much more. The default is 5 s.
+	AttemptTimeout time.Duration
 	// StallTimeout is how long a step may fail before the run ends with an error.
 	StallTimeout time.Duration
 	// Resume holds the records of ended runs. If it is set, the run continues on their volumes and creates none.

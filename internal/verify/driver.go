@@ -15,9 +15,6 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-// attemptTimeout limits the first attempt of a step. Each further attempt gets this much more.
-const attemptTimeout = 5 * time.Second
-
 // volumeState is what the workload knows about one volume.
 type volumeState struct {
 	name    string
@@ -144,7 +141,7 @@ func (d *volumeDriver) repeatStep(ctx context.Context, kind Kind, attempt func(c
 	attemptCount := 0
 	err := retry.UntilSuccess(ctx, func() error {
 		attemptCount++
-		attemptCtx, cancel := context.WithTimeout(ctx, time.Duration(attemptCount)*attemptTimeout)
+		attemptCtx, cancel := context.WithTimeout(ctx, time.Duration(attemptCount)*d.config.AttemptTimeout)
 		defer cancel()
 		switch lastErr = attempt(attemptCtx); status.Code(lastErr) {
 		case codes.OutOfRange, codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated:

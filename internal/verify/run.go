@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ func RecordWorkload(ctx context.Context, config Config, output io.Writer, stop <
 	if err := config.Validate(); err != nil {
 		return err
 	}
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	r := &run{config: config, id: fmt.Sprintf("%012x", rand.Uint64N(1<<48))}
 	r.lastToken.Store(MaxSharedContentCount + rand.Int64N(tokenLimit/2))
 	r.recorder = newRecorder(output, config)

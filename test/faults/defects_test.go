@@ -1,12 +1,8 @@
 package faults
 
 import (
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/defect"
@@ -105,9 +101,7 @@ func (c defectCase) startCase(t *testing.T, binary string, enabledDefect defect.
 
 func TestVerifyCatchesSeededDefects(t *testing.T) {
 	t.Parallel()
-	binary := filepath.Join(t.TempDir(), "varve")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-tags", "defects", "-o", binary, "../../cmd/varve").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	binary := harness.GetDefectsBinary(t)
 	for _, testCase := range defectCases {
 		t.Run(string(testCase.defect), func(t *testing.T) {
 			t.Parallel()

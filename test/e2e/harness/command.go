@@ -43,19 +43,27 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		}
 		return filepath.Abs(path)
 	}
-	err := registerProductFiles()
-	if err != nil {
+	return buildProduct("varve")
+})
+
+var buildDefectsBinary = sync.OnceValues(func() (string, error) { return buildProduct("varve-defects", "-tags=defects") })
+
+var prepareBuild = sync.OnceValue(func() (err error) {
+	buildDirectory, err = os.MkdirTemp("", "varve-build-")
+	return errors.Join(err, registerProductFiles())
+})
+
+func buildProduct(name string, flags ...string) (path string, err error) {
+	if err := prepareBuild(); err != nil {
 		return "", err
 	}
-	if buildDirectory, err = os.MkdirTemp("", "varve-build-"); err != nil {
-		return "", err
-	}
-	path := filepath.Join(buildDirectory, "varve")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/varve-storage/varve/cmd/varve").CombinedOutput(); err != nil {
+	path = filepath.Join(buildDirectory, name)
+	arguments := slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"github.com/varve-storage/varve/cmd/varve"})
+	if output, err := exec.Command("go", arguments...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // registerProductFiles makes a change to the product invalidate cached test results. `go test` does not see
 // what a child process reads, but compares the sizes and times of the files in each directory that a test opens.
@@ -86,6 +94,14 @@ func RunTests(m *testing.M) {
 func GetBinary(t testing.TB) string {
 	t.Helper()
 	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// GetDefectsBinary is GetBinary for a build with the tag "defects". It ignores VARVE_TEST_BINARY.
+func GetDefectsBinary(t testing.TB) string {
+	t.Helper()
+	path, err := buildDefectsBinary()
 	require.NoError(t, err)
 	return path
 }

@@ -31,6 +31,8 @@ type Options struct {
 	NodeArguments []string
 	// DataMode, if set, gives each node a file system of its own, which CutPower needs.
 	DataMode DataMode
+	// HasClockOffsets selects a binary whose clocks Cluster.Clock can change.
+	HasClockOffsets bool
 }
 
 // Cluster is a running cluster. Its methods end the test on failure, so they must run on the test's goroutine.
@@ -39,9 +41,12 @@ type Cluster struct {
 	CLI    *harness.Cluster
 	Client *client.Client
 	Nodes  []*Node
+	// Clock must only be read, unless Options.HasClockOffsets is set.
+	Clock *Clock
 
-	t       testing.TB
-	options Options
+	t            testing.TB
+	options      Options
+	clientConfig config.Cluster
 	// directory holds the configuration, node logs and records. It is kept if the test fails.
 	directory, socketDirectory string
 	subnet                     string
@@ -53,11 +58,15 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	options.Name, options.Binary = cmp.Or(options.Name, "a"), cmp.Or(options.Binary, harness.GetBinary(t))
 	c := &Cluster{t: t, options: options, subnet: allocateSubnet()}
 	c.createDirectories()
+	c.Clock = newClock(c)
+	if options.HasClockOffsets {
+		c.options.Binary = harness.GetDefectsBinary(t)
+	}
 	for range cmp.Or(options.NodeCount, config.VoterCount) {
 		c.AddNode()
 	}
 	initOptions := config.InitOptions{Name: options.Name, PartitionCount: 256}
-	for _, node := range c.Nodes[:config.VoterCount] {
+	for _, node := range c.ListVoters() {
 		initOptions.Voters = append(initOptions.Voters, node.host+nodePort)
 	}
 	join, clusterConfig, err := config.NewCluster(initOptions)
@@ -65,12 +74,27 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	require.NoError(t, config.InitCluster(c.directory, join, clusterConfig))
 	c.CLI = &harness.Cluster{ConfigPath: filepath.Join(c.directory, config.ClientFileName)}
 	c.CLI.Environment = []string{"VARVE_CONFIG=" + c.CLI.ConfigPath}
-	c.Client, err = client.New(clusterConfig)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, c.Client.Close()) })
+	c.clientConfig = clusterConfig
+	c.Client = c.NewClient(c.ListVoters()...)
 	c.StartNodes(c.Nodes...)
 	c.WaitUntilHealthy()
 	return c
+}
+
+// ListVoters returns the initial voters.
+func (c *Cluster) ListVoters() []*Node { return slices.Clone(c.Nodes[:config.VoterCount]) }
+
+// NewClient returns a client that sends its requests to nodes. It is closed when the test ends.
+func (c *Cluster) NewClient(nodes ...*Node) *client.Client {
+	clientConfig := c.clientConfig
+	clientConfig.Endpoints = nil
+	for _, node := range nodes {
+		clientConfig.Endpoints = append(clientConfig.Endpoints, node.host+nodePort)
+	}
+	created, err := client.New(clientConfig)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, created.Close()) })
+	return created
 }
 
 func (c *Cluster) createDirectories() {
@@ -102,6 +126,7 @@ func (c *Cluster) AddNode() *Node {
 	if c.options.DataMode != "" {
 		node.fileSystem = c.CreateFileSystem(node, "disk", c.options.DataMode)
 	}
+	c.Clock.addNode(node)
 	c.t.Cleanup(func() { c.stopFinally(node) })
 	c.Nodes = append(c.Nodes, node)
 	return node

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 )
@@ -73,16 +74,32 @@ func (c *Cluster) FlipBits(node *Node, pattern string, bitCount int, random *ran
 	return fileCount
 }
 
-// MeasurePackBytes returns the total size of all pack files, as the file systems report it.
-func (c *Cluster) MeasurePackBytes() (totalBytes int64) {
+func (c *Cluster) listPackPaths() (allPaths []string) {
 	for _, node := range c.Nodes {
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, PackFiles))
 		require.NoError(c.t, err)
-		for _, path := range paths {
-			if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-				require.NoError(c.t, err)
-				totalBytes += info.Size()
-			}
+		allPaths = append(allPaths, paths...)
+	}
+	return allPaths
+}
+
+// IsInPacks reports whether any pack file holds content, which must be incompressible.
+func (c *Cluster) IsInPacks(content []byte) bool {
+	return slices.ContainsFunc(c.listPackPaths(), func(path string) bool {
+		pack, err := os.ReadFile(path)
+		if !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(c.t, err)
+		}
+		return bytes.Contains(pack, content)
+	})
+}
+
+// MeasurePackBytes returns the total size of all pack files, as the file systems report it.
+func (c *Cluster) MeasurePackBytes() (totalBytes int64) {
+	for _, path := range c.listPackPaths() {
+		if info, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(c.t, err)
+			totalBytes += info.Size()
 		}
 	}
 	return totalBytes

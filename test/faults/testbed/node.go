@@ -32,6 +32,7 @@ type Node struct {
 
 	host, directory string
 	fileSystem      FileSystem
+	clocks          nodeClocks
 	// command is nil while the node is meant to be down.
 	command *exec.Cmd
 	exited  chan struct{}
@@ -76,7 +77,7 @@ func (c *Cluster) StartNodes(nodes ...*Node) {
 		log, err := os.OpenFile(node.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		require.NoError(c.t, err)
 		command, exited := exec.Command(arguments[0], arguments[1:]...), make(chan struct{})
-		command.Env = slices.Concat(os.Environ(), []string{"GORACE=halt_on_error=1"}, c.options.Environment)
+		command.Env = slices.Concat(os.Environ(), []string{"GORACE=halt_on_error=1"}, c.options.Environment, node.clocks.environment)
 		command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		require.NoError(c.t, command.Start())
 		require.NoError(c.t, log.Close())

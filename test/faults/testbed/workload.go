@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
 
 	"github.com/varve-storage/varve/internal/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
@@ -100,4 +101,13 @@ func (w *Workload) RequirePromises() *verify.Report {
 	report, err := w.Stop()
 	require.NoError(w.cluster.t, errors.Join(report.Err(), err))
 	return report
+}
+
+// RequireNoTimeout fails the test if any request of the record has timed out.
+func (w *Workload) RequireNoTimeout() {
+	records, err := verify.LoadRecords(w.recordPath)
+	require.NoError(w.cluster.t, err)
+	for _, operation := range records[0].Operations {
+		require.NotEqual(w.cluster.t, codes.DeadlineExceeded.String(), operation.Code, "%s", operation)
+	}
 }
