@@ -18,6 +18,7 @@ is the interval's width, so the width must stay below one append (a round trip p
   while machines are failing. The price is a step, no larger than the skew between the middle voters, when the set changes.
 - **An even count uses the lower median.** Spanning both middle clocks would make every write wait for their skew.
 - **A wrong minority could hold that median.** With two clocks an hour slow and one correct voter down, the lower median of four
-  was a slow clock. Among the clocks that could be the median of all voters, one within 1 s of the previous estimate now wins.
-  Below 1 s the choice stays independent of history, so nodes that hear the same voters agree. They can differ by the skew
+  was a slow clock. Among the clocks that could be the median of all voters, one within 100 ms of the previous estimate now wins, or else one within 1 s.
+  With 1 s alone, two clocks that were 500 ms slow caused a step, and refusals, whenever a correct voter missed a round.
+  Below 100 ms the choice stays independent of history, so nodes that hear the same voters agree. They can differ by the skew
   for one round after a voter fails. Stamps still increase, so that moves the end of a restored prefix and leaves no gap.

@@ -80,9 +80,12 @@ func computeMedian(estimates []estimate, voterCount int, expected clock.Timestam
 	middle, maxRank := (len(estimates)-1)/2, (voterCount-1)/2
 	minRank := maxRank - (voterCount - len(estimates))
 	isCertain = measureStep(getInterval(max(minRank, 0)), getInterval(maxRank)) == 0
-	for _, rank := range []int{middle, middle + 1, middle - 1} {
-		if minRank <= rank && rank <= maxRank && getInterval(rank).Midpoint().Sub(expected).Abs() <= maxAgreementSkew {
-			return estimate{interval: getInterval(rank), measuredAt: now}, isCertain
+	// The first tolerance keeps clocks that are wrong by less than maxAgreementSkew from causing a step.
+	for _, tolerance := range []time.Duration{minStepSize, maxAgreementSkew} {
+		for _, rank := range []int{middle, middle + 1, middle - 1} {
+			if minRank <= rank && rank <= maxRank && getInterval(rank).Midpoint().Sub(expected).Abs() <= tolerance {
+				return estimate{interval: getInterval(rank), measuredAt: now}, isCertain
+			}
 		}
 	}
 	return estimate{interval: getInterval(middle), measuredAt: now}, isCertain

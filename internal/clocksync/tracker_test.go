@@ -107,7 +107,7 @@ func TestBoundStaysNarrowWithTwoVotersDownAndOneWrong(t *testing.T) {
 }
 
 func TestMinorityOfSteppedClocksHasNoEffectWhileVotersAreDown(t *testing.T) {
-	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+	for _, step := range []time.Duration{-time.Hour, -500 * time.Millisecond, 500 * time.Millisecond, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			f.clocks["v0"].wallError.Store(int64(step))
