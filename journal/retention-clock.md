@@ -65,6 +65,10 @@ below the smallest step that `ntpd` makes.
 Two first versions refused too much. A barrier's stamp counted as a write, which extended the range to the next query. And a late node reported
 its observation as a new step of the whole cluster; it now recognizes a stored step, or a sum of several.
 
+A review found that a second recovery refused too little. It looked for steps only from the start of the range that the first had recorded, and that range starts at the first
+write, which can be long after the step. A writer that reached the catalog but no majority of the voters then left inexact instants. A recovery now considers
+all recent steps if the last published stamp is itself refused.
+
 `TestForwardStepOfClusterTimeExpiresNothing` failed in 10 of 200 runs under load, before this change too: a node that sampled late recorded the time after the step as a gap,
 which delayed expiry. The step's window now bounds the gap.
 
@@ -72,3 +76,4 @@ which delayed expiry. The step's window now bounds the gap.
 
 A slew, which moves the monotonic clock too; a step back during a longer outage of all nodes; and the start of an error
 that was present when the cluster was created. In those cases T means the cluster time of the moment.
+Slow probes raise the threshold of 100 ms by up to their round trip, which is at most 500 ms.

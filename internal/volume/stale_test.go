@@ -2,11 +2,15 @@ package volume_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/retention"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
@@ -75,5 +79,25 @@ func TestRestoreByANodeThatMissedAStepHasAnExactTime(t *testing.T) {
 	result := f.restoreVolume("data", first)
 	for _, instant := range []volume.Instant{beforeRestore, {Time: result.UndoTime}} {
 		requireSameBytes(t, generateBlock(2), f.readAt("data", instant)[:block.Size])
+	}
+}
+
+func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	target := f.createStableDisk("data")
+	f.Nodes[0].Clock.IsCutOff.Store(true)
+	f.Nodes[0].Clock.StartLagging()
+	f.Clock.StepWall(10 * time.Second)
+	f.waitUntilStepIsStored()
+	for seed := range 2 {
+		f.Clock.Advance(time.Minute)
+		misordered, published := f.readInstant(), f.getRecord("data").PublishedSequence
+		target.writeData(0, generateBlock(seed))
+		f.Clock.Advance(time.Minute)
+		f.Log.Members.SetUp(f.Nodes[0].Name, false)
+		f.waitUntil("another node has published the write", func() bool { return f.getRecord("data").PublishedSequence > published })
+		f.Log.Members.SetUp(f.Nodes[0].Name, true)
+		isRefused := slices.ContainsFunc(f.getRecord("data").AmbiguousTimes, func(refused clock.Interval) bool { return refused.Contains(misordered.Time) })
+		require.True(t, isRefused, "the instant before write %d", seed)
 	}
 }

@@ -33,7 +33,8 @@ func (s *Service) MarkStaleStamps(ctx context.Context, volumeID id.Volume, since
 func getConfirmedTime(volume catalog.Volume) clock.Timestamp {
 	for _, ambiguous := range volume.AmbiguousTimes {
 		if ambiguous.Contains(volume.PublishedTime) {
-			return ambiguous.Earliest // The stamp may be ahead of the writer's clock, or a recovery published it.
+			// A recovery may have published the stamp, and the step that its writer misses may precede the range.
+			return 0
 		}
 	}
 	return volume.PublishedTime
