@@ -46,3 +46,4 @@ gave no counterexample with one recovery; it needs two, and the property that a 
 After a writer's machine died, the coordinator and a command often recover its log at once. If one published and freed the records while the other
 was about to read them, the second got a miss from every running member, and then waited for the dead one without limit. A test of clock steps hung
 in this way in about one run in 30. Fault campaigns could not show it, because their nodes return within 15 s. Every wait for members now also watches the volume record.
+That includes a purge, which frees the log without publishing it.

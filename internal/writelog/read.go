@@ -97,7 +97,11 @@ func (r *segmentReader) waitForBatches(
 	wait := waits.addWait(volume)
 	defer waits.removeWait(wait)
 	waits.setNodes(wait, r.nodes)
-	isPublished := func(latest catalog.Volume) bool { return latest.PublishedSequence >= from }
+	isPublished := func(latest catalog.Volume) bool {
+		// A purge frees a segment without a publish.
+		isListed := slices.ContainsFunc(latest.Segments, func(segment catalog.Segment) bool { return segment.ID == r.segment })
+		return latest.PublishedSequence >= from || !isListed
+	}
 	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, isPublished)
 	defer cancel()
 	var misses sync.Map

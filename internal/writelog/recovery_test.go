@@ -275,3 +275,24 @@ func TestReadOfPublishedLogDoesNotWaitForMemberThatIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestReadOfPurgedLogDoesNotWaitForMemberThatIsDown(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		writer.writeEach("a")
+		writer.Abort()
+		f.CrashNode("node0")
+		stale := f.recoverLog("node1", f.getVolume())
+		purged, err := f.Catalog.UpdateVolume(f.ctx, stale, func(volume *catalog.Volume) error {
+			volume.Epoch, volume.Segments = volume.Epoch+1, nil
+			return nil
+		})
+		require.NoError(t, err)
+		f.GetNode("node1").Client.FreeRecords(stale, purged)
+		for _, node := range f.Names[1:] {
+			f.waitUntil("the segment is dropped", func() bool { return f.GetNode(node).Store.GetUsage().SegmentCount == 0 })
+		}
+		err = f.GetNode("node1").Client.ReadRecords(f.ctx, stale, 1, func(writelog.Record) error { return nil })
+		require.ErrorIs(t, err, writelog.ErrPublished)
+	})
+}
