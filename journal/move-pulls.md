@@ -57,6 +57,12 @@ runs, and moved the p99 as much as the changes did.
   a VM. A node now runs four checks at a time, and claims the fetches only then. One local pair of runs gave 91 ms before and 50 ms after.
 - **The window grew from 400 to 800 ms,** because the link fell to 68 to 85% where most blocks were present. It was not measured alone.
 
+## Absent blocks while a node of the source is down
+
+The destination pulls a block as soon as one local holder lacks it, so it also asks for blocks that the source never had. The source's get then waited for
+its holder that was down, and with it the up to 95 other blocks of that batch, which every later read and the hydration joined. Reporting the block
+as absent would turn a third fault into an I/O error. The source now fails the pull with a distinct error, the shard pulls the batch's blocks separately, and only the one read repeats.
+
 ## Open
 
 Before the changes above, one run on other separate machines at 500 Mb/s gave a cut-over of 0.69 s, a miss p99 of 70 ms and a neighbors' ratio of 1.31.

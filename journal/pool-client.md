@@ -48,3 +48,17 @@ Servers hash what they receive. Wrong content under a hash would otherwise be ac
 Deadlines were durations since the start of the process, with zero for none. Simulated time starts in the year 2000, where they
 were negative, so every target seemed to be in backoff and puts sent nothing. Patching two of the three comparisons did not fix it;
 moving the origin did.
+
+## Collected blocks while a holder is down
+
+Writers, publishers and GC marks read roots that no pin retains, and took "not found" as the sign of a newer root. That answer needs every holder.
+With one down, a read, a recovery and a GC cycle each waited until it was delisted; tests reproduced all three.
+
+| Option | Fault |
+| --- | --- |
+| Report absence when at most two holders are silent | After two lost disks, a pause of the third holder becomes an I/O error. |
+| Cancel the operation when the record changes | A goroutine per read, and a slow read restarts at every publish. |
+| The search asks its caller whether the root is superseded (chosen) | A context value per operation, and a catalog read per round of such a search. |
+
+The search asks only once fewer than three holders are silent, so a larger outage adds no catalog load. A background merge keeps its timeout of 2 minutes.
+The same tests showed that a publisher failed if two successive roots were collected before it opened them. It now repeats until the root is stable.

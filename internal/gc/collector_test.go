@@ -269,3 +269,18 @@ func TestReportHasTheTimeOfTheOldestBackup(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestMarkOfACollectedRootDoesNotWaitForAHolderThatIsDown(t *testing.T) {
+	f := newFixture(t)
+	root, stale, newer := f.createVolume(f.generateBlocks(1)).Root, f.newCycle(), f.newCycle()
+	f.runSteps(stale.raiseGeneration, stale.raiseFloor, stale.readRoots)
+	f.removeVolumes()
+	f.runSteps(newer.listSteps()...)
+	require.Empty(t, f.ListCopies(root))
+	f.CrashNode("n4")
+	f.Members.SetUp("n4", false)
+	f.runSteps(stale.beginSessions)
+	err := stale.markShards(f.ctx)
+	require.NoError(t, f.ctx.Err())
+	require.ErrorIs(t, stale.abort(f.ctx, err), errInterrupted)
+}

@@ -48,6 +48,11 @@ func (p *participant) handleMark(ctx context.Context, _ id.Node, request markReq
 	}
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
+	// A newer cycle that this node has missed may have collected the roots.
+	ctx = pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+		state, err := p.config.Catalog.GetGCState(ctx)
+		return err == nil && state.Floor > s.generation
+	})
 	m := &marker{participant: p, ctx: pool.WithBackground(ctx), table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()

@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/destage"
 )
 
 const (
@@ -104,8 +105,8 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	if record, err = s.Catalog.GetVolume(ctx, record.ID); err != nil {
 		return candidate{}, err
 	}
-	index, err := s.openIndex(ctx, record.Root, record.Imports)
-	if errors.Is(err, pool.ErrNotFound) {
+	index, err := s.openIndex(destage.WithRootCheck(ctx, s.Catalog, record), record.Root, record.Imports)
+	if pool.IsAbsent(err) {
 		if current, _ := s.Catalog.GetVolume(ctx, record.ID); current.Root != record.Root {
 			return s.findCandidate(ctx, open, name, peer) // The root was replaced and collected.
 		}

@@ -191,3 +191,21 @@ func TestCanceledGetDeliversNothingLater(t *testing.T) {
 		f.requireReadable(holders[4], blocks)
 	})
 }
+
+func TestAbsenceCheckEndsOnlyTheWaitForOneOrTwoHolders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		getAbsentBlock := func(canEndWait bool) error {
+			ctx := pool.WithAbsenceCheck(newTimeoutContext(t, testTimeout), func(context.Context) bool { return canEndWait })
+			_, err := f.GetNode(holders[4]).Client.Get(ctx, block.Hash{1})
+			return err
+		}
+		require.ErrorIs(t, getAbsentBlock(true), pool.ErrNotFound)
+		f.CrashNode(holders[0])
+		f.Network.Isolate(holders[1])
+		require.ErrorIs(t, getAbsentBlock(false), context.DeadlineExceeded)
+		require.ErrorIs(t, getAbsentBlock(true), pool.ErrProbablyAbsent)
+		f.CrashNode(holders[2])
+		require.ErrorIs(t, getAbsentBlock(true), context.DeadlineExceeded)
+	})
+}

@@ -31,7 +31,7 @@ var (
 )
 
 // Reader gets blocks by hash. While a holder that may have the only copy of a
-// block is unreachable, a get waits until its context ends.
+// block is unreachable, a get waits until its context ends. See also WithAbsenceCheck.
 type Reader interface {
 	// Get returns the verified content of a block. The caller must not modify it.
 	Get(ctx context.Context, hash block.Hash) ([]byte, error)

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -33,6 +34,8 @@ type search struct {
 	remaining    []int // Indexes into hashes.
 	deliver      deliverFunc
 	roundTimeout time.Duration
+	// unanswered has the indexes that each holder left open in the last failed round.
+	unanswered map[id.Node][]int
 }
 
 type searchReply struct {
@@ -52,6 +55,9 @@ func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes 
 		routing := c.router.getRouting()
 		for range roundCount {
 			if err := s.runRound(ctx, routing); err != nil {
+				if position := slices.IndexFunc(s.remaining, s.isProbablyAbsent); position >= 0 && ctx.Err() == nil && CanEndWait(ctx) {
+					return retry.Permanent(fmt.Errorf("%w: %s, %s", ErrProbablyAbsent, hashes[s.remaining[position]], err.Error()))
+				}
 				return fmt.Errorf("get block %s: %w", hashes[s.remaining[0]], err)
 			}
 			if len(s.remaining) == 0 {
@@ -103,8 +109,19 @@ func (s *search) runRound(ctx context.Context, routing *routing) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		s.roundTimeout = min(2*s.roundTimeout, maxSearchRoundTimeout)
 	}
+	s.unanswered = unanswered
 	// Only the text is kept, since the round's timeout is not the caller's.
 	return fmt.Errorf("waiting for nodes %v: %s", slices.Sorted(maps.Keys(unanswered)), failure.Error())
+}
+
+func (s *search) isProbablyAbsent(index int) bool {
+	holderCount := 0
+	for _, indexes := range s.unanswered {
+		if slices.Contains(indexes, index) {
+			holderCount++
+		}
+	}
+	return holderCount < placement.OwnerCount
 }
 
 func (s *search) groupByHolder(routing *routing) map[id.Node][]int {

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// The first answer may have lacked a block only because its holders were slow.
 	localRetryInterval = 2 * time.Second
 	prefetchTimeout    = 10 * time.Second
+	// absentRetryDelay separates the pulls of a block that only an unreachable node of the source can have.
+	absentRetryDelay = 250 * time.Millisecond
 )
 
 // Reader is a pool.Reader that pulls the blocks that this cluster lacks. While the link is down, those reads wait.
@@ -94,6 +97,11 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 			// No source has the remaining blocks, so only this cluster can have them.
 			remaining, deliver = call.selectRemaining()
 			return local.GetMany(ctx, remaining, deliver)
+		case errors.Is(err, pool.ErrProbablyAbsent) && timeout == firstPullTimeout: // The probe has not asked every holder.
+		case errors.Is(err, pool.ErrProbablyAbsent) && !pool.CanEndWait(ctx):
+			if cause := retry.Sleep(ctx, absentRetryDelay); cause != nil {
+				return fmt.Errorf("%w: %s", cause, err.Error())
+			}
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
 			return fmt.Errorf("pull blocks of moves %v: %w", r.listImports(), err)
 		}
@@ -103,14 +111,20 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var absence error
 	for _, moveID := range r.listImports() {
 		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {
-			if err := r.pullBlocks(ctx, moveID, hashes, deliver); err != nil && !errors.Is(err, ErrMoveClosed) {
+			if err := r.pullBlocks(ctx, moveID, hashes, deliver); errors.Is(err, pool.ErrProbablyAbsent) {
+				absence = err // Another source may have the block.
+			} else if err != nil && !errors.Is(err, ErrMoveClosed) {
 				return err
 			}
 		}
 	}
-	return nil
+	if !slices.Contains(call.isDelivered, false) {
+		return nil
+	}
+	return absence
 }
 
 // pullBlocks delivers the blocks that the source of moveID has.

@@ -46,8 +46,10 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 	return g.readForPeer(withPriority(ctx, request.Priority), move, request.Hashes)
 }
 
-// readForPeer leaves the elements empty for which no cluster has a copy.
+// readForPeer leaves the elements empty for which no cluster has a copy. A peer also asks for blocks that
+// were never here, so pool.ErrProbablyAbsent replaces the wait for a holder that is down.
 func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash) ([]block.Encoded, error) {
+	ctx = pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true })
 	reply := make([]block.Encoded, len(hashes))
 	err := g.readEncoded(ctx, move, hashes, reply)
 	if errors.Is(err, pool.ErrNotFound) {

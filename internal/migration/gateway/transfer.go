@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/link"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -22,7 +25,7 @@ func callSource[Response, Request any](ctx context.Context, s *shard, moveID id.
 			s.setLinkRate(peer.BitsPerSecond)
 			response, err = link.Call[Response](ctx, s.config.Link, s.route, method, request)
 		}
-		if errors.Is(err, ErrMoveClosed) {
+		if errors.Is(err, ErrMoveClosed) || errors.Is(err, pool.ErrProbablyAbsent) {
 			return retry.Permanent(err)
 		}
 		return err
@@ -32,11 +35,19 @@ func callSource[Response, Request any](ctx context.Context, s *shard, moveID id.
 
 // transferBatch pulls fetches of one move, passes the blocks to waiting reads, and then stores them.
 func (s *shard) transferBatch(batch []*fetch, charged charge) {
-	request := pullRequest{Move: batch[0].move, Priority: charged.priority, Hashes: listHashes(batch)}
+	s.acceptReply(charged, s.pullBatch(batch, charged.priority), batch)
+}
+
+// pullBatch closes the received channel of each fetch, and returns the verified blocks.
+func (s *shard) pullBatch(batch []*fetch, priority Priority) []block.Block {
+	request := pullRequest{Move: batch[0].move, Priority: priority, Hashes: listHashes(batch)}
 	if s.config.Disabled.Priorities {
 		request.Priority = PriorityDemand
 	}
 	reply, err := callSource[[]block.Encoded](s.lifetime, s, request.Move, request.Priority.getReadMethod(), request)
+	if errors.Is(err, pool.ErrProbablyAbsent) && len(batch) > 1 {
+		return s.pullSeparately(batch, priority)
+	}
 	if err == nil && len(reply) != len(batch) {
 		err = fmt.Errorf("cluster %q returned %d blocks for %d hashes", s.route.Peer, len(reply), len(batch))
 	}
@@ -50,7 +61,18 @@ func (s *shard) transferBatch(batch []*fetch, charged charge) {
 		}
 		close(pending.received)
 	}
-	s.acceptReply(charged, blocks, batch)
+	return blocks
+}
+
+// pullSeparately keeps one absent block from failing the fetches of other requests.
+func (s *shard) pullSeparately(batch []*fetch, priority Priority) []block.Block {
+	parts := make([][]block.Block, len(batch))
+	var pulls sync.WaitGroup
+	for index := range batch {
+		pulls.Go(func() { parts[index] = s.pullBatch(batch[index:index+1], priority) })
+	}
+	pulls.Wait()
+	return slices.Concat(parts...)
 }
 
 // handleLookup forwards a plan to the source as a demand read, and stores the reply in the background.

@@ -12,11 +12,15 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // Memory is a pool.Reader and pool.Writer that keeps one copy of each block,
 // with its GC stamp, in memory. It is safe for concurrent use.
 type Memory struct {
+	// IsHolderDown makes the get of an absent block wait, as that of a pool.Client does.
+	IsHolderDown atomic.Bool
+
 	mutex      sync.RWMutex
 	blocks     map[block.Hash]stampedBlock
 	generation id.Generation
@@ -115,12 +119,20 @@ func (m *Memory) GetEncoded(ctx context.Context, hash block.Hash) (block.Encoded
 	}
 	m.getCount.Add(1)
 	m.mutex.RLock()
-	defer m.mutex.RUnlock()
 	stored, exists := m.blocks[hash]
-	if !exists {
-		return nil, fmt.Errorf("%w: %s", pool.ErrNotFound, hash)
+	m.mutex.RUnlock()
+	if exists {
+		return stored.encoded, nil
 	}
-	return stored.encoded, nil
+	return nil, retry.UntilSuccess(ctx, func() error {
+		if !m.IsHolderDown.Load() {
+			return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrNotFound, hash))
+		}
+		if pool.CanEndWait(ctx) {
+			return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrProbablyAbsent, hash))
+		}
+		return fmt.Errorf("a holder of block %s is down", hash)
+	})
 }
 
 // Get implements pool.Reader.

@@ -197,9 +197,9 @@ func (w *Writer) renewReferences() error {
 		w.mutex.Unlock()
 		return nil
 	}
-	batches, through, held := w.image.Extend(w.active).Batches, w.acknowledged, w.computeRequiredGeneration()
+	image, through, held := w.image.Extend(w.active), w.acknowledged, w.computeRequiredGeneration()
 	w.mutex.Unlock()
-	renewed, err := w.config.Destage.RenewReferences(w.ctx, batches, held)
+	renewed, err := w.config.Destage.RenewReferences(w.withViewCheck(w.ctx, image.View), image.Batches, held)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, span := range w.hold.spans {

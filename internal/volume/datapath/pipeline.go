@@ -168,7 +168,7 @@ func (w *Writer) storeBatch(ctx context.Context, batch *tail.Batch) error {
 		return nil // Another node has published the batch.
 	}
 	base.Batches = base.Batches[:position]
-	stored, err := w.config.Destage.StoreBatch(ctx, batch, base)
+	stored, err := w.config.Destage.StoreBatch(w.withViewCheck(ctx, base.View), batch, base)
 	w.config.Budget.adaptToPoolSpace()
 	if errors.Is(err, pool.ErrFull) {
 		w.mutex.Lock()

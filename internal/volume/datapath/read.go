@@ -5,6 +5,8 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -20,7 +22,7 @@ func (w *Writer) Read(ctx context.Context, offset block.Offset, buffer []byte) e
 	return w.readUnderLease(ctx, func() (tail.Image, error) {
 		read, image := w.startRead(offset, buffer)
 		w.readahead.observeRead(w.ctx, image, offset, len(buffer))
-		return image, read.Finish(ctx, image)
+		return image, read.Finish(w.withViewCheck(ctx, image.View), image)
 	})
 }
 
@@ -61,7 +63,7 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 				image = image.Extend(w.active)
 			}
 			w.mutex.Unlock()
-			extents, err = collectExtents(ctx, image, offset, end)
+			extents, err = collectExtents(w.withViewCheck(ctx, image.View), image, offset, end)
 			return image, err
 		})
 		return extents, err
@@ -86,6 +88,17 @@ func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, er
 		}
 	}
 	return context.Cause(w.ctx)
+}
+
+// withViewCheck makes the get of a collected block fail once view is superseded, also while a holder is down.
+// runPublisher must not use the result.
+func (w *Writer) withViewCheck(ctx context.Context, view *timeindex.View) context.Context {
+	return pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+		if w.getImage().View == view {
+			_ = w.reloadVolume(ctx) // The next check retries.
+		}
+		return w.getImage().View != view || w.ctx.Err() != nil
+	})
 }
 
 func (w *Writer) checkLease(ctx context.Context) error {

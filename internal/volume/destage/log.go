@@ -19,7 +19,7 @@ const recoveredBatchBytes = 4 << 20
 // ReadTail reads the unpublished records of the volume's closed segments. The batches
 // end on request boundaries, and directly follow the publisher's image.
 func (p *Publisher) ReadTail(ctx context.Context, log *writelog.Client) (batches []*tail.Batch, err error) {
-	err = p.retryOnNewRoot(ctx, func() (err error) {
+	err = p.retryOnNewRoot(ctx, func(ctx context.Context) (err error) {
 		batches, err = p.readTailOnce(ctx, log)
 		return err
 	})
@@ -53,7 +53,7 @@ func (p *Publisher) readTailOnce(ctx context.Context, log *writelog.Client) ([]*
 func (p *Publisher) PublishTail(ctx context.Context, log *writelog.Client) error {
 	previous := p.volume
 	defer func() { log.FreeRecords(previous, p.volume) }()
-	return p.retryOnNewRoot(ctx, func() error {
+	return p.retryOnNewRoot(ctx, func(ctx context.Context) error {
 		batches, err := p.readTailOnce(ctx, log)
 		if err != nil {
 			return err

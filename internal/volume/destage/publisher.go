@@ -1,6 +1,7 @@
 package destage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -8,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -80,13 +82,27 @@ func (p *Publisher) GetImage() tail.Image {
 	return tail.Image{View: p.index.GetView(), Reader: p.service.OpenReader(p.volume.Imports)}
 }
 
-// Reload reads the volume record and adopts its root.
+// Reload reads the volume record and adopts its root. It repeats if that root is collected in between.
 func (p *Publisher) Reload(ctx context.Context) error {
-	volume, err := p.service.config.Catalog.GetVolume(ctx, p.volume.ID)
-	if err != nil {
-		return err
+	var failedRoot block.Hash
+	var failure error
+	for {
+		volume, err := p.service.config.Catalog.GetVolume(ctx, p.volume.ID)
+		if err != nil || failure != nil && volume.Root == failedRoot {
+			return cmp.Or(err, failure)
+		}
+		if failedRoot, failure = volume.Root, p.adoptVolume(ctx, volume); !pool.IsAbsent(failure) {
+			return failure
+		}
 	}
-	return p.adoptVolume(ctx, volume)
+}
+
+// WithRootCheck makes the get of a collected block fail once the root of volume is superseded, also while a holder is down.
+func WithRootCheck(ctx context.Context, volumes *catalog.Catalog, volume catalog.Volume) context.Context {
+	return pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+		latest, err := volumes.GetVolume(ctx, volume.ID)
+		return errors.Is(err, catalog.ErrNotFound) || err == nil && latest.Root != volume.Root
+	})
 }
 
 func (p *Publisher) adoptVolume(ctx context.Context, volume catalog.Volume) error {
@@ -95,6 +111,7 @@ func (p *Publisher) adoptVolume(ctx context.Context, volume catalog.Volume) erro
 		return err
 	}
 	if p.index == nil || volume.Root != p.volume.Root || !slices.Equal(volume.Imports, p.volume.Imports) {
+		ctx := WithRootCheck(ctx, p.service.config.Catalog, volume)
 		index, err := p.service.OpenIndex(ctx, volume.Root, MergeImports(volume.Imports, p.options.ExtraImports))
 		if err != nil {
 			return err
@@ -137,7 +154,7 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 // RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
-		if err := p.retryOnNewRoot(ctx, func() error { return p.index.Merge(pool.WithReserve(ctx, blockstore.IndexReserve)) }); err != nil {
+		if err := p.retryOnNewRoot(ctx, func(ctx context.Context) error { return p.index.Merge(pool.WithReserve(ctx, blockstore.IndexReserve)) }); err != nil {
 			return err
 		}
 		if err := p.PublishMerges(ctx, nil); err != nil {
@@ -148,7 +165,7 @@ func (p *Publisher) RunMerges(ctx context.Context) error {
 }
 
 func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredBatch, change Change) error {
-	return p.retryOnNewRoot(ctx, func() error {
+	return p.retryOnNewRoot(ctx, func(ctx context.Context) error {
 		for {
 			if err := p.publishOnce(ctx, batches, change); !errors.Is(err, catalog.ErrBelowFloor) {
 				return err
@@ -162,9 +179,9 @@ func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredB
 
 // retryOnNewRoot repeats a failed operation if another node has published in the meantime.
 // That shows as a conflict, as a collected page or block, or as freed log records.
-func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func() error) error {
+func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func(context.Context) error) error {
 	for {
-		err := operation()
+		err := operation(WithRootCheck(ctx, p.service.config.Catalog, p.volume))
 		if err == nil {
 			return nil
 		}
