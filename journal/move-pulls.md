@@ -59,9 +59,10 @@ runs, and moved the p99 as much as the changes did.
 
 ## Absent blocks while a node of the source is down
 
-The destination pulls a block as soon as one local holder lacks it, so it also asks for blocks that the source never had. The source's get then waited for
+The destination pulls a block as soon as one local owner lacks it, so it also asks for blocks that the source never had. The source's get then waited for
 its holder that was down, and with it the up to 95 other blocks of that batch, which every later read and the hydration joined. Reporting the block
 as absent would turn a third fault into an I/O error. The source now fails the pull with a distinct error, the shard pulls the batch's blocks separately, and only the one read repeats.
+That first local check also used to hedge to a spare when the owners were slow, and then pulled blocks that were present. It now asks only owners.
 
 ## Open
 

@@ -19,7 +19,7 @@ type fetch struct {
 	routing *routing
 	// isShared means that concurrent misses join the fetch and that it fills the cache.
 	isShared bool
-	// isProbe ends the fetch at the first holder that lacks the block.
+	// isProbe ends the fetch at the first owner that lacks the block.
 	isProbe bool
 	// mayReadInline means that nothing waits for the goroutine that starts the fetch, so it may submit a local
 	// disk read. Later attempts may run on the reader of a connection.
@@ -119,6 +119,9 @@ func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, is
 	holders := f.routing.table.GetHolders(f.routing.table.GetPartition(f.hash))
 	if f.absentCount > 1 && len(holders)-int(f.absentCount) < placement.OwnerCount {
 		return nil, true // Too few holders are left to have all three copies.
+	}
+	if f.isProbe {
+		holders = holders[:placement.OwnerCount] // A spare normally lacks the block.
 	}
 	bestSlot, bestCost := -1, math.MaxInt
 	for slot, holder := range holders[:min(len(holders), 64)] {

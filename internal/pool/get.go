@@ -33,7 +33,7 @@ func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, delive
 	return c.getBlocks(ctx, hashes, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })
 }
 
-// ProbeMany is TryGetMany in one round trip: a block is missing as soon as one holder lacks it.
+// ProbeMany is TryGetMany in one round trip: a block is missing as soon as one owner lacks it.
 func (c *Client) ProbeMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) (missing []int, err error) {
 	return c.fetchBlocks(ctx, hashes, true, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }

@@ -209,3 +209,19 @@ func TestAbsenceCheckEndsOnlyTheWaitForOneOrTwoHolders(t *testing.T) {
 		require.ErrorIs(t, getAbsentBlock(true), context.DeadlineExceeded)
 	})
 }
+
+func TestProbeDoesNotTakeASparesAnswerForThatOfSlowOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		hashes := pooltest.ListHashes(f.putBlocks("n0", 1, 1))
+		f.hooks.Store(&storeHooks{beforeGet: func(name id.Node) error {
+			if slices.Contains(holders[:3], name) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		}})
+		missing, err := f.GetNode("n0").Client.ProbeMany(f.ctx, hashes, func(int, []byte) {})
+		require.NoError(t, err)
+		require.Empty(t, missing)
+	})
+}
