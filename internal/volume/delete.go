@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -70,6 +71,9 @@ func (m *Manager) purgeVolume(ctx context.Context, volume catalog.Volume) error 
 		current.Root, current.Segments, current.GCHold, current.Imports = block.Hash{}, nil, nil, nil
 		return checkNotHeld(*current)
 	}, m.retention.RequireNoHold(errClusterHeld))
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil // Another purge has finished.
+	}
 	if err != nil {
 		return err
 	}
@@ -85,5 +89,15 @@ func (m *Manager) removeUnusedRecord(ctx context.Context, volume catalog.Volume)
 	if err != nil || len(snapshots) > 0 {
 		return err
 	}
-	return m.config.Catalog.RemoveVolume(ctx, volume)
+	if err := m.config.Catalog.RemoveVolume(ctx, volume); !errors.Is(err, catalog.ErrConflict) {
+		return err
+	}
+	// No change of the record undoes a purge.
+	switch volume, err = m.config.Catalog.GetVolume(ctx, volume.ID); {
+	case errors.Is(err, catalog.ErrNotFound):
+		return nil
+	case err != nil:
+		return err
+	}
+	return m.removeUnusedRecord(ctx, volume)
 }

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
@@ -115,5 +117,32 @@ func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {
 	f.Pool.SetHooks(pooltest.Hooks{})
 	for _, name := range []string{"attached", "detached"} {
 		requireSameBytes(t, generateBlock(11), f.readAt(name, volume.Instant{})[:block.Size])
+	}
+}
+
+func TestPurgeSucceedsDespiteAConcurrentChangeOfTheRecord(t *testing.T) {
+	for name, changeRecord := range map[string]func(*fixture) error{
+		"purge": func(f *fixture) error { return f.Nodes[0].Manager.Purge(f.ctx, "data") },
+		"update": func(f *fixture) error {
+			_, err := f.Nodes[0].Manager.SetHold(f.ctx, "data", false)
+			return err
+		},
+	} {
+		for step := 1; step <= 2; step++ {
+			t.Run(fmt.Sprintf("%s/%d", name, step), func(t *testing.T) {
+				f := newFixture(t, volumetest.Options{})
+				f.createVolume("data", volumeBytes)
+				require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "data"}))
+				ctx, paused, resume := f.armPause(step)
+				result := make(chan error, 1)
+				go func() { result <- f.manager.Purge(ctx, "data") }()
+				require.NoError(t, notify.Wait(f.ctx, paused))
+				require.NoError(t, changeRecord(f))
+				resume()
+				require.NoError(t, f.waitForResult(result))
+				_, err := f.manager.Get(f.ctx, "data")
+				require.ErrorIs(t, err, volume.ErrNotFound)
+			})
+		}
 	}
 }
