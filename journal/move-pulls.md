@@ -64,6 +64,12 @@ its holder that was down, and with it the up to 95 other blocks of that batch, w
 as absent would turn a third fault into an I/O error. The source now fails the pull with a distinct error, the shard pulls the batch's blocks separately, and only the one read repeats.
 That first local check also used to hedge to a spare when the owners were slow, and then pulled blocks that were present. It now asks only owners.
 
+## A gateway that is cut off from its own cluster
+
+It still answered the peer's probes, so the peer's calls waited there until the partition ended (`TestCommandsCompleteWhileNodesStayDown`, seed 2).
+A node now answers those probes only while it has a catalog quorum. Refusing the calls themselves would stop demand reads when the whole source
+lacks its catalog; this way only calls that take more than 2 s move to another address.
+
 ## Open
 
 Before the changes above, one run on other separate machines at 500 Mb/s gave a cut-over of 0.69 s, a miss p99 of 70 ms and a neighbors' ratio of 1.31.

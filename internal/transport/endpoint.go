@@ -47,7 +47,9 @@ type Config struct {
 	Dial func(ctx context.Context, peer id.Node) (net.Conn, error)
 	// Identify, if set, names the sender of an accepted connection. Otherwise the sender names itself.
 	Identify func(net.Conn) id.Node
-	Logger   *slog.Logger
+	// WaitUntilReady, if set, delays the answers to the probes of CallMonitored.
+	WaitUntilReady func(context.Context) error
+	Logger         *slog.Logger
 }
 
 type route struct {
@@ -73,7 +75,11 @@ func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
 	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}}
-	e.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder Responder) { responder.Reply() })
+	if config.WaitUntilReady == nil {
+		e.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder Responder) { responder.Reply() })
+	} else {
+		e.Handle(probeMethod, func(ctx context.Context, _ id.Node, _ []byte) ([]byte, error) { return nil, config.WaitUntilReady(ctx) })
+	}
 	return e
 }
 

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,11 +24,15 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
 // peerTimeout is how long a peer's node may be silent before requests go to another one.
 const peerTimeout = 2 * time.Second
+
+// readinessLifetime limits the catalog reads that probes cause.
+const readinessLifetime = 250 * time.Millisecond
 
 // Route selects a peer and one set of connections to it. Different channels prefer different addresses.
 type Route struct {
@@ -37,18 +42,36 @@ type Route struct {
 
 // Link is one node's side of the links to all peers.
 type Link struct {
-	registry   *registry.Registry
-	endpoint   *transport.Endpoint
-	failover   Failover[string]
-	logger     *slog.Logger
-	failureLog rate.Sometimes
+	registry      *registry.Registry
+	endpoint      *transport.Endpoint
+	failover      Failover[string]
+	logger        *slog.Logger
+	failureLog    rate.Sometimes
+	isReady       func() bool
+	lastReadyTime atomic.Pointer[time.Time]
 }
 
-// New returns a Link that connects on first use.
-func New(peers *registry.Registry, logger *slog.Logger) *Link {
-	l := &Link{registry: peers, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
-	l.endpoint = transport.NewEndpoint(transport.Config{Dial: l.dialPeer, Identify: identifyPeer, Logger: logger})
+// New returns a Link that connects on first use. isReady reports whether this node reaches its own cluster.
+func New(peers *registry.Registry, isReady func() bool, logger *slog.Logger) *Link {
+	l := &Link{registry: peers, isReady: isReady, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
+	l.endpoint = transport.NewEndpoint(transport.Config{Dial: l.dialPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, Logger: logger})
 	return l
+}
+
+// waitUntilReady makes a node that is cut off from its own cluster look silent, so that peers move their waiting calls to another.
+func (l *Link) waitUntilReady(ctx context.Context) error {
+	if last := l.lastReadyTime.Load(); last != nil && time.Since(*last) < readinessLifetime {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return retry.UntilSuccess(ctx, func() error {
+		if !l.isReady() {
+			return errors.New("node has no catalog quorum")
+		}
+		l.lastReadyTime.Store(new(time.Now()))
+		return nil
+	})
 }
 
 // Serve serves a listener of *tls.Conn values with pki.RolePeer until ctx ends, and then closes the link.
