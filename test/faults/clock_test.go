@@ -77,7 +77,7 @@ func TestClockSteps(t *testing.T) {
 			s.waitForRecovery()
 			s.cluster.CLI.Run(t, "cluster", "gc")
 			s.checkAllRanges()
-			t.Logf("result: %d clock steps, %d exact states, %d refusals", s.stepCount, s.exactCount, s.refusedCount)
+			t.Logf("result: %d clock steps, %d exact states, %d refusals", s.stepCount, s.exactCount.Load(), s.refusedCount.Load())
 		})
 	}
 }
@@ -253,9 +253,7 @@ func (s *clockScenario) runStepUnderFaults(optionalVoters []*testbed.Node, step 
 	}
 	require.NoError(s.t, requests.Wait())
 	s.servingNodes = faultyNodes[:1] // It was paused, and may answer before it has followed the step.
-	for _, instants := range slices.Backward(getRanges()) {
-		s.checkRange(s.volumes[0], instants, 1)
-	}
+	s.checkRanges(s.volumes[:1], 1, getRanges()[1], getRanges()[0])
 	s.waitForRecovery()
 	s.checkedRanges = append(s.checkedRanges, getRanges()...)
 	for _, fault := range s.faults {
@@ -303,9 +301,5 @@ func (s *clockScenario) advancePastAmbiguity() {
 }
 
 func (s *clockScenario) checkAllRanges() {
-	for _, v := range s.volumes {
-		for _, instants := range s.checkedRanges {
-			s.checkRange(v, instants, selectSize(1, 2))
-		}
-	}
+	s.checkRanges(s.volumes, selectSize(1, 2), s.checkedRanges...)
 }

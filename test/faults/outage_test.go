@@ -155,13 +155,6 @@ func describeFailure(err error, command, volumeName string) error {
 	return nil
 }
 
-// forkChecker returns a checker for another goroutine.
-func (o *outage) forkChecker() *timelineChecker {
-	forked := *o.timelineChecker
-	forked.random = rand.New(rand.NewPCG(o.random.Uint64(), 0))
-	return &forked
-}
-
 // repeatCommand runs command on one node again and again. The end of running does not interrupt it.
 func (o *outage) repeatCommand(running context.Context, command func(context.Context, *client.Client) error) {
 	api := o.clients[selectElement(o.random, o.servingNodes)]

@@ -44,6 +44,7 @@ func TestDefaultRetentionKeepsSevenDays(t *testing.T) {
 	cluster.CLI.Run(t, "snapshot", "create", volumes[0].name, "first-day", "--at", snapshotTime.String())
 	overwritten := volumes[0].generateBlock(2 * uint64(len(volumes[0].listChanges()))) // The next even write replaces it.
 	harness.WaitUntil(t, "a write after the snapshot is in the pool", func() bool { return cluster.IsInPacks(overwritten) })
+	getOldestInstant := func() clock.Timestamp { return max(start.Time, getHorizon().Add(time.Second)) }
 	// An outage of the whole cluster delays expiry by its length, which is less than the test's.
 	getExpiredLimit := func() clock.Timestamp { return getHorizon().Add(-time.Since(start.MachineTime) - time.Minute) }
 
@@ -59,15 +60,14 @@ func TestDefaultRetentionKeepsSevenDays(t *testing.T) {
 			require.NoError(t, err)
 			deletedCopyCount += result.DeletedCopyCount
 			for _, v := range volumes {
-				oldest := max(start.Time, getHorizon().Add(time.Second))
-				checker.checkInstant(v, oldest, accessByView)
-				checker.checkRange(v, clock.Interval{Earliest: oldest, Latest: cluster.Clock.Read().Time}, selectSize(3, 15))
+				checker.checkInstant(v, getOldestInstant(), accessByView)
 				if expired.Earliest < expired.Latest {
 					for _, instant := range []clock.Timestamp{expired.Latest, checker.selectBusyInstant(v, expired)} {
 						require.True(t, checker.checkInstant(v, instant, accessByClone), "instant %s of %s has not expired", instant, v.name)
 					}
 				}
 			}
+			checker.checkRanges(volumes, selectSize(3, 15), clock.Interval{Earliest: getOldestInstant(), Latest: cluster.Clock.Read().Time})
 		}
 		checkHistory()
 		// The present of this volume keeps depending on blocks whose original instants expire.
@@ -87,8 +87,8 @@ func TestDefaultRetentionKeepsSevenDays(t *testing.T) {
 		harness.WaitUntil(t, "history expires without a command", func() bool {
 			return clock.FromTime(cluster.CLI.ShowVolume(t, v.name).EarliestTime) > getExpiredLimit().Add(-time.Hour)
 		})
-		checker.checkRange(v, clock.Interval{Earliest: getHorizon(), Latest: cluster.Clock.Read().Time}, selectSize(10, 100))
 	}
+	checker.checkRanges(volumes, selectSize(10, 100), clock.Interval{Earliest: getHorizon(), Latest: cluster.Clock.Read().Time})
 	require.False(t, checker.checkInstant(held, snapshotTime, accessByClone), "history has expired despite a hold")
 	actual, err := checker.readState(volumes[0], cluster.Nodes[0], accessByClone, &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: "first-day"}})
 	require.NoError(t, err)
@@ -96,7 +96,8 @@ func TestDefaultRetentionKeepsSevenDays(t *testing.T) {
 	collectGarbageUntil(t, cluster, func(*varvev1.ClusterStatus) bool { return !cluster.IsInPacks(overwritten) })
 	checkWallClockStepExpiresNothing(checker, volumes)
 	cluster.RequireCleanScrub()
-	t.Logf("result: %d faults, %d exact states, %d expired instants, %d deleted copies", injector.FaultCount, checker.exactCount, checker.refusedCount, deletedCopyCount)
+	t.Logf("result: %d faults, %d exact states, %d expired instants, %d deleted copies",
+		injector.FaultCount, checker.exactCount.Load(), checker.refusedCount.Load(), deletedCopyCount)
 }
 
 func checkWallClockStepExpiresNothing(checker *timelineChecker, volumes []*timelineVolume) {
@@ -110,7 +111,5 @@ func checkWallClockStepExpiresNothing(checker *timelineChecker, volumes []*timel
 	checker.mayRefuse = func(instant clock.Timestamp, _ error) bool {
 		return instant < cluster.Clock.Read().Time.Add(-step-promisedRetention)
 	}
-	for _, v := range volumes {
-		checker.checkRange(v, clock.Interval{Earliest: before.Add(-promisedRetention), Latest: before.Add(-oneDay - time.Hour)}, selectSize(3, 15))
-	}
+	checker.checkRanges(volumes, selectSize(3, 15), clock.Interval{Earliest: before.Add(-promisedRetention), Latest: before.Add(-oneDay - time.Hour)})
 }

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -77,18 +79,27 @@ type timelineChecker struct {
 	servingNodes []*testbed.Node
 	clients      map[*testbed.Node]*client.Client
 	// mayRefuse is called after a refusal of instant.
-	mayRefuse                            func(instant clock.Timestamp, refusal error) bool
-	exactCount, refusedCount, cloneCount int
+	mayRefuse func(instant clock.Timestamp, refusal error) bool
+	// The counts are shared with forks.
+	exactCount, refusedCount, cloneCount *atomic.Int64
 }
 
 func newTimelineChecker(t *testing.T, cluster *testbed.Cluster, seed uint64) *timelineChecker {
 	c := &timelineChecker{
 		t: t, cluster: cluster, random: rand.New(rand.NewPCG(seed, 1)), servingNodes: cluster.Nodes, clients: map[*testbed.Node]*client.Client{},
+		exactCount: new(atomic.Int64), refusedCount: new(atomic.Int64), cloneCount: new(atomic.Int64),
 	}
 	for _, node := range cluster.Nodes {
 		c.clients[node] = cluster.NewClient(node)
 	}
 	return c
+}
+
+// forkChecker returns a checker for another goroutine.
+func (c *timelineChecker) forkChecker() *timelineChecker {
+	forked := *c
+	forked.random = rand.New(rand.NewPCG(c.random.Uint64(), 0))
+	return &forked
 }
 
 func selectElement[Element any](random *rand.Rand, elements []Element) Element {
@@ -123,12 +134,25 @@ func containsInstant(instants clock.Interval, instant clock.Timestamp) bool {
 	return instants.Earliest <= instant && instant <= instants.Latest
 }
 
-// checkRange checks pairCount uniformly drawn instants, and as many busy ones.
-func (c *timelineChecker) checkRange(v *timelineVolume, instants clock.Interval, pairCount int) {
-	for range pairCount {
-		c.checkInstant(v, c.selectInstant(instants), accessByView)
-		c.checkInstant(v, c.selectBusyInstant(v, instants), selectElement(c.random, []accessMethod{accessByView, accessByClone}))
+// checkRanges checks, for each volume and range, pairCount uniformly drawn instants and as many busy ones.
+func (c *timelineChecker) checkRanges(volumes []*timelineVolume, pairCount int, ranges ...clock.Interval) {
+	var group errgroup.Group
+	for _, v := range volumes {
+		forked := c.forkChecker()
+		group.Go(func() error {
+			for _, instants := range slices.Repeat(ranges, pairCount) {
+				if _, err := forked.tryInstant(v, forked.selectInstant(instants), accessByView); err != nil {
+					return err
+				}
+				method := selectElement(forked.random, []accessMethod{accessByView, accessByClone})
+				if _, err := forked.tryInstant(v, forked.selectBusyInstant(v, instants), method); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
+	require.NoError(c.t, group.Wait())
 }
 
 func (c *timelineChecker) checkInstant(v *timelineVolume, instant clock.Timestamp, method accessMethod) (isRefused bool) {
@@ -143,7 +167,7 @@ func (c *timelineChecker) tryInstant(v *timelineVolume, instant clock.Timestamp,
 	request := fmt.Sprintf("%s of %s at %s, sent to %s at %s", method, v.name, instant, node, start.Time)
 	actual, err := c.readState(v, node, method, newInstant(instant))
 	if status.Code(err) == codes.OutOfRange {
-		if c.refusedCount++; !c.mayRefuse(instant, err) {
+		if c.refusedCount.Add(1); !c.mayRefuse(instant, err) {
 			c.t.Errorf("violation of retention: %s: %v", request, err)
 		}
 		return true, nil
@@ -154,7 +178,7 @@ func (c *timelineChecker) tryInstant(v *timelineVolume, instant clock.Timestamp,
 	if err := checkExactness(v.listChanges(), instant, actual); err != nil {
 		c.t.Errorf("violation of exact-restore: %s: %v", request, err)
 	} else {
-		c.exactCount++
+		c.exactCount.Add(1)
 	}
 	return false, nil
 }
@@ -167,8 +191,7 @@ func (c *timelineChecker) readState(v *timelineVolume, node *testbed.Node, metho
 	case accessByRestore:
 		return v.restoreInPlace(api, at)
 	case accessByClone:
-		c.cloneCount++
-		attach.Name, attach.At = fmt.Sprintf("%s-clone-%d", v.name, c.cloneCount), nil
+		attach.Name, attach.At = fmt.Sprintf("%s-clone-%d", v.name, c.cloneCount.Add(1)), nil
 		if _, err := api.CloneVolume(ctx, &varvev1.CloneVolumeRequest{Source: v.name, Name: attach.Name, At: at}); err != nil {
 			return blockVersions{}, err
 		}
