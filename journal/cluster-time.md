@@ -22,3 +22,6 @@ is the interval's width, so the width must stay below one append (a round trip p
   With 1 s alone, two clocks that were 500 ms slow caused a step, and refusals, whenever a correct voter missed a round.
   Below 100 ms the choice stays independent of history, so nodes that hear the same voters agree. They can differ by the skew
   for one round after a voter fails. Stamps still increase, so that moves the end of a restored prefix and leaves no gap.
+- **A new process has no previous estimate,** and used its own wall clock. If that was as wrong as two voters' while a third voter was down, it adopted their time, and later
+  reported a step that made all volumes refuse 14 s (`TestClockSteps`, seed 111). When its first median is uncertain, it now asks the running voters for their cluster time.
+  Its own clock decides only if none of them is synchronized.

@@ -39,7 +39,7 @@ func (t *Tracker) confirmByMajority(ctx context.Context) bool {
 	agreements := make(chan bool, len(names))
 	for _, name := range names {
 		go func() {
-			sample, err := t.probeVoter(ctx, name)
+			sample, err := t.probeVoter(ctx, name, probeMethod)
 			median := t.median.Load()
 			agreements <- err == nil && median != nil && measureStep(median.extrapolateTo(sample.measuredAt), sample.interval) == 0
 		}()

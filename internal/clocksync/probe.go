@@ -12,7 +12,10 @@ import (
 
 const timestampSize = 8
 
-var probeMethod = transport.Method{Code: 0x0001, Lane: transport.LaneRead, Name: "clock.probe"}
+var (
+	probeMethod    = transport.Method{Code: 0x0001, Lane: transport.LaneRead, Name: "clock.probe"}
+	estimateMethod = transport.Method{Code: 0x0002, Lane: transport.LaneRead, Name: "clock.estimate"}
+)
 
 // RegisterServer makes endpoint answer probes with its wall clock. Every node
 // registers, because any node can become a voter.
@@ -22,11 +25,20 @@ func RegisterServer(endpoint *transport.Endpoint, local clock.Local) {
 	})
 }
 
+// handleEstimate answers like a probe, with this node's cluster time instead of its wall clock.
+func (t *Tracker) handleEstimate(_ id.Node, _ []byte, responder transport.Responder) {
+	if t.median.Load() == nil {
+		responder.Fail(errNoMajority)
+		return
+	}
+	responder.Reply(binary.LittleEndian.AppendUint64(nil, uint64(t.ReadInterval().Midpoint())))
+}
+
 // probeVoter measures one round trip. The voter read its clock at some instant
 // between the send and the receive, which bounds the offset on both sides.
-func (t *Tracker) probeVoter(ctx context.Context, voter id.Node) (estimate, error) {
+func (t *Tracker) probeVoter(ctx context.Context, voter id.Node, method transport.Method) (estimate, error) {
 	sentAt := t.config.Local.ReadMonotonic()
-	reply, err := t.config.Endpoint.Call(ctx, voter, probeMethod)
+	reply, err := t.config.Endpoint.Call(ctx, voter, method)
 	receivedAt := t.config.Local.ReadMonotonic()
 	if err != nil {
 		return estimate{}, err

@@ -12,6 +12,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +72,9 @@ type trackedMedian struct {
 // NewTracker returns a tracker that is not yet synchronized.
 func NewTracker(config Config) *Tracker {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1)}
+	t := &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1)}
+	config.Endpoint.HandleInline(estimateMethod, t.handleEstimate)
+	return t
 }
 
 // ReadInterval implements clock.Cluster. Before WaitUntilSynchronized has returned,
@@ -124,41 +128,61 @@ func (t *Tracker) runRound(ctx context.Context, isSatisfied func() bool) time.Du
 }
 
 func (t *Tracker) measureMedian(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	var (
-		start     = t.config.Local.ReadMonotonic()
-		names     = t.config.ListVoters()
-		voters    = map[id.Node]estimate{}
-		estimates []estimate
-		mutex     sync.Mutex
-		probes    sync.WaitGroup
-	)
-	for _, name := range names {
-		probes.Go(func() {
-			if measured, ok := t.measureVoter(ctx, name); ok {
-				mutex.Lock()
-				defer mutex.Unlock()
-				voters[name], estimates = measured, append(estimates, measured)
-			}
-		})
-	}
-	probes.Wait()
-	t.voters = voters
-	if len(estimates) <= len(names)/2 {
+	start, names := t.config.Local.ReadMonotonic(), t.config.ListVoters()
+	if t.voters = measureAll(ctx, names, t.measureVoter); len(t.voters) <= len(names)/2 {
 		return
 	}
+	estimates := slices.Collect(maps.Values(t.voters))
 	median, isCertain := computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
+	if !isCertain && t.median.Load() == nil {
+		expected := t.readVotersClusterTime(ctx)
+		median, _ = computeMedian(estimates, len(names), expected, t.config.Local.ReadMonotonic())
+	}
 	if isNewOffset := t.storeMedian(median); isNewOffset || isCertain {
 		t.certainAt = start
 	}
 	t.confirmedAt.Store(&start)
 }
 
+// readVotersClusterTime gives a new process the previous estimate that it lacks. It returns
+// the local wall clock if no voter of the last round is synchronized.
+func (t *Tracker) readVotersClusterTime(ctx context.Context) clock.Timestamp {
+	samples := measureAll(ctx, slices.Collect(maps.Keys(t.voters)), func(ctx context.Context, voter id.Node) (estimate, bool) {
+		sample, err := t.probeVoter(ctx, voter, estimateMethod)
+		return sample, err == nil
+	})
+	wall := t.config.Local.ReadWall()
+	if len(samples) == 0 {
+		return wall
+	}
+	median, _ := computeMedian(slices.Collect(maps.Values(samples)), len(samples), wall, t.config.Local.ReadMonotonic())
+	return median.interval.Midpoint()
+}
+
+// measureAll returns the estimates of the voters that answer within roundTimeout.
+func measureAll(ctx context.Context, voters []id.Node, measure func(context.Context, id.Node) (estimate, bool)) map[id.Node]estimate {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	estimates := map[id.Node]estimate{}
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	for _, voter := range voters {
+		probes.Go(func() {
+			if measured, hasAnswered := measure(ctx, voter); hasAnswered {
+				mutex.Lock()
+				defer mutex.Unlock()
+				estimates[voter] = measured
+			}
+		})
+	}
+	probes.Wait()
+	return estimates
+}
+
 func (t *Tracker) measureVoter(ctx context.Context, voter id.Node) (measured estimate, hasAnswered bool) {
 	measured = t.voters[voter] // The zero estimate is disjoint from any real clock.
 	for range probesPerRound {
-		sample, err := t.probeVoter(ctx, voter)
+		sample, err := t.probeVoter(ctx, voter, probeMethod)
 		if err != nil {
 			break
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
 )
 
@@ -36,27 +37,34 @@ func (c *simulatedClock) ReadWall() clock.Timestamp {
 var voterNames = []id.Node{"v0", "v1", "v2", "v3", "v4"}
 
 type fixture struct {
-	network *transporttest.Network
-	clocks  map[id.Node]*simulatedClock
-	tracker *clocksync.Tracker
+	network   *transporttest.Network
+	clocks    map[id.Node]*simulatedClock
+	tracker   *clocksync.Tracker
+	endpoints map[id.Node]*transport.Endpoint
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{network: transporttest.NewNetwork(t), clocks: map[id.Node]*simulatedClock{"node": {}}}
+	f.endpoints = map[id.Node]*transport.Endpoint{"node": f.network.AddEndpoint("node")}
 	for _, name := range voterNames {
-		f.clocks[name] = &simulatedClock{}
-		clocksync.RegisterServer(f.network.AddEndpoint(name), f.clocks[name])
+		f.clocks[name], f.endpoints[name] = &simulatedClock{}, f.network.AddEndpoint(name)
+		clocksync.RegisterServer(f.endpoints[name], f.clocks[name])
 		f.network.SetDelay("node", name, 30*time.Microsecond)
 		f.network.SetDelay(name, "node", 170*time.Microsecond)
 	}
-	f.tracker = clocksync.NewTracker(clocksync.Config{
-		Endpoint:   f.network.AddEndpoint("node"),
-		Local:      f.clocks["node"],
+	f.tracker = f.startTracker(t, "node")
+	return f
+}
+
+func (f *fixture) startTracker(t *testing.T, name id.Node) *clocksync.Tracker {
+	tracker := clocksync.NewTracker(clocksync.Config{
+		Endpoint:   f.endpoints[name],
+		Local:      f.clocks[name],
 		ListVoters: func() []id.Node { return voterNames },
 	})
-	go f.tracker.Run(t.Context())
-	require.NoError(t, f.tracker.WaitUntilSynchronized(t.Context()))
-	return f
+	go tracker.Run(t.Context())
+	require.NoError(t, tracker.WaitUntilSynchronized(t.Context()))
+	return tracker
 }
 
 // requireTracking checks for a simulated minute that the interval contains true
@@ -171,4 +179,21 @@ func TestProbeThatSpansAPauseIsDiscarded(t *testing.T) {
 		require.NoError(t, tracker.WaitUntilSynchronized(t.Context()))
 		require.LessOrEqual(t, tracker.ReadInterval().ErrorBound(), narrowBound)
 	})
+}
+
+func TestNewProcessWithAWrongClockAdoptsTheTimeOfRunningVoters(t *testing.T) {
+	for _, step := range []time.Duration{-7 * time.Second, -500 * time.Millisecond, 7 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			for _, name := range voterNames[:3] {
+				f.startTracker(t, name)
+			}
+			f.clocks["new"], f.endpoints["new"] = &simulatedClock{}, f.network.AddEndpoint("new")
+			f.stepVoters([]id.Node{"v0", "v1", "new"}, step)
+			f.network.Isolate("v4")
+			time.Sleep(time.Minute)
+			f.tracker = f.startTracker(t, "new")
+			f.requireTracking(t, 0, narrowBound)
+		})
+	}
 }
