@@ -70,12 +70,36 @@ It still answered the peer's probes, so the peer's calls waited there until the 
 A node now answers those probes only while it has a catalog quorum. Refusing the calls themselves would stop demand reads when the whole source
 lacks its catalog; this way only calls that take more than 2 s move to another address.
 
+## Busy and small machines
+
+"Local" shared 16 or 32 cores with other jobs at a load average of 20 to 520, and "one VM" had 8 cores. "Separate" was ten 4-core VMs with disks, up to 10% steal time,
+a tunnel of 2 ms a round trip that used their cores, and volumes of 640 MiB and 2 GiB. An [idle machine](../docs/performance/moves.md) later met all goals but the neighbors', with one run at 30.04 s.
+
+| Setup | Cut-over | Command to 90% of the former throughput, held for 3 s | Cold miss p50; p99 | Neighbors' commit p99, during / before | Mean link use |
+| --- | --- | --- | --- | --- | --- |
+| **Goal** | 2 s | 30 s | p99 45 ms | 1.2 | 90% |
+| Local, 125 Mb/s | 0.32 to 0.35 s | 23, 24, 25 s | 40; 61, 62, 62 ms | 1.25, 1.46, 1.62 | 91 to 92% |
+| Local, 500 Mb/s | 0.30 to 0.56 s | Not within 40 s: about 70% | 40 to 43; 59, 71, 74 ms | 1.13, 1.33, 2.11 | 90 to 92% |
+| One VM, 125 Mb/s* | 0.28 to 0.41 s | 20, 37 s; three times not within 40 s | 35 to 44; 43 to 67 ms | 1.6 to 1.8 | 90 to 92% |
+| One VM, 500 Mb/s* | 0.40 to 0.53 s | Not within 40 s: 40 to 60% | 40 to 56; 63, 66, 109 ms | 2.9, 3.3, 4.1 | 82 to 91% |
+| Separate, 125 Mb/s* | 0.60, 0.98 s | Not within 80 s: about 67 and 83% | 40 to 41; 58, 65 ms | 1.17, 1.29 | 79, 82% |
+| Separate, 500 Mb/s* | 0.57 s | 47 s; about 82% until then | 40; 68 ms | 1.52 | 79% |
+
+\* A build with requests of 3 ms instead of 12 ms, and no bound on concurrent presence checks. On separate machines it also had half the hydration window.
+
+| 20 moves at once (`-volumes 20 -size 48MiB -hot 16MiB -readers 1`) | Cut-over | Cold miss p99 | Neighbors' commit p99, during / before | Mean link use |
+| --- | --- | --- | --- | --- |
+| Local, 125 Mb/s | 0.62 to 0.71 s | 51, 55, 56 ms | 1.17, 1.24, 1.60 | 89 to 90% |
+| One VM, 125 Mb/s* | 0.97 to 1.17 s | 64, 65, 72, 97, 277 ms | 2.5 to 4.3 | 87 to 88% |
+| One VM, 500 Mb/s* | 1.23 to 1.30 s | 0.7, 1.1, 1.6 s | 2.1, 3.4, 5.0 | 64 to 78% |
+| Separate, 500 Mb/s* | 0.56 s | 168 ms | 2.15 | 88% |
+
 ## Open
 
 Before the changes above, one run on other separate machines at 500 Mb/s gave a cut-over of 0.69 s, a miss p99 of 70 ms and a neighbors' ratio of 1.31.
 The run after them gave 0.57 s, 68 ms and 1.52, so separate machines have shown no gain.
 
-The p99 of a miss and of the neighbors are above their goals on every machine that was available. Without any move, a neighbor's read there had a p99 of 2 to
+The p99 of a miss and of the neighbors were above their goals on all those machines. Without any move, a neighbor's read there had a p99 of 2 to
 12 ms, and a miss crosses three more processes. Hydration has fixed bounds and does not react to foreground latency; doing so would trade against the
 goal of filling the link. Five 4-core VMs with 20 to 40% steal time on two of them filled only 42% of 500 Mb/s, so later runs used the ten quietest of twenty.
 Twenty moves at 500 Mb/s on those raised the neighbors' p99 from 11 to 24 ms, with a gateway on the neighbors' node and before the last three changes.
