@@ -63,7 +63,7 @@ poll, the new code was about 10% slower in five of seven rounds. The cause is un
 
 Two runs of the new code had a stall of all volumes, of 0.3 and 2.7 s. Four repetitions beside an independent disk probe had none,
 and a later run on a contended host had one of 0.6 s, while the probe's longest write took 88 ms.
-That probe would not see a pause of the whole machine. Such a pause is likely but not shown; the old code, in far fewer runs, had no stall.
+I guessed a pause of the whole machine. The one such stall that was [reproduced](stalls.md) was a backlog behind a slow disk.
 
 ## Failures and wrong guesses
 
