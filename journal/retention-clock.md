@@ -67,7 +67,7 @@ its observation as a new step of the whole cluster; it now recognizes a stored s
 
 A review found that a second recovery refused too little. It looked for steps only from the start of the range that the first had recorded, and that range starts at the first
 write, which can be long after the step. A writer that reached the catalog but no majority of the voters then left inexact instants. A recovery now considers
-all recent steps if the last published stamp is itself refused.
+all recent steps if the last published stamp is itself refused. After two steps back, a range also began too early by the time between them. Each step's window now bounds the start.
 
 `TestForwardStepOfClusterTimeExpiresNothing` failed in 10 of 200 runs under load, before this change too: a node that sampled late recorded the time after the step as a gap,
 which delayed expiry. The step's window now bounds the gap.

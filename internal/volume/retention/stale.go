@@ -33,16 +33,20 @@ func computeStaleTimes(steps []clock.Step, since clock.Timestamp, stamps clock.I
 		if !missed.Window.Overlaps(clock.Interval{Earliest: since, Latest: stamps.Latest}) {
 			continue
 		}
-		var offset, minOffset, maxOffset time.Duration
+		firstStamp := max(stamps.Earliest, missed.Window.Earliest)
+		earliest := firstStamp
+		var offset, maxOffset time.Duration
 		for _, step := range steps[index:] {
 			if step.Window.Earliest > stamps.Latest.Add(maxOffset) {
 				break // The step followed the last stamp.
 			}
 			offset += step.Size
-			minOffset, maxOffset = min(minOffset, offset-maxSizeError), max(maxOffset, offset+maxSizeError)
+			// No instant between this step and the next precedes the step's window plus its size.
+			start := max(firstStamp.Add(offset), step.Window.Earliest.Add(step.Size))
+			earliest, maxOffset = min(earliest, start.Add(-maxSizeError)), max(maxOffset, offset+maxSizeError)
 		}
 		ranges = append(ranges, clock.Interval{
-			Earliest: max(stamps.Earliest, missed.Window.Earliest).Add(minOffset),
+			Earliest: earliest,
 			Latest:   max(stamps.Latest, min(stamps.Latest.Add(maxOffset), now)),
 		})
 	}

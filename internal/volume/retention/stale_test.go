@@ -55,3 +55,15 @@ func TestStaleTimesSpanEachStampAndItsTrueTime(outer *testing.T) {
 		require.Empty(t, ranges, "stamps before all steps")
 	})
 }
+
+func TestStaleTimesStartAtTheEarliestInstantThatClusterTimeReached(t *testing.T) {
+	const size = -3 * time.Hour
+	lastStamp := clock.Timestamp(100 * time.Hour)
+	second := lastStamp.Add(size + time.Minute)
+	steps := clock.StepList{}.
+		AddStep(clock.Interval{Earliest: lastStamp.Add(-time.Second), Latest: lastStamp}, size).
+		AddStep(clock.Interval{Earliest: second, Latest: second.Add(time.Second)}, size)
+	expected := clock.Interval{Earliest: second.Add(size - maxSizeError), Latest: lastStamp}
+	actual := computeStaleTimes(steps, second, clock.Interval{Earliest: second, Latest: lastStamp}, steps[1].GetEnd())
+	require.Equal(t, []clock.Interval{expected, expected}, actual)
+}
