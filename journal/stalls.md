@@ -33,6 +33,17 @@ There were no discards at the onset, and one commit in the whole run waited over
 
 Why the disk was slow cannot be seen from the guest. It was the machine's first run, and its cores waited 41 s for the host, against 1 to 17 s in the other five.
 
+Compaction was not the cause. It reads what it copies, and all reads were 4 to 13% of the writes after the first 0.3 s. It also sleeps three times as long as each step took, up to 100 ms.
+A capped disk reproduces the stall without it. At 4,000 writes/s on 8 cores, the nodes wrote 250 to 280 MiB/s, and the longest request took 47 ms. With a cap of 190 MiB/s:
+
+| Three alternating runs on two machines | Longest request, s | Compaction's share of the written bytes |
+| --- | --- | --- |
+| No GC | 7.7, 8.7, 9.5 | 0 |
+| Beside `cluster gc` | 6.9, 11.1, 11.8 | 0.5%, 0, 0 |
+
+The two slowest runs had over 20 refused publishes. A further back-off of compaction would therefore gain nothing. In a seventh run every write failed and reads continued, and an eighth did not finish in the time allowed.
+The data of the earlier runs had probably filled the disk, but the error was not recorded.
+
 ## Repeated puts
 
 `cluster gc` raises the floor after 200 ms, so each volume puts its unpublished batches again, unpaced, and each holder reads its copy to check it.
