@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,7 +56,11 @@ type Volume struct {
 	Leaving id.Move `cbor:",omitempty"`
 }
 
-// AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired ranges.
+// maxAmbiguousRangeCount bounds the record of a volume whose voters' clocks keep stepping.
+const maxAmbiguousRangeCount = 256
+
+// AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired
+// ranges. Beyond maxAmbiguousRangeCount, it also joins the two oldest, which refuses the instants between them.
 func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
 	v.AmbiguousTimes = slices.DeleteFunc(v.AmbiguousTimes, func(other clock.Interval) bool {
 		overlaps := other.Overlaps(added)
@@ -65,6 +70,10 @@ func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
 		return overlaps || other.Latest < v.EarliestTime
 	})
 	v.AmbiguousTimes = append(v.AmbiguousTimes, added)
+	if ranges := v.AmbiguousTimes; len(ranges) > maxAmbiguousRangeCount {
+		slices.SortFunc(ranges, func(a, b clock.Interval) int { return cmp.Compare(a.Earliest, b.Earliest) })
+		ranges[1].Earliest, v.AmbiguousTimes = ranges[0].Earliest, ranges[1:]
+	}
 	return added
 }
 
