@@ -133,6 +133,38 @@ A node that is paused or cut off during the step still computes its range from i
 their stamps were up to 10 ms early. With the nodes' monotonic clock slowed by 0.5%, 8 of 8 runs failed in the same way, and otherwise none of 12.
 The error bound assumes 15 ppm, and no node warns about a larger rate.
 
+## Clock steps, seven days and lasting outages
+
+A list of the promises in the README and the manual showed four that no test checked on real processes under faults.
+
+| Gap | Test | Evidence that it can fail |
+| --- | --- | --- |
+| No campaign stepped a clock. | `TestClockSteps` | 9 of 12 full-size seeds failed before the stamps were confirmed. |
+| Retention was checked up to an hour. | `TestDefaultRetentionKeepsSevenDays` | It fails with a default that is 10 s shorter, or 10 minutes longer. |
+| Nodes returned within 15 s, and the workload repeats a command after 5 s. Both hid commands that wait for a failed node. | `TestCommandsCompleteWhileNodesStayDown` | With the fix of concurrent recoveries reverted, a restore hung in the second round. |
+| No large volume moved under faults. | `TestLargeVolumeMovesWhileNodesAreDown` | Not tried. Its link needs three minutes for the data. |
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| Clock offsets in mapped files | A signal or a request; time namespaces | One store moves all nodes at once, also paused ones. A time namespace has no wall clock offset. |
+| A second, small checker with one write in flight | The record of `varve verify` | That checker needs times that never decrease. Here an instant that passed twice often has no legal state, and must be refused. |
+| At most two steps of most voters per cluster | One long campaign | After many steps and corrections, refusing nearly everything would pass. |
+| A synthetic 2 TiB map whose content changes every 4 blocks | Writing 2 TiB, or a change at every block | The first needs 6 TiB of disk, and the second about 55 GB for index pages alone. |
+
+| Bug | Seeds |
+| --- | --- |
+| The first 2 s that a forward step skipped held later writes. So did the first 0.3 s that a step back repeated. | 1, 100, 110 |
+| After a node had followed a step late, up to 18 s of skipped instants were accepted for all volumes. | 100, 104 |
+| A writer that was cut off from three voters, but not from its log, stamped in the old time. Instants until its return held later writes. | 100, 104 |
+| A node that had just woken accepted a skipped instant. | 103 |
+| Two wrong voters, one voter down, and the restart of a node with a wrong clock were recorded as a step. Up to 5 minutes of all volumes were refused. | 109, 111, 201 |
+| Two steps back also refused instants that had passed only once. | 202, 5306 |
+| `volume purge` just after a delete failed with a concurrent change. | 104, 109 |
+| A gateway that was cut off from its own cluster still answered its peer's probes. Moves stayed in `leaving`, and reads of remote blocks waited. | 130, 131 of the outage test |
+
+Not checked: exactly three voters step and one of them is unreachable, so that no node can observe the median. Go's timers and the validity of credentials do not follow the offsets,
+so the ten days contain no weekly scrub.
+
 ## Mistakes in the fixture
 
 - `mount -o loop` inspects every loop device of the machine, and hung for minutes on a FUSE-backed one whose server was paused. The fixture attaches its devices with ioctls.
@@ -140,3 +172,4 @@ The error bound assumes 15 ppm, and no node warns about a larger rate.
 - `TestInterruptedRepairResumes` waited for an erased node to regain two thirds of its former size, and timed out on an overloaded disk. The logs show that the placement table had shrunk to three nodes around the fill, and a node's size includes the copies that it took for others. With two nodes killed during the fill, the node had 138 MB before and 83 MB after a complete repair, below the threshold of 92 MB. The test now caps the former size at the node's share of the volume, which also tightens its limit on bytes copied again.
 - Seed 8101 wrote 4.4 GiB in 49 minutes at a retention of an hour, onto five disks of 2 GiB. The full pool could not be repaired, and said so.
 - A test waited for 32 adjacent requests at a block device. Kernel NBD merged two of them in 14 runs of a series of 50, and exactly as many failed. The requests now have gaps.
+- The test of seven days first waited until `block get` no longer found an expired block, and timed out in one of four runs. That command reads through the node's cache, which can keep the block. The test now searches the pack files.
