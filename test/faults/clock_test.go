@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,8 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
@@ -302,4 +308,36 @@ func (s *clockScenario) advancePastAmbiguity() {
 
 func (s *clockScenario) checkAllRanges() {
 	s.checkRanges(s.volumes, selectSize(1, 2), s.checkedRanges...)
+}
+
+// TestInstantJustAfterStepBackIsRefused asks every node before it has followed the step, and while it stores it.
+func TestInstantJustAfterStepBackIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := testbed.StartCluster(t, testbed.Options{HasClockOffsets: true})
+	clients := newTimelineChecker(t, cluster, *firstSeed).clients
+	for round := range selectSize(3, 20) {
+		name := fmt.Sprintf("volume-%d", round)
+		connection := cluster.CLI.CreateAndAttachVolume(t, name, block.Size).Dial(t)
+		cluster.Clock.AdvanceTime(2 * time.Hour)
+		require.NoError(t, connection.Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+		cluster.CLI.Run(t, "snapshot", "create", name, "published")
+		time.Sleep(stepLag) // Nodes probe the voters more often after a start or a step.
+		cluster.Clock.StepWallClocks(-time.Hour, cluster.Nodes...)
+		require.NoError(t, connection.Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+		request := &varvev1.MapOffsetRequest{Name: name, At: newInstant(cluster.Clock.Read().Time)}
+		var requests errgroup.Group
+		for _, node := range cluster.Nodes {
+			api, ctx := clients[node], harness.NewContext(t)
+			requests.Go(func() error {
+				for start := time.Now(); time.Since(start) < time.Second; {
+					if _, err := api.MapOffset(ctx, request); status.Code(err) != codes.OutOfRange {
+						return errors.Join(fmt.Errorf("node %s did not refuse an instant of %s that has passed twice", node, name), err)
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, requests.Wait())
+		cluster.Clock.WaitUntilFollowed(cluster.Nodes...)
+	}
 }
