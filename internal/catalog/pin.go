@@ -41,7 +41,7 @@ type Pin struct {
 }
 
 // CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that
-// pin.Root is still retained, as RequireSnapshot and RequirePin do.
+// pin.Root is still retained, as RequireSnapshot does.
 func (c *Catalog) CreatePin(ctx context.Context, pin Pin, options ...Option) (Pin, error) {
 	if pin.ID == 0 {
 		pin.ID = id.NewRandom[id.Pin]()
@@ -79,6 +79,19 @@ func (c *Catalog) PinSnapshot(ctx context.Context, pin Pin, name string) (Pin, S
 		return AddPin(pin)(tx)
 	})
 	return pin, snapshot, err
+}
+
+// CopyPin pins the current root of the pin source, which SetPin may replace at any time, and returns the completed pin.
+func (c *Catalog) CopyPin(ctx context.Context, pin Pin, source id.Pin) (Pin, error) {
+	_, err := c.Transact(ctx, func(tx *Transaction) error {
+		record, exists, err := c.pins.Read(tx, source.String())
+		if !exists {
+			return cmp.Or(err, c.pins.wrapError(source.String(), ErrNotFound))
+		}
+		pin.Root, pin.Imports = record.Value.Root, record.Value.Imports
+		return AddPin(pin)(tx)
+	})
+	return pin, err
 }
 
 // GetHeatPinID returns the ID of the pin that retains a volume's heat map.

@@ -69,7 +69,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	pinID := id.NewRandom[id.Pin]()
 	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
 	pin, err := s.pinRoot(ctx, pinID, root)
-	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, catalog.ErrRootChanged) || errors.Is(err, catalog.ErrPinMissing) {
+	if errors.Is(err, catalog.ErrNotFound) || errors.Is(err, catalog.ErrRootChanged) {
 		return rootScrubResult{}, nil // The root is no longer retained.
 	}
 	if err != nil {
@@ -89,8 +89,7 @@ func (s *Service) pinRoot(ctx context.Context, pinID id.Pin, root rootReference)
 		pin.Root, pin.Imports = root.Snapshot.Root, root.Snapshot.Imports
 		return s.config.Catalog.CreatePin(ctx, pin, catalog.RequireSnapshot(*root.Snapshot))
 	case root.Pin != nil:
-		pin.Root, pin.Imports = root.Pin.Root, root.Pin.Imports
-		return s.config.Catalog.CreatePin(ctx, pin, catalog.RequirePin(root.Pin.ID))
+		return s.config.Catalog.CopyPin(ctx, pin, root.Pin.ID)
 	default:
 		pin, _, err := s.config.Catalog.PinVolume(ctx, pin)
 		return pin, err

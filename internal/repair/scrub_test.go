@@ -232,3 +232,15 @@ func TestBackgroundScrubRepairsUnreadCopy(t *testing.T) {
 	require.Eventually(t, func() bool { return f.getService(holders[0]).copiedBlockCount.Load() == 1 }, testTimeout, time.Millisecond)
 	f.requireOnlyOnOwners(blocks, 0)
 }
+
+func TestScrubChecksTheCurrentRootOfAReplacedPin(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	volume, blocks := f.createVolume()
+	listed := catalog.NewHeatPin(volume.ID, block.Hash{1}, nil) // This root was collected after the listing.
+	_, err := f.Catalog.Transact(f.ctx, catalog.SetPin(catalog.NewHeatPin(volume.ID, volume.Root, nil)))
+	require.NoError(t, err)
+	result, err := f.getService(holders[0]).handleScrubRoot(f.ctx, holders[0], rootReference{Volume: listed.Volume, Pin: &listed})
+	require.NoError(t, err)
+	require.Empty(t, result.Lost)
+	require.Greater(t, int(result.CheckedCount), len(blocks))
+}
