@@ -72,6 +72,13 @@ all recent steps if the last published stamp is itself refused. After two steps 
 `TestForwardStepOfClusterTimeExpiresNothing` failed in 10 of 200 runs under load, before this change too: a node that sampled late recorded the time after the step as a gap,
 which delayed expiry. The step's window now bounds the gap.
 
+A query of an instant that was already published confirmed nothing. For up to 2 s after a step back, a node therefore returned the first pass of that instant,
+three hours early in the campaign that found it. Every query now confirms the clock first.
+
+Three alternating runs before and after the confirmations and the checks for superseded roots showed no change in writes: skewed p99 was 6.4 ms (5.7 to 6.9) and 6.1 (5.8 to 6.2),
+write + flush p50 510 and 515 µs, and the rate at depth 128 35,400/s (35,000 to 39,400) and 34,900 (33,600 to 35,100). Cold reads went from 41,100/s (39,200 to 43,200) to 39,200 (36,100 to 40,300),
+which may be a real loss of 5%.
+
 ## Not detected
 
 A slew, which moves the monotonic clock too; a step back during a longer outage of all nodes; and the start of an error

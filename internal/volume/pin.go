@@ -55,7 +55,12 @@ func (m *Manager) pinSnapshot(ctx context.Context, volume catalog.Volume, name s
 
 // pinTime pins the state at instant, or the present state if instant is zero.
 func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant clock.Timestamp, pin catalog.Pin) (pinnedState, error) {
-	now := m.config.Clock.ReadInterval().Latest
+	// A node that has missed a step back would take instant for its first pass.
+	reading, err := clock.ReadConfirmed(ctx, m.config.Clock)
+	if err != nil {
+		return pinnedState{}, err
+	}
+	now := reading.Latest
 	if err := checkInstant(volume, instant, now); err != nil {
 		return pinnedState{}, err
 	}

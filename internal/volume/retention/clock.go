@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -49,6 +50,8 @@ type Clock struct {
 	// unsaved is an ambiguity that the catalog may lack. saveNeeded holds one pending signal of it.
 	unsaved    Ambiguity
 	saveNeeded chan struct{}
+	// saveCount rises whenever unsaved is cleared.
+	saveCount atomic.Uint64
 }
 
 // NewClock returns a Clock that has confirmed nothing yet.
@@ -113,7 +116,8 @@ func (c *Clock) savePending(ctx context.Context) error {
 func (c *Clock) noteSaved(pending Ambiguity) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if pending.mergeWith(c.unsaved) == pending {
+	if c.unsaved != (Ambiguity{}) && pending.mergeWith(c.unsaved) == pending {
+		c.saveCount.Add(1)
 		c.unsaved = Ambiguity{}
 	}
 }
@@ -217,12 +221,17 @@ func (c *Clock) advanceState(state *State) {
 
 // ReadState returns the state at the present instant.
 func (c *Clock) ReadState(ctx context.Context) (State, error) {
-	record, err := c.states.Get(ctx, stateKey)
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return State{}, err
+	for {
+		saveCount := c.saveCount.Load()
+		record, err := c.states.Get(ctx, stateKey)
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return State{}, err
+		}
+		// After a save in between, neither the record nor unsaved has the ambiguity.
+		if c.advanceState(&record.Value); c.saveCount.Load() == saveCount {
+			return record.Value, nil
+		}
 	}
-	c.advanceState(&record.Value)
-	return record.Value, nil
 }
 
 // SaveState is ReadState, and stores the result. One node calls it periodically.
