@@ -111,6 +111,16 @@ and nodes polled only 349 times in five minutes. The check had two gaps.
 On the separate machines, at about 77% CPU, a collection of a few GiB took up to 166 s, and none finished while power failed every 30 to 40 s.
 Garbage reached 6.5 of 8.3 GiB, and fell to 0.4 GiB within three minutes of the last total power loss.
 
+## Separate machines at the release
+
+[That run](../docs/guarantees.md#on-separate-machines) used commit `78750fc` and seeds from 12110 to 12206.
+
+- A first attempt on `6cb15b1` had almost no load: after each power loss the recorders started before their nodes, lacked `--node`, and exited. Its records have no violation.
+- One scrub reported 9,002 repaired copies, which suggested a false `healthy`. It overlapped a sweep, and its comparison copies back the garbage that only some owners have deleted.
+  Without any fault, scrubs beside load and collection reported 2,452 and 2,664. After another total power loss and a finished collection, both reported none.
+- The clocks were aligned at the start, and drifted apart by about 25 ppm. The two clusters' times differed by up to 15 ms. With each instant corrected by the
+  measured offset, the check also passes at 16 ms, but not at 5 ms. Without the correction, 10 ms gives 59 violations of `exact-restore`.
+
 ## A suspended machine
 
 A rehearsal (seeds 9001, 9002, 9011, 9031) reported 586 violations of `exact-restore` and 1,555 of `retention`. The first guess was the new data path.
