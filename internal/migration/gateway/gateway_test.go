@@ -281,3 +281,9 @@ func TestListAbsentAtSourcesFollowsEarlierMovesWithoutPulling(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, hashes, absent, "a move that is not open has no blocks")
 }
+
+// No registry of the fixture watches the catalog, as on a node that has just started.
+func TestClusterReaderUsesAMoveThatIsNotCached(t *testing.T) {
+	source, destination := newMovePair(t, 1e9)
+	require.NoError(t, pooltest.CheckReadable(t.Context(), destination.OpenClusterReader(), source.putBlocks(t, 1, 3)))
+}

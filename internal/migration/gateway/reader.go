@@ -43,17 +43,18 @@ func (g *Gateway) OpenReader(imports []id.Move, priority Priority) Reader {
 // OpenClusterReader returns the reader of blocks of any root. It reads through all moves that are hydrating at the time.
 func (g *Gateway) OpenClusterReader() Reader { return Reader{gateway: g, usesAllMoves: true} }
 
-func (r Reader) listImports() (imports []id.Move) {
+func (r Reader) listImports(ctx context.Context) (imports []id.Move, err error) {
 	if !r.usesAllMoves {
-		return r.imports
+		return r.imports, nil
 	}
-	moves, _ := r.gateway.config.Registry.ListCachedMoves()
+	// A move that the registry's cache lacks would make its blocks count as absent.
+	moves, err := r.gateway.config.Registry.ListMoves(ctx, false)
 	for _, move := range moves {
 		if move.Direction == registry.Incoming && move.State == registry.Hydrating {
 			imports = append(imports, move.ID)
 		}
 	}
-	return imports
+	return imports, err
 }
 
 // Get implements pool.Reader.
@@ -103,7 +104,7 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 				return fmt.Errorf("%w: %s", cause, err.Error())
 			}
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
-			return fmt.Errorf("pull blocks of moves %v: %w", r.listImports(), err)
+			return fmt.Errorf("pull %d blocks from other clusters: %w", len(remaining), err)
 		}
 	}
 }
@@ -111,13 +112,17 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	imports, err := r.listImports(ctx)
+	if err != nil {
+		return err
+	}
 	var absence error
-	for _, moveID := range r.listImports() {
+	for _, moveID := range imports {
 		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {
 			if err := r.pullBlocks(ctx, moveID, hashes, deliver); errors.Is(err, pool.ErrProbablyAbsent) {
 				absence = err // Another source may have the block.
 			} else if err != nil && !errors.Is(err, ErrMoveClosed) {
-				return err
+				return fmt.Errorf("move %s: %w", moveID, err)
 			}
 		}
 	}
