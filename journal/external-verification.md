@@ -113,7 +113,8 @@ Garbage reached 6.5 of 8.3 GiB, and fell to 0.4 GiB within three minutes of the 
 
 ## Separate machines at the release
 
-[That run](../docs/guarantees.md#on-separate-machines) used commit `78750fc` and seeds from 12110 to 12206.
+[That run](../docs/guarantees.md#on-separate-machines) used commit `ca0e518` and seeds from 13110 to 13213. The same faults on `78750fc`
+(seeds from 12110 to 12206, 1.7 million writes) also gave no violation, at a drift of 34 ms. The last two notes are from that run.
 
 - A first attempt on `6cb15b1` had almost no load: after each power loss the recorders started before their nodes, lacked `--node`, and exited. Its records have no violation.
 - One scrub reported 9,002 repaired copies, which suggested a false `healthy`. It overlapped a sweep, and its comparison copies back the garbage that only some owners have deleted.
