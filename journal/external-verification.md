@@ -53,7 +53,7 @@ Replacing a disk's directory by a file does not fail the disk, because open desc
 | Instants at a forward step of the clocks were accepted, and held later writes. | [An accidental step](#a-suspended-machine) | The step is stored at once, and the refused range covers writers that follow it late. |
 | `volume resize` succeeded while the block device kept its size, because a flush proceeds without a writer that is slow or cut off. | `xfs_growfs` grew nothing in the emulated guest. A partition reproduces it. | The resize waits for the device's node, or fails. `TestResizeFailsUntilTheDeviceHasGrown` covers it. |
 
-Apart from that step, no campaign found a wrong answer or lost data. The fence bug shows their limit: it needs a crash in a window of
+No campaign lost data. The wrong answers are that step and [those found for the release](#clock-steps-seven-days-and-lasting-outages). The fence bug shows the campaigns' limit: it needs a crash in a window of
 milliseconds and a partial partition at once, and more than 1,000 random faults did not produce that.
 
 ## Campaigns before the release
@@ -77,7 +77,7 @@ Two more rounds followed the heartbeats, patches, paced puts and direct reads, w
 | Commit | Faults | Failed tests |
 | --- | --- | --- |
 | `c5f3d07`; paced puts and a second replacement run on later commits | 1,740, seeds 8101 to 8161 | The voter crash and the slow scrub above. Seed 8101 filled its disks (see below), so its record has no final check. |
-| `4753769` | 1,830, [seeds 8201 to 8263](../docs/guarantees.md#fault-campaigns) | The scrub of `TestCorruptBlocksAreNamedAndRepaired` exceeded its 3 minutes. |
+| `4753769` | 1,830, seeds 8201 to 8263 | The scrub of `TestCorruptBlocksAreNamedAndRepaired` exceeded its 3 minutes. |
 
 In that last failure, the nodes were still discarding copies, 95,000 in all, 6 s before the timeout. At a load average near 200 the whole
 test took 97 s. Side by side near 400, neither commit finished within 400 s, and the older one got further, so the stronger throttling of background
@@ -104,7 +104,7 @@ and nodes polled only 349 times in five minutes. The check had two gaps.
 | Run | Commit | Faults | Serial reads answered | Polls | Violations |
 | --- | --- | --- | --- | --- | --- |
 | Bursts of one request, no content cache, polling at any load; moves, and collection with the race detector (9131, 9111) | `7611da1` | 255 | 56,525 | 2,241,737 | 0 |
-| [The 30-minute campaigns](../docs/guarantees.md#fault-campaigns); the scenarios and separate machines used the same commit | `113db7a` | 2,240 | Not counted | Not counted | 0 |
+| 30-minute campaigns (9301 to 9363); the scenarios and separate machines used the same commit | `113db7a` | 2,240 | Not counted | Not counted | 0 |
 | Random faults and moves for 10 minutes, after the fix of the resize (9401, 9431) | `e6cdc15` | 184 | Not counted | Not counted | 0 |
 | One cluster with bursts of one request and the default polling policy (9415) | `e6cdc15` | 150 | 33,055 | 2,087 | 0 |
 
@@ -138,7 +138,7 @@ and each was a prefix from within 10 s. The code allowed that in three ways:
 | Nodes follow a step up to a round apart, so a writer can use the old time after the end of the answering node's range. | The range ends 4 s later. |
 | For the same reason, the range starts up to 3 s after the voters' step. | Unchanged. An earlier start also refuses the last real instants before the step, permanently, and failed `TestForwardStepOfClusterTimeExpiresNothing`. |
 
-A node that is paused or cut off during the step still computes its range from its own late observation. Unit tests cover the two fixes; no campaign steps the clock.
+A node that is paused or cut off during the step still computed its range from its own late observation. [A later campaign](#clock-steps-seven-days-and-lasting-outages) showed both remaining holes, and they are closed.
 
 `TestHistorySurvivesDestroyedSource` failed five times in those eight minutes, with up to 10 writes too many. Nodes extrapolate cluster time for 2 s, so
 their stamps were up to 10 ms early. With the nodes' monotonic clock slowed by 0.5%, 8 of 8 runs failed in the same way, and otherwise none of 12.
@@ -175,6 +175,24 @@ A list of the promises in the README and the manual showed four that no test che
 
 Not checked: exactly three voters step and one of them is unreachable, so that no node can observe the median. Go's timers and the validity of credentials do not follow the offsets,
 so the ten days contain no weekly scrub.
+
+## The check of release 0.1.0
+
+Each run had all campaigns at once, with `-full-size`, on 28 cores at load averages up to about 500.
+
+| Commit | Seeds | Faults | Outcome |
+| --- | --- | --- | --- |
+| `6cb15b1` | From 10001 | 1,015 | Stopped after 15 minutes for the first two bugs below. |
+| `78750fc` | From 11001 | 2,226 | Complete. One violation, the third bug. |
+| `ca0e518` | From 12001 | FINAL |
+
+| Bug | Found by | Cause |
+| --- | --- | --- |
+| One second after a step back of 3 hours, a restore to half a second earlier returned the state of 3 hours before. | Clock seeds 202 and 5306, run again for another fix. More than 30 earlier clusters had missed it. | An instant before the last publish needs no flush, and only the flush confirmed the clock. `TestInstantJustAfterStepBackIsRefused` covers it. It passed on the faulty code until it waited for the nodes' probes to slow down. |
+| A scrub reported the root of a heat map as lost. | Move seeds 10031 and 10035 | The scrub pinned the root that it had listed, after a failover had replaced it and a collection had freed it. None of 2,652 collections missed a page. |
+| `block get` returned `NOT_FOUND` for a snapshot's block, 2 s after a move. The checker counts that as a violation of `durability`; all later scrubs were clean. | Move seed 11035, once in 447 lookups | A node that had been ready for 10 ms took the hydrating moves from its cache, and so did not ask the source. |
+
+The last two causes follow from the code and the logs' timing. Each of the three needs a window of milliseconds to seconds, so a clean run does not exclude others of that kind.
 
 ## Mistakes in the fixture
 
