@@ -184,7 +184,7 @@ Each run had all campaigns at once, with `-full-size`, on 28 cores at load avera
 | --- | --- | --- | --- |
 | `6cb15b1` | From 10001 | 1,015 | Stopped after 15 minutes for the first two bugs below. |
 | `78750fc` | From 11001 | 2,226 | Complete. One violation, the third bug. |
-| `ca0e518` | From 12001 | FINAL |
+| `ca0e518` | From 12001 | 2,261, and 129 clock steps | [Complete](../docs/guarantees.md#fault-campaigns). No test failed. |
 
 | Bug | Found by | Cause |
 | --- | --- | --- |
