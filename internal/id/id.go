@@ -13,6 +13,12 @@ import (
 // Node is a node's name. It is unique in a cluster and survives restarts and disk loss.
 type Node string
 
+// Catalog identifies a catalog from its creation on. A restore from a backup keeps it.
+type Catalog string
+
+// Directory identifies a data directory from its first use on. A copy of the directory has the same ID.
+type Directory uint64
+
 // Boot identifies one run of a node process. It is random at each start.
 type Boot uint64
 
@@ -53,7 +59,7 @@ type Partition uint32
 type Revision int64
 
 // NewRandom returns a random, non-zero identifier.
-func NewRandom[T Boot | Volume | Segment | Attachment | Pin | GCHold | Move]() T {
+func NewRandom[T Directory | Boot | Volume | Segment | Attachment | Pin | GCHold | Move]() T {
 	var buffer [8]byte
 	for {
 		_, _ = rand.Read(buffer[:]) // crypto/rand.Read never returns an error.
@@ -65,6 +71,7 @@ func NewRandom[T Boot | Volume | Segment | Attachment | Pin | GCHold | Move]() T
 
 func formatHex[T ~uint64](value T) string { return fmt.Sprintf("%016x", uint64(value)) }
 
+func (d Directory) String() string  { return formatHex(d) }
 func (b Boot) String() string       { return formatHex(b) }
 func (v Volume) String() string     { return formatHex(v) }
 func (s Segment) String() string    { return formatHex(s) }
