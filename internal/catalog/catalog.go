@@ -40,6 +40,8 @@ type Catalog struct {
 	pins        *Collection[Pin]
 	snapshots   *Collection[Snapshot]
 	gcState     *Collection[GCState]
+
+	clusterVersion *Collection[clusterVersionRecord]
 }
 
 // New returns a Catalog on store.
@@ -51,6 +53,7 @@ func New(store Store) *Catalog {
 	c.pins = NewCollection[Pin](c, "pin")
 	c.snapshots = NewCollection[Snapshot](c, "snapshot")
 	c.gcState = NewCollection[GCState](c, "gc-state")
+	c.clusterVersion = NewCollection[clusterVersionRecord](c, MemberCollection)
 	return c
 }
 

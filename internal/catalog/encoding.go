@@ -15,6 +15,9 @@ import (
 // version byte is not mistaken for a newer format.
 const (
 	formatVersion = 1
+	// fencedFormatVersion has the same layout. It marks the values that release 0.1.0 must fail to read.
+	fencedFormatVersion = 2
+
 	versionOffset = crc32.Size
 	nonceOffset   = versionOffset + 1
 	bodyOffset    = nonceOffset + len(nonce{})
@@ -38,17 +41,21 @@ func encodeValue(key string, writer nonce, value any) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode catalog key %q: %w", key, err)
 	}
-	entry := Entry{Key: key, Value: slices.Concat(make([]byte, crc32.Size), []byte{formatVersion}, writer[:], body)}
+	return frameBody(key, formatVersion, writer, body), nil
+}
+
+func frameBody(key string, format byte, writer nonce, body []byte) []byte {
+	entry := Entry{Key: key, Value: slices.Concat(make([]byte, crc32.Size), []byte{format}, writer[:], body)}
 	binary.LittleEndian.PutUint32(entry.Value, entry.computeChecksum())
-	return entry.Value, nil
+	return entry.Value
 }
 
 func decodeValue(entry Entry, target any) error {
 	if err := entry.VerifyChecksum(); err != nil {
 		return err
 	}
-	if version := entry.Value[versionOffset]; version != formatVersion {
-		return fmt.Errorf("catalog key %q: %w %d, expected %d", entry.Key, ErrUnknownFormat, version, formatVersion)
+	if version := entry.Value[versionOffset]; version != formatVersion && version != fencedFormatVersion {
+		return fmt.Errorf("catalog key %q: %w %d, expected at most %d", entry.Key, ErrUnknownFormat, version, fencedFormatVersion)
 	}
 	if err := decoder.Unmarshal(entry.Value[bodyOffset:], target); err != nil {
 		return fmt.Errorf("decode catalog key %q: %w", entry.Key, err)

@@ -28,7 +28,7 @@ func TestCacheFileIgnoresCorruptionButRefusesUnknownVersion(t *testing.T) {
 	require.NoError(t, LoadCacheFile(path, &loaded, logger))
 	entry, err := newEntry("cache", 7)
 	require.NoError(t, err)
-	entry.Value[versionOffset]++
+	entry.Value[versionOffset] = fencedFormatVersion + 1
 	require.NoError(t, os.WriteFile(path, entry.Value, 0o600))
 	require.NoError(t, LoadCacheFile(path, &loaded, logger))
 	require.Zero(t, loaded)

@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
@@ -42,7 +43,7 @@ var (
 // AgentConfig configures NewAgent.
 type AgentConfig struct {
 	// Self supplies Name, Address, Zone, Boot and CapacityBytes. The process must
-	// already listen on Address.
+	// already listen on Address. MaxClusterVersion defaults to version.MaxCluster.
 	Self    Node
 	Catalog *catalog.Catalog
 	// Directory holds the last known membership.
@@ -78,8 +79,14 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 	}
 	for index := range cache.Nodes {
 		cache.Nodes[index].Up, cache.Nodes[index].DownSince = false, time.Now()
+		cache.Nodes[index].MaxClusterVersion = max(cache.Nodes[index].MaxClusterVersion, version.Cluster1)
 	}
-	publisher := NewPublisher(NewSnapshot(cache.Nodes))
+	config.Self.MaxClusterVersion = cmp.Or(config.Self.MaxClusterVersion, version.MaxCluster)
+	clusterVersion, err := catalog.LoadClusterVersion(config.Directory, config.Logger)
+	if err := cmp.Or(err, checkVersionSupport(config.Self, clusterVersion)); err != nil {
+		return nil, err
+	}
+	publisher := NewPublisher(NewSnapshot(cache.Nodes).WithClusterVersion(clusterVersion))
 	return &Agent{
 		View: publisher, Registry: NewRegistry(config.Catalog),
 		config: config, publisher: publisher, catalogID: cache.CatalogID, registered: make(chan struct{}),
@@ -106,12 +113,16 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	if err := a.registerNode(ctx); err != nil {
 		return err
 	}
+	if err := a.raiseClusterVersion(ctx); err != nil {
+		return err
+	}
 	isLivenessMissing := make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.sendHeartbeats(ctx) })
 	group.Go(func() error { return a.maintainLivenessRecord(ctx, isLivenessMissing) })
 	group.Go(func() error { return a.watchNodes(ctx, isLivenessMissing) })
 	group.Go(func() error { return a.saveChanges(ctx) })
+	group.Go(func() error { return a.maintainClusterVersion(ctx) })
 	return group.Wait()
 }
 
@@ -121,8 +132,13 @@ func (a *Agent) watchNodes(ctx context.Context, isLivenessMissing chan<- struct{
 	// Downtime is not counted from the cached view, which may precede a long catalog outage.
 	snapshot, isRegistered := NewSnapshot(nil), false
 	err := a.records.Watch(ctx, "", func(records map[string]catalog.Record[nodeRecord]) {
-		snapshot = buildSnapshot(records, snapshot)
-		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) {
+		adopted, err := a.adoptClusterVersion(ctx, buildSnapshot(records, snapshot))
+		if err != nil {
+			cancel(err)
+			return
+		}
+		snapshot = adopted
+		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) || snapshot.clusterVersion != a.GetSnapshot().clusterVersion {
 			a.publisher.PublishSnapshot(snapshot)
 		}
 		record, exists := records[nodeKeyPrefix+string(a.config.Self.Name)]
@@ -152,6 +168,7 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 			Voter: value.Voter, State: value.State, CapacityBytes: value.CapacityBytes,
 			Up: records[livenessKeyPrefix+name].Value.Boot == value.Boot && value.State != Destroyed,
 		}
+		node.MaxClusterVersion = getMaxClusterVersion(records, name)
 		if !node.Up {
 			node.DownSince = time.Now()
 			if old, exists := previous.GetNode(node.Name); exists && !old.Up && old.Boot == node.Boot {
@@ -164,7 +181,7 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 		}
 		nodes = append(nodes, node)
 	}
-	return NewSnapshot(nodes)
+	return NewSnapshot(nodes).WithClusterVersion(records[catalog.ClusterVersionKey].Value.ClusterVersion)
 }
 
 // checkOwnRecord returns an error unless the node's record still belongs to this process.

@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/membership/membershiptest"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 type testAgent struct {
@@ -106,7 +107,7 @@ func TestNameIsRefusedAtAnotherAddressUntilItsOwnerIsDown(t *testing.T) {
 		<-successor.Registered()
 		subject.store.SetUnavailable(false)
 		require.ErrorIs(t, <-subject.result, membership.ErrNameInUse)
-		require.Equal(t, membership.Node{Name: "subject", Address: "host-2", Boot: successor.boot, Up: true}, observer.getSubject())
+		require.Equal(t, membership.Node{Name: "subject", Address: "host-2", Boot: successor.boot, Up: true, MaxClusterVersion: version.MaxCluster}, observer.getSubject())
 	})
 }
 
@@ -117,7 +118,7 @@ func TestRestartAtSameAddressRegistersAtOnceAndKeepsDraining(t *testing.T) {
 		subject.store.SetUnavailable(true)
 		subject.stop()
 		successor := startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
-		expected := membership.Node{Name: "subject", Address: "host-1", Boot: successor.boot, Up: true, State: membership.Draining}
+		expected := membership.Node{Name: "subject", Address: "host-1", Boot: successor.boot, Up: true, MaxClusterVersion: version.MaxCluster, State: membership.Draining}
 		require.Equal(t, expected, observer.getSubject())
 		require.NoError(t, observer.MarkDestroyed(t.Context(), catalog.Member{Node: "subject", Boot: subject.boot}))
 		time.Sleep(time.Minute) // The predecessor's timeout passes.

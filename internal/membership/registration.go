@@ -70,7 +70,7 @@ func (a *Agent) claimName(tx *catalog.Transaction) error {
 	if record.State == Destroyed {
 		record.State = Active
 	}
-	return a.records.Write(tx, nodeKeyPrefix+string(self.Name), record)
+	return errors.Join(a.records.Write(tx, nodeKeyPrefix+string(self.Name), record), a.recordVersionSupport(tx))
 }
 
 // ReportStoreAvailability keeps the state of this node's block store in its record. It

@@ -7,19 +7,22 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // ErrStillVoter means that a node cannot be removed until it has left the voters.
 var ErrStillVoter = errors.New("node is still a voter")
 
-// Both kinds of record share one collection, so that one watch sees them consistently.
+// All kinds of record share one collection, so that one watch sees them consistently.
 const (
 	nodeKeyPrefix     = "node/"
 	livenessKeyPrefix = "live/"
+	// A support record is separate because release 0.1.0 drops unknown fields when it rewrites a node record.
+	supportKeyPrefix = "support/"
 )
 
 // nodeRecord is the stored form of a Node. A liveness record, which exists only while
-// the process sends heartbeats, has only Boot.
+// the process sends heartbeats, has only Boot. A support record has Boot and ClusterVersion.
 type nodeRecord struct {
 	Boot          id.Boot
 	Address       string `cbor:",omitempty"`
@@ -28,6 +31,8 @@ type nodeRecord struct {
 	State         State  `cbor:",omitempty"`
 	CapacityBytes uint64 `cbor:",omitempty"`
 	StoreFailed   bool   `cbor:",omitempty"`
+
+	ClusterVersion version.Cluster `cbor:",omitempty"`
 }
 
 // Registry changes the catalog records of nodes.
@@ -38,7 +43,7 @@ type Registry struct {
 
 // NewRegistry returns the registry in a catalog.
 func NewRegistry(metadata *catalog.Catalog) *Registry {
-	return &Registry{catalog: metadata, records: catalog.NewCollection[nodeRecord](metadata, "member")}
+	return &Registry{catalog: metadata, records: catalog.NewCollection[nodeRecord](metadata, catalog.MemberCollection)}
 }
 
 // SetState changes the administrative state of a node, or returns catalog.ErrNotFound.
@@ -76,7 +81,7 @@ func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...cata
 		}
 		return err
 	}
-	steps := []catalog.Option{requireNonVoter, r.records.DeleteRecord(livenessKeyPrefix + string(name))}
+	steps := []catalog.Option{requireNonVoter, r.records.DeleteRecord(livenessKeyPrefix + string(name)), r.records.DeleteRecord(supportKeyPrefix + string(name))}
 	return r.records.Delete(ctx, nodeKeyPrefix+string(name), append(steps, options...)...)
 }
 

@@ -5,6 +5,8 @@
 //   - The catalog records one boot ID per node name. A process that finds a newer
 //     one stops.
 //   - A Snapshot is immutable, and the last one stays available without the catalog.
+//   - The cluster version rises only to one that every node that is not destroyed supports.
+//     A node never sees it decrease, and stops at one that it does not support.
 package membership
 
 import (
@@ -18,6 +20,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // State is the administrative state of a node.
@@ -61,6 +64,8 @@ type Node struct {
 	// StoreFailedSince is the local time at which this process first saw the node's block
 	// store as unavailable. It is zero while the store is available.
 	StoreFailedSince time.Time
+	// MaxClusterVersion is the highest cluster version that the process Boot supports.
+	MaxClusterVersion version.Cluster
 }
 
 // IsStoreUp reports whether the node is up and its block store is available.
@@ -78,11 +83,13 @@ type View interface {
 type Snapshot struct {
 	nodes   []Node
 	indexes map[id.Node]int
+
+	clusterVersion version.Cluster
 }
 
-// NewSnapshot returns a snapshot of a copy of nodes.
+// NewSnapshot returns a snapshot of a copy of nodes, at version.MaxCluster.
 func NewSnapshot(nodes []Node) *Snapshot {
-	s := &Snapshot{nodes: slices.Clone(nodes), indexes: make(map[id.Node]int, len(nodes))}
+	s := &Snapshot{nodes: slices.Clone(nodes), indexes: make(map[id.Node]int, len(nodes)), clusterVersion: version.MaxCluster}
 	slices.SortFunc(s.nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
 	for index, node := range s.nodes {
 		s.indexes[node.Name] = index

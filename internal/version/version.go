@@ -1,4 +1,4 @@
-// Package version identifies the build of the running binary.
+// Package version identifies the build of the running binary and the cluster versions that it supports.
 package version
 
 import "runtime/debug"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // View is a membership.View with setters. It is safe for concurrent use.
@@ -23,7 +24,7 @@ func NewView(nodes ...membership.Node) *View {
 
 // NewNode returns an active node of 1 TiB that is up, with a random boot ID.
 func NewNode(name id.Node) membership.Node {
-	return membership.Node{Name: name, Boot: id.NewRandom[id.Boot](), Up: true, CapacityBytes: 1 << 40}
+	return membership.Node{Name: name, Boot: id.NewRandom[id.Boot](), Up: true, CapacityBytes: 1 << 40, MaxClusterVersion: version.MaxCluster}
 }
 
 // SetNode adds or replaces node.
@@ -58,14 +59,25 @@ func (v *View) UpdateNode(name id.Node, mutate func(*membership.Node)) {
 	node, _ := v.GetSnapshot().GetNode(name)
 	node.Name = name
 	mutate(&node)
-	v.PublishSnapshot(membership.NewSnapshot(append(v.listOtherNodes(name), node)))
+	v.publishNodes(append(v.listOtherNodes(name), node))
 }
 
 // RemoveNode removes a node.
 func (v *View) RemoveNode(name id.Node) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.PublishSnapshot(membership.NewSnapshot(v.listOtherNodes(name)))
+	v.publishNodes(v.listOtherNodes(name))
+}
+
+// SetClusterVersion replaces the cluster version, which starts at version.MaxCluster.
+func (v *View) SetClusterVersion(clusterVersion version.Cluster) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.PublishSnapshot(v.GetSnapshot().WithClusterVersion(clusterVersion))
+}
+
+func (v *View) publishNodes(nodes []membership.Node) {
+	v.PublishSnapshot(membership.NewSnapshot(nodes).WithClusterVersion(v.GetSnapshot().GetClusterVersion()))
 }
 
 func (v *View) listOtherNodes(name id.Node) []membership.Node {
