@@ -54,7 +54,7 @@ func addRetentionFlag(command *cobra.Command, target *time.Duration, name, defau
 }
 
 func addInstantFlag(command *cobra.Command, target *units.Instant, name, usage string) {
-	parse := func(text string) (units.Instant, error) { return units.ParseInstant(text, time.Local) }
+	parse := func(text string) (units.Instant, error) { return units.ParseInstant(text, units.LoadLocalZone) }
 	addParsedFlag(command, parsedFlag[units.Instant]{target: target, parse: parse, typeName: "TIME"}, name, "", usage)
 }
 

@@ -2,6 +2,7 @@ package csi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -78,16 +79,15 @@ func parseClaimOptions(annotations map[string]string, source *spec.VolumeContent
 
 // parseFixedInstant accepts a time whose meaning depends on neither when nor where it is read.
 func parseFixedInstant(text string) (*varvev1.Instant, error) {
-	instant, err := units.ParseInstant(text, time.UTC)
+	instant, err := units.ParseInstant(text, func() (*time.Location, error) { return nil, errors.New("an annotation has none") })
 	if err != nil {
 		return nil, err
 	}
 	if instant.Kind == units.InstantSnapshot {
 		return &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: instant.Snapshot}}, nil
 	}
-	inOtherZone, err := units.ParseInstant(text, time.FixedZone("", -3600))
-	if err != nil || instant.Kind != units.InstantAbsolute || !inOtherZone.Time.Equal(instant.Time) {
-		return nil, fmt.Errorf("time %q is relative or has no zone; write it like 2026-01-01T12:00:00Z", text)
+	if instant.Kind != units.InstantAbsolute {
+		return nil, fmt.Errorf("time %q is relative; write it like 2026-01-01T12:00:00Z", text)
 	}
 	return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: timestamppb.New(instant.Time)}}, nil
 }

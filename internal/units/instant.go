@@ -40,9 +40,9 @@ var (
 )
 
 // ParseInstant parses RFC 3339 (with "T" or a space), "@" and Unix seconds,
-// "DURATION ago" or a snapshot name. A time without a zone is in location; it
-// is an error if a clock change there skips or repeats it.
-func ParseInstant(text string, location *time.Location) (Instant, error) {
+// "DURATION ago" or a snapshot name. Only a time without a zone calls loadZone; it
+// is an error if a clock change in that zone skips or repeats it.
+func ParseInstant(text string, loadZone func() (*time.Location, error)) (Instant, error) {
 	normalized := normalizeText(text)
 	if duration, found := strings.CutSuffix(normalized, " ago"); found {
 		age, err := ParseDuration(duration)
@@ -56,7 +56,7 @@ func ParseInstant(text string, location *time.Location) (Instant, error) {
 		return Instant{Kind: InstantAbsolute, Time: time.Unix(0, nanoseconds).UTC()}, nil
 	}
 	if match := calendarTimePattern.FindStringSubmatch(normalized); match != nil {
-		parsed, err := parseCalendarTime(match[1]+" "+match[2], match[3], match[4], location)
+		parsed, err := parseCalendarTime(match[1]+" "+match[2], match[3], match[4], loadZone)
 		if err != nil {
 			return Instant{}, fmt.Errorf("time %q: %w", text, err)
 		}
@@ -72,7 +72,7 @@ func ParseInstant(text string, location *time.Location) (Instant, error) {
 		`time %q is not RFC 3339 (2026-01-01T12:00:00Z), Unix seconds (@1767268800), an age ("15m ago") or a snapshot name`, text)
 }
 
-func parseCalendarTime(throughMinute, seconds, zone string, location *time.Location) (time.Time, error) {
+func parseCalendarTime(throughMinute, seconds, zone string, loadZone func() (*time.Location, error)) (time.Time, error) {
 	if seconds == "" {
 		seconds = ":00"
 	}
@@ -83,6 +83,10 @@ func parseCalendarTime(throughMinute, seconds, zone string, location *time.Locat
 	parsed, err := time.Parse(time.DateTime+"-0700", throughMinute+seconds+offset)
 	if err != nil || zone != "" {
 		return parsed, err
+	}
+	location, err := loadZone()
+	if err != nil {
+		return time.Time{}, fmt.Errorf("the local zone is unknown: %w; add Z or a UTC offset such as +09:00", err)
 	}
 	return resolveLocalTime(parsed, location)
 }

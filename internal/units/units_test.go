@@ -49,11 +49,10 @@ func TestParseRetentionRefusesPossibleMonths(t *testing.T) {
 }
 
 func TestParseInstant(t *testing.T) {
-	berlin, err := time.LoadLocation("Europe/Berlin")
-	require.NoError(t, err)
+	loadBerlin := func() (*time.Location, error) { return time.LoadLocation("Europe/Berlin") }
 	newYear := Instant{Kind: InstantAbsolute, Time: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)}
 	fractional := Instant{Kind: InstantAbsolute, Time: newYear.Time.Add(250_000_001)}
-	checkParser(t, func(text string) (Instant, error) { return ParseInstant(text, berlin) }, map[string]Instant{
+	checkParser(t, func(text string) (Instant, error) { return ParseInstant(text, loadBerlin) }, map[string]Instant{
 		"2026-01-01T00:00:00Z":                newYear,
 		"2026-01-01t00:00z":                   newYear,
 		"2026-01-01 01:00:00":                 newYear,
@@ -68,9 +67,9 @@ func TestParseInstant(t *testing.T) {
 	}, "", "12:00", "01/02/2026", "2026-02-30T00:00:00Z", "2026-01-01T00:00:00.1234567891Z", "2026-01-01 00:00:00 CET",
 		"9999-01-01T00:00:00Z", "1969-01-01T00:00:00Z", "@1767225600000", "15 ago", "-5m ago")
 
-	_, err = ParseInstant("2026-10-25 02:30:00", berlin)
+	_, err := ParseInstant("2026-10-25 02:30:00", loadBerlin)
 	require.ErrorContains(t, err, "2026-10-25T02:30:00+02:00 or 2026-10-25T02:30:00+01:00")
-	_, err = ParseInstant("2026-03-29 02:30:00", berlin)
+	_, err = ParseInstant("2026-03-29 02:30:00", loadBerlin)
 	require.ErrorContains(t, err, "skips it")
 }
 
@@ -112,7 +111,7 @@ func FuzzParseInstant(f *testing.F) {
 	for _, seed := range []string{"2026-01-01 00:00:00.5+01", "@1.25", "3d ago", "nightly"} {
 		f.Add(seed)
 	}
-	parse := func(text string) (Instant, error) { return ParseInstant(text, time.UTC) }
+	parse := func(text string) (Instant, error) { return ParseInstant(text, LoadLocalZone) }
 	f.Fuzz(func(t *testing.T, text string) {
 		instant, err := parse(text)
 		if err != nil {
