@@ -9,5 +9,8 @@
 //     connection fails, its requests may still arrive, also after later ones.
 //   - The callback of an accepted request runs exactly once.
 //   - ErrUnreachable means that the outcome is unknown, never that nothing happened.
+//   - After SetMembers, a request is executed only by the process that the caller's view had under the
+//     peer's name when the request started, unless Method.Match permits another. An address is a hint.
+//   - A server refuses a caller that has not registered, or that its own view shows as replaced.
 //   - A connection with no outstanding request sends nothing. Closing it as idle fails no request.
 package transport

@@ -30,6 +30,8 @@ type Method struct {
 	Code uint16
 	Lane Lane
 	Name string
+	// Match is the least that both ends must match their records. Otherwise the result is ErrUnreachable.
+	Match Match
 }
 
 // Handler serves a request on its own goroutine. ctx ends when the caller cancels
@@ -47,9 +49,17 @@ type Config struct {
 	Dial func(ctx context.Context, peer id.Node) (net.Conn, error)
 	// Identify, if set, names the sender of an accepted connection. Otherwise the sender names itself.
 	Identify func(net.Conn) id.Node
+	// VerifyLegacyBoot returns an error unless a server of release 0.1.0 is the process boot.
+	// Members.AcceptsLegacyPeers requires it.
+	VerifyLegacyBoot func(call CallFunc, boot id.Boot) error
 	// WaitUntilReady, if set, delays the answers to the probes of CallMonitored.
 	WaitUntilReady func(context.Context) error
 	Logger         *slog.Logger
+}
+
+type registeredHandler struct {
+	method  Method
+	handler any // A Handler or an InlineHandler.
 }
 
 type route struct {
@@ -63,18 +73,20 @@ type Endpoint struct {
 	lifetime        context.Context
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
-	handlers        sync.Map // From method code to Handler or InlineHandler.
+	handlers        sync.Map // From method code to *registeredHandler.
 	connectionCount atomic.Int64
+	members         atomic.Pointer[Members] // Nil if connections are not checked.
 
-	mutex  sync.RWMutex // Also orders the start of goroutines before Close.
-	routes map[route]*outbound
+	mutex         sync.RWMutex // Also orders the start of goroutines before Close.
+	routes        map[route]*outbound
+	connectErrors map[id.Node]error
 }
 
 // NewEndpoint returns an endpoint with no handlers.
 func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
-	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}}
+	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}, connectErrors: map[id.Node]error{}}
 	if config.WaitUntilReady == nil {
 		e.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder Responder) { responder.Reply() })
 	} else {
@@ -98,9 +110,17 @@ func (e *Endpoint) HandleInline(method Method, handler InlineHandler) {
 }
 
 func (e *Endpoint) registerHandler(method Method, handler any) {
-	if _, exists := e.handlers.LoadOrStore(method.Code, handler); exists {
+	if _, exists := e.handlers.LoadOrStore(method.Code, &registeredHandler{method: method, handler: handler}); exists {
 		panic(fmt.Sprintf("code %#04x of method %s is registered twice", method.Code, method.Name))
 	}
+}
+
+// findHandler returns a nil handler for an unknown code.
+func (e *Endpoint) findHandler(code uint16) registeredHandler {
+	if registered, exists := e.handlers.Load(code); exists {
+		return *registered.(*registeredHandler)
+	}
+	return registeredHandler{method: Method{Code: code}}
 }
 
 // Serve accepts connections until the listener fails. After Close it closes the
@@ -133,22 +153,23 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		defer cancel()
 		stream := newStream()
 		server := newInbound(e, stream)
+		server.check = &inboundCheck{}
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)
 		}
-		err := e.receiveFrames(stream, conn, func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
+		err := e.receiveFrames(ctx, stream, conn, func(header frameHeader, body *bufferpool.Buffer) { server.handleFrame(ctx, header, body) })
 		e.config.Logger.Debug("inbound connection ended", "peer", server.peer, "error", err)
 	})
 }
 
-// receiveFrames connects stream, and passes its frames to handle until conn fails or the endpoint closes.
-func (e *Endpoint) receiveFrames(stream *stream, conn net.Conn, handle func(frameHeader, *bufferpool.Buffer)) error {
+// receiveFrames connects stream, and passes its frames to handle until conn fails or ctx ends.
+func (e *Endpoint) receiveFrames(ctx context.Context, stream *stream, conn net.Conn, handle func(frameHeader, *bufferpool.Buffer)) error {
 	receive := func() error {
 		stream.connect(conn)
 		e.connectionCount.Add(1)
 		defer e.connectionCount.Add(-1)
 		defer stream.close()
-		defer context.AfterFunc(e.lifetime, stream.close)()
+		defer context.AfterFunc(ctx, stream.close)()
 		for {
 			header, body, err := stream.reader.readFrame()
 			if err != nil {
@@ -191,35 +212,4 @@ func (e *Endpoint) getOutbound(key route) (*outbound, error) {
 		e.routes[key] = e.connectPeer(key.peer)
 	}
 	return e.routes[key], nil
-}
-
-// connectPeer returns a connection that queues requests while it dials.
-func (e *Endpoint) connectPeer(peer id.Node) *outbound {
-	stream := newStream()
-	_ = stream.writeFrame(frameHeader{kind: frameHello}, [][]byte{[]byte(e.config.Self)}, unlimited)
-	caller := newOutbound(stream)
-	caller.watchdog = &watchdog{stream: stream, hasOutstandingCalls: caller.hasOutstandingCalls}
-	caller.mutex.Lock()
-	caller.startIdleTimer()
-	caller.mutex.Unlock()
-	e.goroutines.Go(func() {
-		err := e.receiveReplies(peer, stream, caller)
-		e.config.Logger.Debug("outbound connection ended", "peer", peer, "error", err)
-		caller.fail(newUnreachableError(peer, err))
-	})
-	return caller
-}
-
-// receiveReplies dials peer and completes calls until the connection fails.
-func (e *Endpoint) receiveReplies(peer id.Node, stream *stream, caller *outbound) error {
-	ctx, cancel := context.WithTimeout(e.lifetime, maxSilentIntervals*pingInterval)
-	conn, err := e.config.Dial(ctx, peer)
-	cancel()
-	if err != nil {
-		return err
-	}
-	return e.receiveFrames(stream, conn, func(header frameHeader, body *bufferpool.Buffer) {
-		caller.handleFrame(header, body.Bytes)
-		body.Release()
-	})
 }

@@ -17,7 +17,8 @@ var (
 	// ErrUnknownMethod reports that the peer has no handler for a method.
 	ErrUnknownMethod = NewError(0x00ff, "unknown method")
 
-	errEndpointClosed = errors.New("endpoint is closed")
+	errIdentityMismatch = NewError(0x00fd, "identity mismatch")
+	errEndpointClosed   = errors.New("endpoint is closed")
 )
 
 // codedError is an error whose identity is a number, so that it survives the wire.
@@ -45,6 +46,16 @@ func flattenError(err error) *codedError {
 		flattened.code = coded.code
 	}
 	return flattened
+}
+
+// decodeError returns the error of an error frame. A refusal by the identity check means
+// that the expected process has not answered.
+func decodeError(code uint16, text []byte) error {
+	err := &codedError{code: code, message: string(text)}
+	if errors.Is(err, errIdentityMismatch) {
+		return fmt.Errorf("%w: %s", ErrUnreachable, text)
+	}
+	return err
 }
 
 // newUnreachableError keeps only the text of cause, so that callers do not

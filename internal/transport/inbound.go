@@ -32,6 +32,7 @@ type inbound struct {
 	endpoint *Endpoint
 	sink     replySink
 	peer     id.Node
+	check    *inboundCheck // Nil for calls from the endpoint itself.
 	budget   *semaphore.Weighted
 	cancels  sync.Map // From callID to context.CancelFunc.
 }
@@ -88,8 +89,12 @@ func (in *inbound) handleFrame(ctx context.Context, header frameHeader, body *bu
 			cancel.(context.CancelFunc)()
 		}
 	case frameRequest:
-		registered, _ := in.endpoint.handlers.Load(header.code)
-		switch handler := registered.(type) {
+		registered := in.endpoint.findHandler(header.code)
+		isAdmitted := in.admitRequest(registered.method, body.Bytes, responder)
+		if !isAdmitted {
+			break
+		}
+		switch handler := registered.handler.(type) {
 		case InlineHandler:
 			handler(in.peer, body.Bytes, responder)
 		case Handler:

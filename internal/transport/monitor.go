@@ -25,7 +25,7 @@ func CallMonitored[Response, Request any](
 	defer cancel(nil)
 	if to != endpoint.config.Self {
 		defer time.AfterFunc(probeInterval, func() {
-			for endpoint.probePeer(ctx, to, timeout) == nil {
+			for endpoint.ProbePeer(ctx, to, timeout) == nil {
 				_ = retry.Sleep(ctx, probeInterval) // The next probe fails if ctx has ended.
 			}
 			cancel(newUnreachableError(to, errProbeUnanswered))
@@ -34,7 +34,8 @@ func CallMonitored[Response, Request any](
 	return CallTyped[Request, Response](ctx, endpoint, to, method, request)
 }
 
-func (e *Endpoint) probePeer(ctx context.Context, peer id.Node, timeout time.Duration) error {
+// ProbePeer returns nil if the registered process of peer answers within timeout.
+func (e *Endpoint) ProbePeer(ctx context.Context, peer id.Node, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err := e.Call(ctx, peer, probeMethod)

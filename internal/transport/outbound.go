@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -19,8 +20,11 @@ const (
 
 // outbound is the calling side of one connection. It matches replies to requests.
 type outbound struct {
-	sink     frameSink
-	watchdog *watchdog // Nil for calls to the endpoint itself.
+	sink frameSink
+	// The next three fields are zero for calls to the endpoint itself.
+	watchdog   *watchdog
+	handshake  handshakeRequest
+	disconnect context.CancelCauseFunc
 
 	mutex     sync.Mutex
 	callbacks map[callID]Callback
@@ -95,7 +99,7 @@ func (o *outbound) handleFrame(header frameHeader, body []byte) {
 	case header.kind == frameReply:
 		done(body, nil)
 	default:
-		done(nil, &codedError{code: header.code, message: string(body)})
+		done(nil, decodeError(header.code, body))
 	}
 }
 
