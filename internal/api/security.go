@@ -30,7 +30,7 @@ const (
 	auditQueryTimeout       = 5 * time.Second
 )
 
-var listAuditMethod = transport.Method{Code: 0x0703, Lane: transport.LaneBulk, Name: "node.listAudit"}
+var listAuditMethod = transport.Method{Code: 0x0703, Lane: transport.LaneBulk, Name: "node.listAudit", Match: transport.MatchName}
 
 type auditQuery struct {
 	Before clock.Timestamp

@@ -12,8 +12,9 @@ import (
 
 const timestampSize = 8
 
+// A voter that has restarted answers probes before it can register, which needs a catalog quorum.
 var (
-	probeMethod    = transport.Method{Code: 0x0001, Lane: transport.LaneRead, Name: "clock.probe"}
+	probeMethod    = transport.Method{Code: 0x0001, Lane: transport.LaneRead, Name: "clock.probe", Match: transport.MatchDirectory}
 	estimateMethod = transport.Method{Code: 0x0002, Lane: transport.LaneRead, Name: "clock.estimate"}
 )
 

@@ -13,11 +13,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
 )
 
@@ -42,13 +44,21 @@ var (
 
 // AgentConfig configures NewAgent.
 type AgentConfig struct {
-	// Self supplies Name, Address, Zone, Boot and CapacityBytes. The process must
-	// already listen on Address. MaxClusterVersion defaults to version.MaxCluster.
+	// Self supplies Name, Address, Zone, Directory, Boot and CapacityBytes.
+	// MaxClusterVersion defaults to version.MaxCluster.
 	Self    Node
 	Catalog *catalog.Catalog
 	// Directory holds the last known membership.
 	Directory string
-	Logger    *slog.Logger
+	// CatalogID is the catalog that the node's data belongs to. It defaults to LoadCatalogID.
+	CatalogID id.Catalog
+	// SaveCatalogID, if set, durably stores the ID of the node's first catalog, before the node registers there.
+	SaveCatalogID func(id.Catalog) error
+	// Locks are held by this process until it exits. A predecessor that had one of them is replaced at once.
+	Locks []LockID
+	// Endpoint, if set, checks its connections against the view.
+	Endpoint *transport.Endpoint
+	Logger   *slog.Logger
 }
 
 // Agent keeps one node registered and up, and is that node's View.
@@ -57,14 +67,26 @@ type Agent struct {
 	*Registry
 	config     AgentConfig
 	publisher  *Publisher
-	catalogID  string
+	catalogID  id.Catalog
+	claimLog   rate.Sometimes
 	registered chan struct{}
 }
 
 // cacheFile lets a restarted node name its peers before the catalog is available.
 type cacheFile struct {
-	CatalogID string
+	CatalogID id.Catalog
 	Nodes     []Node
+}
+
+func loadCache(directory string, logger *slog.Logger) (cache cacheFile, err error) {
+	err = catalog.LoadCacheFile(filepath.Join(directory, cacheFileName), &cache, logger)
+	return cache, err
+}
+
+// LoadCatalogID returns the catalog of the membership that is cached in directory, if any. Release 0.1.0 stores it nowhere else.
+func LoadCatalogID(directory string, logger *slog.Logger) (id.Catalog, error) {
+	cache, err := loadCache(directory, logger)
+	return cache.CatalogID, err
 }
 
 // NewAgent returns an agent whose view has the last known nodes, all of them down.
@@ -73,8 +95,8 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	var cache cacheFile
-	if err := catalog.LoadCacheFile(filepath.Join(config.Directory, cacheFileName), &cache, config.Logger); err != nil {
+	cache, err := loadCache(config.Directory, config.Logger)
+	if err != nil {
 		return nil, err
 	}
 	for index := range cache.Nodes {
@@ -87,10 +109,13 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		return nil, err
 	}
 	publisher := NewPublisher(NewSnapshot(cache.Nodes).WithClusterVersion(clusterVersion))
-	return &Agent{
+	agent := &Agent{
 		View: publisher, Registry: NewRegistry(config.Catalog),
-		config: config, publisher: publisher, catalogID: cache.CatalogID, registered: make(chan struct{}),
-	}, nil
+		config: config, publisher: publisher, catalogID: cmp.Or(config.CatalogID, cache.CatalogID), registered: make(chan struct{}),
+		claimLog: rate.Sometimes{Interval: nameConflictTimeout},
+	}
+	agent.updateEndpoint(publisher.GetSnapshot(), viewRevisions{})
+	return agent, nil
 }
 
 // Registered returns a channel that is closed once the view shows this process as up.
@@ -116,21 +141,22 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	if err := a.raiseClusterVersion(ctx); err != nil {
 		return err
 	}
-	isLivenessMissing := make(chan struct{}, 1)
+	needsLivenessRestore := make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.sendHeartbeats(ctx) })
-	group.Go(func() error { return a.maintainLivenessRecord(ctx, isLivenessMissing) })
-	group.Go(func() error { return a.watchNodes(ctx, isLivenessMissing) })
+	group.Go(func() error { return a.maintainLivenessRecord(ctx, needsLivenessRestore) })
+	group.Go(func() error { return a.watchNodes(ctx, needsLivenessRestore) })
 	group.Go(func() error { return a.saveChanges(ctx) })
 	group.Go(func() error { return a.maintainClusterVersion(ctx) })
 	return group.Wait()
 }
 
-func (a *Agent) watchNodes(ctx context.Context, isLivenessMissing chan<- struct{}) error {
+func (a *Agent) watchNodes(ctx context.Context, needsLivenessRestore chan<- struct{}) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// Downtime is not counted from the cached view, which may precede a long catalog outage.
 	snapshot, isRegistered := NewSnapshot(nil), false
+	var revisions viewRevisions
 	err := a.records.Watch(ctx, "", func(records map[string]catalog.Record[nodeRecord]) {
 		adopted, err := a.adoptClusterVersion(ctx, buildSnapshot(records, snapshot))
 		if err != nil {
@@ -139,13 +165,15 @@ func (a *Agent) watchNodes(ctx context.Context, isLivenessMissing chan<- struct{
 		}
 		snapshot = adopted
 		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) || snapshot.clusterVersion != a.GetSnapshot().clusterVersion {
+			revisions.observeRecords(records, a.config.Self)
+			a.updateEndpoint(snapshot, revisions)
 			a.publisher.PublishSnapshot(snapshot)
 		}
 		record, exists := records[nodeKeyPrefix+string(a.config.Self.Name)]
 		if err := a.checkOwnRecord(&record.Value, exists); err != nil {
 			cancel(err)
-		} else if self, _ := snapshot.GetNode(a.config.Self.Name); !self.Up {
-			notify.Send(isLivenessMissing)
+		} else if self, _ := snapshot.GetNode(a.config.Self.Name); !self.Up || records[livenessKeyPrefix+string(self.Name)].Value.Claimant != 0 {
+			notify.Send(needsLivenessRestore)
 		} else if !isRegistered {
 			isRegistered = true
 			close(a.registered)

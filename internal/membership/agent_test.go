@@ -19,6 +19,8 @@ import (
 	"github.com/varve-storage/varve/internal/version"
 )
 
+const subjectLock membership.LockID = 1
+
 type testAgent struct {
 	*membership.Agent
 	boot   id.Boot
@@ -28,13 +30,13 @@ type testAgent struct {
 }
 
 // startAgent must run in a synctest bubble. It returns when all agents are idle.
-func startAgent(t *testing.T, store *catalogtest.Store, name id.Node, address, directory string) *testAgent {
+func startAgent(t *testing.T, store *catalogtest.Store, name id.Node, address, directory string, locks ...membership.LockID) *testAgent {
 	ctx, stop := context.WithCancel(t.Context())
 	a := &testAgent{boot: id.NewRandom[id.Boot](), store: store, stop: stop, result: make(chan error, 1)}
 	var err error
 	a.Agent, err = membership.NewAgent(membership.AgentConfig{
 		Self: membership.Node{Name: name, Address: address, Boot: a.boot}, Catalog: catalog.New(store),
-		Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		Directory: directory, Locks: locks, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	go func() {
@@ -57,7 +59,7 @@ func startMonitoredStore(t *testing.T) *catalogtest.Store {
 
 func startPair(t *testing.T) (observer, subject *testAgent) {
 	observer = startAgent(t, startMonitoredStore(t), "observer", "host-0", t.TempDir())
-	return observer, startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
+	return observer, startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir(), subjectLock)
 }
 
 func (a *testAgent) getSubject() membership.Node {
@@ -111,13 +113,13 @@ func TestNameIsRefusedAtAnotherAddressUntilItsOwnerIsDown(t *testing.T) {
 	})
 }
 
-func TestRestartAtSameAddressRegistersAtOnceAndKeepsDraining(t *testing.T) {
+func TestRestartWithSameLockRegistersAtOnceAndKeepsDraining(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		observer, subject := startPair(t)
 		require.NoError(t, observer.SetState(t.Context(), "subject", membership.Draining))
 		subject.store.SetUnavailable(true)
 		subject.stop()
-		successor := startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir())
+		successor := startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir(), subjectLock)
 		expected := membership.Node{Name: "subject", Address: "host-1", Boot: successor.boot, Up: true, MaxClusterVersion: version.MaxCluster, State: membership.Draining}
 		require.Equal(t, expected, observer.getSubject())
 		require.NoError(t, observer.MarkDestroyed(t.Context(), catalog.Member{Node: "subject", Boot: subject.boot}))

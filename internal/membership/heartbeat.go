@@ -26,23 +26,34 @@ func (a *Agent) sendHeartbeats(ctx context.Context) (err error) {
 	return err
 }
 
-// markUp runs step and writes this process's liveness record, atomically.
-func (a *Agent) markUp(ctx context.Context, step catalog.Option) error {
+// writeLivenessRecord also rejects a pending claim to the node's name.
+func (a *Agent) writeLivenessRecord(tx *catalog.Transaction) error {
 	self := a.config.Self
-	_, err := a.catalog.Transact(ctx, step, a.records.PutRecord(livenessKeyPrefix+string(self.Name), nodeRecord{Boot: self.Boot}))
+	return a.records.Write(tx, livenessKeyPrefix+string(self.Name), nodeRecord{Boot: self.Boot, Locks: a.config.Locks, RejectsClaims: true})
+}
+
+// restoreLivenessRecord writes the record again if it has expired or has a claimant.
+func (a *Agent) restoreLivenessRecord(ctx context.Context) error {
+	switch record, err := a.records.Get(ctx, livenessKeyPrefix+string(a.config.Self.Name)); {
+	case errors.Is(err, catalog.ErrNotFound):
+		a.config.Logger.Warn("liveness timeout expired; other nodes saw this node as down")
+	case err != nil || record.Value.Claimant == 0:
+		return err
+	default:
+		a.claimLog.Do(func() {
+			a.config.Logger.Warn("refusing another process that has this node's name", "other_boot", record.Value.Claimant)
+		})
+	}
+	_, err := a.catalog.Transact(ctx, a.requireOwnRecord, a.writeLivenessRecord)
 	return err
 }
 
-// maintainLivenessRecord writes the record again after each signal of isMissing, and deletes it on return.
-func (a *Agent) maintainLivenessRecord(ctx context.Context, isMissing <-chan struct{}) (err error) {
+// maintainLivenessRecord restores the record after each signal of needsRestore, and deletes it on return.
+func (a *Agent) maintainLivenessRecord(ctx context.Context, needsRestore <-chan struct{}) (err error) {
 	self := catalog.Member{Node: a.config.Self.Name, Boot: a.config.Self.Boot}
 	for err == nil {
-		if err = notify.Wait(ctx, isMissing); err == nil {
-			_, err = a.records.Get(ctx, livenessKeyPrefix+string(self.Node)) // The signal may precede the last write.
-		}
-		if errors.Is(err, catalog.ErrNotFound) {
-			a.config.Logger.Warn("liveness timeout expired; other nodes saw this node as down")
-			err = a.markUp(ctx, a.requireOwnRecord)
+		if err = notify.Wait(ctx, needsRestore); err == nil {
+			err = a.restoreLivenessRecord(ctx)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)

@@ -22,17 +22,23 @@ const (
 )
 
 // nodeRecord is the stored form of a Node. A liveness record, which exists only while
-// the process sends heartbeats, has only Boot. A support record has Boot and ClusterVersion.
+// the process sends heartbeats, has Boot and the last group of fields. A support record has Boot and ClusterVersion.
 type nodeRecord struct {
 	Boot          id.Boot
-	Address       string `cbor:",omitempty"`
-	Zone          string `cbor:",omitempty"`
-	Voter         bool   `cbor:",omitempty"`
-	State         State  `cbor:",omitempty"`
-	CapacityBytes uint64 `cbor:",omitempty"`
-	StoreFailed   bool   `cbor:",omitempty"`
+	Directory     id.Directory `cbor:",omitempty"`
+	Address       string       `cbor:",omitempty"`
+	Zone          string       `cbor:",omitempty"`
+	Voter         bool         `cbor:",omitempty"`
+	State         State        `cbor:",omitempty"`
+	CapacityBytes uint64       `cbor:",omitempty"`
+	StoreFailed   bool         `cbor:",omitempty"`
 
 	ClusterVersion version.Cluster `cbor:",omitempty"`
+
+	Locks []LockID `cbor:",omitempty"`
+	// Claimant is a process that replaces Boot unless Boot clears the field, as it does if RejectsClaims.
+	Claimant      id.Boot `cbor:",omitempty"`
+	RejectsClaims bool    `cbor:",omitempty"`
 }
 
 // Registry changes the catalog records of nodes.

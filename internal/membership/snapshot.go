@@ -3,7 +3,7 @@
 // Invariants:
 //   - Liveness is a hint. No safety property may depend on Up or on SelectOwner.
 //   - The catalog records one boot ID per node name. A process that finds a newer
-//     one stops.
+//     one stops. A process that runs and reaches the catalog is not replaced.
 //   - A Snapshot is immutable, and the last one stays available without the catalog.
 //   - The cluster version rises only to one that every node that is not destroyed supports.
 //     A node never sees it decrease, and stops at one that it does not support.
@@ -52,6 +52,8 @@ type Node struct {
 	Name    id.Node
 	Address string
 	Zone    string
+	// Directory is the data directory of the process Boot. It is zero if release 0.1.0 wrote the record.
+	Directory id.Directory
 	// Boot identifies the process that registered last.
 	Boot  id.Boot
 	Voter bool

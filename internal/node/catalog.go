@@ -49,7 +49,8 @@ func (p *process) openCatalog() (err error) {
 		return err
 	}
 	p.members, err = membership.NewAgent(membership.AgentConfig{
-		Self: p.self, Catalog: p.catalog, Directory: p.getDataPath("membership"), Logger: p.logger,
+		Self: p.self, Catalog: p.catalog, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
+		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Locks: p.listLockIDs(), Endpoint: p.endpoint,
 	})
 	return err
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
-	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/device/kernel"
@@ -31,18 +29,18 @@ func RemoveDevices(joinPath string, name id.Node) error {
 
 // RemoveDevicesOfDirectory is RemoveDevices for the node that owns dataDirectory. It fails if that node is running.
 func RemoveDevicesOfDirectory(dataDirectory, holderSocket string, logger *slog.Logger) error {
-	var stored directoryIdentity
-	if err := catalog.LoadCacheFile(filepath.Join(dataDirectory, identityFileName), &stored, logger); err != nil {
+	stored, err := loadIdentities(dataDirectory, logger)
+	if err != nil {
 		return err
 	}
-	if stored.Node == "" {
+	if len(stored) == 0 {
 		return fmt.Errorf("%s is not the data directory of a node; pass the --data-dir of `varve node run`", dataDirectory)
 	}
 	lock, err := lockDirectory(dataDirectory)
 	if err != nil {
 		return fmt.Errorf("data directory %s: %w", dataDirectory, err)
 	}
-	err = device.RemoveAll(device.Config{Owner: getDeviceOwner(stored.Issuer, stored.Node), HolderSocket: holderSocket, Logger: logger})
+	err = device.RemoveAll(device.Config{Owner: getDeviceOwner(stored[0].Issuer, stored[0].Node), HolderSocket: holderSocket, Logger: logger})
 	return errors.Join(err, lock.Close())
 }
 

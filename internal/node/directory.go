@@ -1,74 +1,78 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 )
 
-const (
-	layoutVersion    = 1
-	identityFileName = "identity"
-)
+const membershipDirectoryName = "membership"
 
-// directoryIdentity records whose data a directory holds.
-type directoryIdentity struct {
-	LayoutVersion int
-	Cluster       string
-	// Issuer tells apart clusters of the same name.
-	Issuer      string
-	Node        id.Node
-	IsExtraDisk bool
+// directorySet is the data directory and the usable extra disks of a process. They all belong to one catalog.
+type directorySet struct {
+	logger     *slog.Logger
+	data       *ownedDirectory
+	extraDisks []*ownedDirectory
+	// failures describes the extra disks that the process runs without.
+	failures []string
+
+	mutex     sync.Mutex
+	catalogID id.Catalog
 }
 
 func (p *process) getDataPath(name string) string {
 	return filepath.Join(p.options.DataDirectory, name)
 }
 
-func (p *process) claimDirectories() error {
+// claimDirectories locks all directories for the life of the process. It writes to none before it has compared all.
+func (p *process) claimDirectories() (err error) {
+	set := &directorySet{logger: p.logger}
+	p.directories = set
 	expected := directoryIdentity{
 		LayoutVersion: layoutVersion, Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name,
 	}
-	if err := p.claimDirectory(p.options.DataDirectory, expected); err != nil {
+	if set.data, err = p.claimDirectory(p.options.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data directory %s: %w", p.options.DataDirectory, err)
 	}
-	expected.IsExtraDisk = true
-	for _, directory := range p.options.ExtraDisks {
-		err := p.claimDirectory(directory, expected)
-		if errors.As(err, new(*fs.PathError)) {
-			p.logger.Error("extra disk has failed; continuing without it", "directory", directory, "error", err)
-		} else if err != nil {
-			return fmt.Errorf("extra disk %s: %w", directory, err)
-		}
-	}
-	return nil
-}
-
-// claimDirectory locks path for the life of the process, and checks or records its identity.
-func (p *process) claimDirectory(path string, expected directoryIdentity) error {
-	lock, err := lockDirectory(path)
+	cachedCatalogID, err := membership.LoadCatalogID(p.getDataPath(membershipDirectoryName), p.logger)
 	if err != nil {
 		return err
 	}
+	p.self.Directory, set.catalogID = set.data.identity.Directory, cmp.Or(set.data.identity.Catalog, cachedCatalogID)
+	expected.IsExtraDisk = true
+	for _, path := range p.options.ExtraDisks {
+		disk, err := p.claimDirectory(path, expected)
+		if err == nil {
+			err = set.addExtraDisk(disk)
+		}
+		if errors.As(err, new(*fs.PathError)) {
+			set.recordFailure(path, err)
+		} else if err != nil {
+			return fmt.Errorf("extra disk %s: %w", path, err)
+		}
+	}
+	return set.saveIdentities()
+}
+
+func (p *process) claimDirectory(path string, expected directoryIdentity) (*ownedDirectory, error) {
+	lock, err := lockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
 	p.addCleanup(lock.Close)
-	var stored directoryIdentity
-	identityPath := filepath.Join(path, identityFileName)
-	if err := catalog.LoadCacheFile(identityPath, &stored, p.logger); err != nil {
-		return err
-	}
-	if stored == (directoryIdentity{}) {
-		return catalog.SaveCacheFile(identityPath, expected)
-	}
-	return compareIdentities(stored, expected)
+	return verifyOwner(path, expected, p.logger)
 }
 
 // lockDirectory creates path if necessary, and locks it until the result is closed.
@@ -91,18 +95,68 @@ func lockDirectory(path string) (*os.File, error) {
 	return nil, errors.Join(err, directory.Close())
 }
 
-func compareIdentities(stored, expected directoryIdentity) error {
-	switch {
-	case stored.LayoutVersion != expected.LayoutVersion:
-		return fmt.Errorf("its layout has version %d, but this release reads only version %d; run the release that wrote it",
-			stored.LayoutVersion, expected.LayoutVersion)
-	case stored.Issuer != expected.Issuer:
-		return fmt.Errorf("it belongs to another cluster, named %q; use that cluster's join file, or an empty directory", stored.Cluster)
-	case stored.Node != expected.Node:
-		return fmt.Errorf("it belongs to node %q, not %q; pass --name %s, or use an empty directory", stored.Node, expected.Node, stored.Node)
-	case stored.IsExtraDisk != expected.IsExtraDisk:
-		return errors.New("--data-dir and --extra-disk are swapped; give each the directory that it had before")
-	default:
-		return nil
+func (s *directorySet) addExtraDisk(disk *ownedDirectory) error {
+	s.catalogID = cmp.Or(s.catalogID, disk.identity.Catalog)
+	if stored := disk.identity.Catalog; stored != "" && stored != s.catalogID {
+		return fmt.Errorf("it belongs to catalog %s, but the node's other directories to catalog %s; use the directories of one catalog", stored, s.catalogID)
 	}
+	s.extraDisks = append(s.extraDisks, disk)
+	return nil
+}
+
+func (s *directorySet) recordFailure(path string, err error) {
+	s.logger.Error("extra disk has failed; continuing without it", "directory", path, "error", err)
+	s.failures = append(s.failures, formatDiskFailure(path, err.Error()))
+}
+
+// saveIdentities excludes each extra disk that is left without an identity.
+func (s *directorySet) saveIdentities() error {
+	if err := s.ensureIdentity(s.data); err != nil {
+		return fmt.Errorf("data directory %s: %w", s.data.path, err)
+	}
+	var usable []*ownedDirectory
+	for _, disk := range s.extraDisks {
+		if err := s.ensureIdentity(disk); err != nil {
+			s.recordFailure(disk.path, err)
+		} else {
+			usable = append(usable, disk)
+		}
+	}
+	s.extraDisks = usable
+	return nil
+}
+
+// ensureIdentity tolerates a failed update of an existing identity, so that a node starts on a full disk.
+func (s *directorySet) ensureIdentity(directory *ownedDirectory) error {
+	err := directory.saveIdentity(s.catalogID)
+	if err == nil || len(directory.stored) == 0 {
+		return err
+	}
+	s.logger.Warn("cannot update the identity files; the next start tries again", "directory", directory.path, "error", err)
+	return nil
+}
+
+// listDirectories returns the data directory, then the usable extra disks.
+func (s *directorySet) listDirectories() []*ownedDirectory {
+	return append([]*ownedDirectory{s.data}, s.extraDisks...)
+}
+
+// GetCatalogID returns the catalog that the directories belong to, which is empty until the node has joined one.
+func (s *directorySet) GetCatalogID() id.Catalog {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.catalogID
+}
+
+// saveCatalogID is membership.AgentConfig.SaveCatalogID.
+func (s *directorySet) saveCatalogID(catalogID id.Catalog) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, directory := range s.listDirectories() {
+		if err := directory.saveIdentity(catalogID); err != nil {
+			return fmt.Errorf("store the catalog ID in %s: %w", directory.path, err)
+		}
+	}
+	s.catalogID = catalogID
+	return nil
 }

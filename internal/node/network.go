@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
 // loadedCredential is the node's credential, parsed. It is immutable.
@@ -48,7 +49,7 @@ func (p *process) openNetwork() error {
 	}
 	p.mux = transport.NewMux(listener, serverConfig, p.logger)
 	p.addCleanup(p.mux.Close)
-	p.endpoint = transport.NewEndpoint(transport.Config{Self: p.self.Name, Dial: p.dialNode, Logger: p.logger})
+	p.endpoint = transport.NewEndpoint(transport.Config{Self: p.self.Name, Dial: p.dialNode, VerifyLegacyBoot: writelog.VerifyBoot, Logger: p.logger})
 	return nil
 }
 

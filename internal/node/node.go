@@ -1,7 +1,7 @@
 // Package node assembles all components into one node process with one TCP port.
 //
 // Invariants:
-//   - One process at a time uses a data directory, and only under the cluster and
+//   - One process at a time uses a data directory, and only under the cluster, catalog and
 //     node name that first used it.
 //   - The API answers from the moment the port is open, with or without a catalog quorum.
 //   - No volume runs before the node is registered, its clock is synchronized
@@ -88,6 +88,8 @@ type process struct {
 	logger    *slog.Logger
 	registry  *prometheus.Registry
 	isStarted atomic.Bool
+
+	directories *directorySet
 
 	credential atomic.Pointer[loadedCredential]
 	mux        *transport.Mux

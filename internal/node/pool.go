@@ -20,9 +20,9 @@ const (
 )
 
 func (p *process) openBlockStore() (err error) {
-	directories := []string{p.getDataPath(poolDirectoryName)}
-	for _, disk := range p.options.ExtraDisks {
-		directories = append(directories, filepath.Join(disk, poolDirectoryName))
+	var directories []string
+	for _, disk := range p.directories.listDirectories() {
+		directories = append(directories, filepath.Join(disk.path, poolDirectoryName))
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, OnLoss: p.reportLoss,

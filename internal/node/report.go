@@ -20,7 +20,7 @@ import (
 // reportTimeout is how long a status waits for each node.
 const reportTimeout = 1500 * time.Millisecond
 
-var reportMethod = transport.Method{Code: 0x0701, Lane: transport.LaneRead, Name: "node.report"}
+var reportMethod = transport.Method{Code: 0x0701, Lane: transport.LaneRead, Name: "node.report", Match: transport.MatchName}
 
 // report is what one node knows about itself, without the catalog.
 type report struct {
@@ -84,9 +84,10 @@ func (p *process) reportBlockStore(result *report) {
 	if usage.Failure != "" {
 		result.Problems = append(result.Problems, "the block store is unavailable: "+usage.Failure)
 	}
+	result.Warnings = append(result.Warnings, p.directories.failures...)
 	for _, disk := range usage.Disks {
 		if disk.Failure != "" {
-			result.Warnings = append(result.Warnings, fmt.Sprintf("disk %s has failed: %s", disk.Directory, disk.Failure))
+			result.Warnings = append(result.Warnings, formatDiskFailure(disk.Directory, disk.Failure))
 		} else if disk.CorruptCount > 0 {
 			result.Warnings = append(result.Warnings, fmt.Sprintf(
 				"disk %s has returned %d corrupt copies since the node started; repair replaces them, but check the disk", disk.Directory, disk.CorruptCount))
@@ -99,6 +100,10 @@ func (p *process) reportBlockStore(result *report) {
 		result.Warnings = append(result.Warnings,
 			fmt.Sprintf("the block store is nearly full, with %s left; %s", units.FormatBytes(usage.AvailableBytes), advice))
 	}
+}
+
+func formatDiskFailure(directory, failure string) string {
+	return fmt.Sprintf("disk %s has failed: %s", directory, failure)
 }
 
 func reportResourceUsage(result *report) error {

@@ -13,7 +13,7 @@ import (
 
 var (
 	putMethod           = transport.Method{Code: 0x0201, Lane: transport.LaneBulk, Name: "pool.put"}
-	getMethod           = transport.Method{Code: 0x0202, Lane: transport.LaneRead, Name: "pool.get"}
+	getMethod           = transport.Method{Code: 0x0202, Lane: transport.LaneRead, Name: "pool.get", Match: transport.MatchDirectory}
 	backgroundGetMethod = transport.Method{Code: 0x0203, Lane: transport.LaneBulk, Name: "pool.background_get"}
 	searchMethod        = transport.Method{Code: 0x0204, Lane: transport.LaneRead, Name: "pool.search"}
 	verifyMethod        = transport.Method{Code: 0x0205, Lane: transport.LaneBulk, Name: "pool.verify"}

@@ -1,0 +1,95 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	claimInterval = 250 * time.Millisecond
+	// claimTimeout is the time in which a running process rejects a claim to its name.
+	claimTimeout = lateThreshold
+	// nameConflictTimeout is how long a new process tries to replace one that is up.
+	nameConflictTimeout = 3 * livenessTimeout
+)
+
+// LockID identifies a resource of one running kernel that only one process can hold, such as a listening port.
+type LockID uint64
+
+// claimOutcome is the result of one attempt to register.
+type claimOutcome uint8
+
+const (
+	// claimAccepted means that this process is registered.
+	claimAccepted claimOutcome = iota
+	// claimRejected means that the predecessor is up, and that no claim of this process was pending.
+	claimRejected
+	// claimPending means that the predecessor has not reacted to the claim yet.
+	claimPending
+)
+
+// registerNode makes this process the owner of the node's name, unless its predecessor still runs.
+// It counts attempts instead of elapsed time, so that a catalog outage is not the predecessor's silence.
+func (a *Agent) registerNode(ctx context.Context) error {
+	for waited, pendingFor := time.Duration(0), time.Duration(0); ; waited += claimInterval {
+		var outcome claimOutcome
+		var predecessor nodeRecord
+		_, err := a.catalog.Transact(ctx, func(tx *catalog.Transaction) (err error) {
+			outcome, predecessor, err = a.claimName(tx, pendingFor >= claimTimeout)
+			return err
+		})
+		switch {
+		case err != nil || outcome == claimAccepted:
+			return err
+		case outcome == claimPending:
+			pendingFor += claimInterval
+		case waited >= nameConflictTimeout:
+			return a.newNameInUseError(predecessor.Address)
+		default:
+			pendingFor = claimInterval
+		}
+		if err := retry.Sleep(ctx, claimInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// claimName registers this process if its predecessor is down, has provably exited, or has left a
+// claim pending that hasClaimExpired. An equal address proves nothing, because a clone has it too.
+func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimOutcome, nodeRecord, error) {
+	self := a.config.Self
+	node, _, nodeErr := a.records.Read(tx, nodeKeyPrefix+string(self.Name))
+	liveness, isUp, livenessErr := a.records.Read(tx, livenessKeyPrefix+string(self.Name))
+	if err := errors.Join(nodeErr, livenessErr); err != nil {
+		return claimRejected, node.Value, err
+	}
+	isClaimPending := liveness.Value.Claimant == self.Boot
+	hasExited := node.Value.Address == self.Address &&
+		slices.ContainsFunc(liveness.Value.Locks, func(lock LockID) bool { return slices.Contains(a.config.Locks, lock) })
+	switch {
+	case !isUp || hasExited || isClaimPending && hasClaimExpired:
+		return claimAccepted, node.Value, a.writeRegistration(tx, node.Value)
+	case isClaimPending:
+		return claimPending, node.Value, nil
+	case !liveness.Value.RejectsClaims: // Only the expiry of its record shows that a process of release 0.1.0 has exited.
+		return claimRejected, node.Value, nil
+	default:
+		liveness.Value.Claimant = self.Boot
+		return claimRejected, node.Value, a.records.Write(tx, livenessKeyPrefix+string(self.Name), liveness.Value)
+	}
+}
+
+func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) error {
+	self := a.config.Self
+	record.Boot, record.Directory, record.Address = self.Boot, self.Directory, self.Address
+	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, self.CapacityBytes, false
+	if record.State == Destroyed {
+		record.State = Active
+	}
+	return errors.Join(a.records.Write(tx, nodeKeyPrefix+string(self.Name), record), a.writeLivenessRecord(tx), a.recordVersionSupport(tx))
+}
