@@ -103,8 +103,13 @@ func (s *volumeService) UndeleteVolume(ctx context.Context, request *varvev1.Und
 	return formatVolumeResult(s.Volumes.Undelete(ctx, request.Name))
 }
 
-func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeVolumeRequest) (*emptypb.Empty, error) {
-	return &emptypb.Empty{}, s.Volumes.Purge(ctx, request.Name)
+func (s *volumeService) PurgeVolume(ctx context.Context, request *varvev1.PurgeVolumeRequest) (*varvev1.PurgeVolumeResponse, error) {
+	retainers, err := s.Volumes.Purge(ctx, request.Name)
+	response := &varvev1.PurgeVolumeResponse{Name: request.Name}
+	for _, retainer := range retainers {
+		response.RetainedBy = append(response.RetainedBy, &varvev1.Retainer{Kind: string(retainer.Kind), Name: retainer.Name})
+	}
+	return response, err
 }
 
 func (s *volumeService) SalvageVolume(ctx context.Context, request *varvev1.SalvageVolumeRequest) (*varvev1.Volume, error) {

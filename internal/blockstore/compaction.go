@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"time"
@@ -35,6 +36,22 @@ func (s *Store) Compact(ctx context.Context) error {
 		}
 		if err := e.compactPacks(task, 0, task.node.IsIdle); err != nil {
 			return err
+		}
+		return e.mergeIndex(task)
+	})
+}
+
+// EraseGarbage rewrites every pack that contains garbage, also on a busy node. After it has
+// succeeded, no file of the store has the content of a block that was deleted before the call.
+func (s *Store) EraseGarbage(ctx context.Context) error {
+	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		if err := e.compactPacks(task, 0, func() bool { return true }); err != nil {
+			return err
+		}
+		for _, d := range s.disks {
+			if !slices.Contains(e.disks, d) {
+				return fmt.Errorf("%w: %s", errDiskUnreadable, d.directory)
+			}
 		}
 		return e.mergeIndex(task)
 	})

@@ -109,7 +109,7 @@ func (c *Catalog) RemoveVolume(ctx context.Context, current Volume, options ...O
 		}
 		return c.updateIndexes(tx, stored, Volume{})
 	}
-	_, err := c.Transact(ctx, append([]Option{remove, DeletePin(GetHeatPinID(current.ID))}, options...)...)
+	_, err := c.Transact(ctx, append([]Option{remove, DeletePin(GetHeatPinID(current.ID)), RequestErasure(current.ID)}, options...)...)
 	return err
 }
 

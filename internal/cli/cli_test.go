@@ -241,8 +241,8 @@ func TestRepeatedCopyAndPartialPurgeAreReported(t *testing.T) {
 	}
 	for name, hasSnapshot := range map[string]bool{"data": true, "copy": false} {
 		runner.requireSuccess("volume delete " + name)
-		exitStatus, _, stderr := runner.executeCommand("volume purge " + name)
+		exitStatus, stdout, _ := runner.executeCommand("volume purge " + name)
 		require.Equal(t, ExitSuccess, exitStatus)
-		require.Equal(t, hasSnapshot, strings.Contains(stderr, "snapshots keep their data"), name)
+		require.Equal(t, hasSnapshot, strings.Contains(stdout, "varve snapshot delete "+name), name)
 	}
 }

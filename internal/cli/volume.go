@@ -238,26 +238,6 @@ func newVolumeUndeleteCommand(app *application) *cobra.Command {
 	return command
 }
 
-func newVolumePurgeCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "purge NAME",
-		Short:   "Destroy a deleted volume for good, except its snapshots (administrators only)",
-		Example: "  varve volume delete scratch\n  varve volume purge scratch",
-		Args:    acceptNames(cobra.ExactArgs(1)),
-	}
-	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
-		request := &varvev1.PurgeVolumeRequest{Name: arguments[0]}
-		if _, err := cluster.PurgeVolume(ctx, request); err != nil {
-			return err
-		}
-		if remaining, _ := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: request.Name}); remaining.GetDeletedTime() != nil {
-			fmt.Fprintf(app.stderr, "Its snapshots keep their data and the name until they are deleted; see `varve snapshot list %s --all`.\n", request.Name)
-		}
-		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Purged volume %s.\n", request.Name) })
-	})
-	return command
-}
-
 func newVolumeSalvageCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "salvage NAME",

@@ -54,6 +54,10 @@ type Config struct {
 	OpenReader func(imports []id.Move) pool.Reader
 	// ApplyRetention trims the history of all volumes. Collect calls it first, unless it is nil.
 	ApplyRetention func(context.Context) error
+	// PublishDirectWrites publishes the logs that have a GC hold. A cycle that erases calls it, unless it is nil.
+	PublishDirectWrites func(context.Context) error
+	// EraseCopies removes the published writes from this node's log files and caches. It is called likewise.
+	EraseCopies func(context.Context) error
 
 	// FS defaults to vfs.Default.
 	FS vfs.FS

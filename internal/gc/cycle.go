@@ -36,6 +36,7 @@ type cycle struct {
 	startTime  time.Time
 	rootGroups [][]root
 	sweepLimit id.Generation
+	erasure    erasure
 
 	mutex sync.Mutex
 	// sessions has the nodes that have completed every step so far.
@@ -80,6 +81,9 @@ func (c *cycle) abort(ctx context.Context, cause error) error {
 }
 
 func (c *cycle) raiseGeneration(ctx context.Context) error {
+	if err := c.readErasureRequests(ctx); err != nil {
+		return err
+	}
 	state, err := c.config.Catalog.RaiseGeneration(ctx)
 	c.report.Generation = state.Generation
 	return err
@@ -94,11 +98,13 @@ func (c *cycle) raiseFloor(ctx context.Context) error {
 }
 
 func (c *cycle) readRoots(ctx context.Context) error {
+	c.advanceHolds(ctx)
 	c.startTime = time.Now()
 	roots, err := c.config.Catalog.ListRoots(ctx)
 	c.rootGroups, c.sweepLimit = groupRootsByVolume(roots), roots.GetSweepLimit(c.report.Generation)
 	c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
 	c.report.OldestBackupTime = findOldestBackupTime(roots.Pins)
+	c.inspectRoots(roots)
 	return err
 }
 
@@ -204,12 +210,20 @@ func (c *cycle) endSessions(ctx context.Context) {
 }
 
 func (c *cycle) compactNodes(ctx context.Context) error {
-	return callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
-		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, compactRequest{IsFull: c.isFullCompaction})
-	}, func(_ id.Node, response compactResponse) {
+	request := compactRequest{IsFull: c.isFullCompaction, MustErase: len(c.erasure.requests) > 0}
+	err := callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
+		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
+	}, func(node id.Node, response compactResponse) {
 		c.report.FreedBytes += response.FreedBytes
 		c.report.GarbageBytes += response.GarbageBytes
+		if response.HasErased {
+			c.erasure.erasedNodes = append(c.erasure.erasedNodes, node)
+		}
 	})
+	if err != nil {
+		return err
+	}
+	return c.finishErasure(ctx)
 }
 
 // callNodes runs call for all nodes of the cycle in parallel, and accept, serially, for each response.
@@ -249,8 +263,15 @@ func (c *cycle) copySessions() map[id.Node]sessionID {
 func (c *cycle) excludeNode(node id.Node, cause string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if _, isIncluded := c.sessions[node]; isIncluded && len(c.report.Problems) < maxProblemCount {
-		c.report.Problems = append(c.report.Problems, fmt.Sprintf("node %s keeps its garbage: %s", node, cause))
+	if _, isIncluded := c.sessions[node]; isIncluded {
+		c.addProblem(fmt.Sprintf("node %s keeps its garbage: %s", node, cause))
 	}
 	delete(c.sessions, node)
+}
+
+// addProblem requires c.mutex while calls to nodes are running.
+func (c *cycle) addProblem(problem string) {
+	if len(c.report.Problems) < maxProblemCount {
+		c.report.Problems = append(c.report.Problems, problem)
+	}
 }

@@ -134,7 +134,9 @@ func (p *participant) closeSession(s *session) {
 
 func (p *participant) handleCompact(ctx context.Context, _ id.Node, request compactRequest) (compactResponse, error) {
 	compact := p.config.Store.ReclaimSpace
-	if request.IsFull {
+	if request.MustErase {
+		compact = p.eraseGarbage
+	} else if request.IsFull {
 		compact = p.config.Store.Compact
 	}
 	before := p.config.Store.GetUsage().GarbageBytes
@@ -142,5 +144,5 @@ func (p *participant) handleCompact(ctx context.Context, _ id.Node, request comp
 		return compactResponse{}, fmt.Errorf("compact packs: %w", err)
 	}
 	after := p.config.Store.GetUsage().GarbageBytes
-	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after}, nil
+	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after, HasErased: request.MustErase}, nil
 }

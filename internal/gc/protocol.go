@@ -68,10 +68,14 @@ type addMarksRequest struct {
 type compactRequest struct {
 	// IsFull selects every pack that has garbage, rather than the emptiest ones.
 	IsFull bool
+	// MustErase makes also a busy node rewrite them all, and erase its other copies of deleted blocks.
+	MustErase bool `cbor:",omitempty"`
 }
 
 type compactResponse struct {
 	FreedBytes, GarbageBytes uint64
+	// HasErased confirms MustErase, which release 0.1.0 ignores.
+	HasErased bool `cbor:",omitempty"`
 }
 
 // callWhileUp is a call without a deadline that ends early if the node is declared down.

@@ -101,25 +101,25 @@ func (s *Store) runAllocator() {
 func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.retiredFiles, func(f *logFile) bool { return f.liveBytes == 0 && f.readerCount == 0 })
+	index := slices.IndexFunc(s.retiredFiles, func(f *logFile) bool { return f.liveBytes == 0 && f.readerCount == 0 && f != s.erasedFile })
 	if index >= 0 {
 		empty = s.retiredFiles[index]
 		s.retiredFiles = slices.Delete(s.retiredFiles, index, index+1)
 	}
+	s.recycledFile = empty
 	return empty, len(s.spareFiles)
 }
 
 func (s *Store) recycleFile(file *logFile) {
-	if file.isTruncated() {
-		s.deleteFile(file)
-		return
-	}
-	if err := file.resetHeader(); err != nil {
+	if !file.isTruncated() {
+		err := file.resetHeader()
+		if err == nil {
+			s.addSpareFile(file, 0)
+			return
+		}
 		s.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
-		s.deleteFile(file)
-		return
 	}
-	s.addSpareFile(file, 0)
+	_ = s.deleteFile(file) // deleteFile logs a failure.
 }
 
 func (s *Store) addSpareFile(file *logFile, addedBytes int64) {
@@ -127,6 +127,9 @@ func (s *Store) addSpareFile(file *logFile, addedBytes int64) {
 	defer s.mutex.Unlock()
 	s.spareFiles = append(s.spareFiles, file)
 	s.fileBytes += addedBytes
+	if s.recycledFile == file {
+		s.recycledFile = nil
+	}
 	s.allocationErr = nil
 	s.fileAllocated.Broadcast()
 }
@@ -189,15 +192,18 @@ func (s *Store) deleteSpareFile() {
 	}
 	s.mutex.Unlock()
 	if excess != nil {
-		s.deleteFile(excess)
+		_ = s.deleteFile(excess) // deleteFile logs a failure.
 	}
 }
 
-func (s *Store) deleteFile(file *logFile) {
-	if err := errors.Join(file.handle.Close(), s.config.FS.Remove(file.path)); err != nil {
+// deleteFile removes a file that has no live batch.
+func (s *Store) deleteFile(file *logFile) error {
+	err := errors.Join(file.handle.Close(), s.config.FS.Remove(file.path))
+	if err != nil {
 		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fileBytes -= file.size
+	return err
 }

@@ -25,6 +25,7 @@ func (s *Store) wakeCommitterLocked() {
 func (s *Store) dequeueGroupLocked() *group {
 	next := s.queue[0]
 	next.startTime = time.Now()
+	s.lastCommitTime = next.startTime
 	s.queue, s.isCommitting = slices.Delete(s.queue, 0, 1), true
 	return next
 }
@@ -141,12 +142,18 @@ func (s *Store) recordWrite(current *group, err error) error {
 // finishCommit indexes a synced group, starts the next one, and runs the waiters.
 func (s *Store) finishCommit(current *group, err error) {
 	s.mutex.Lock()
+	if file := s.activeFile; file != nil {
+		file.usedSize = max(file.usedSize, min(file.size, file.writeOffset+int64(alignUp(len(current.buffer)))))
+	}
 	if err != nil {
 		// The written range has unknown content now, and a second fsync would not report that.
 		s.retireActiveFileLocked()
 		s.metrics.commitFailures.Inc()
 	} else if len(current.entries) > 0 {
 		s.indexGroupLocked(current)
+	}
+	if s.activeFile == s.erasedFile {
+		s.retireActiveFileLocked()
 	}
 	waiters := current.waiters
 	if len(s.idleGroups) < maxIdleGroups {

@@ -30,6 +30,8 @@ type logFile struct {
 	// Store.mutex guards these fields.
 	liveBytes   int64
 	readerCount int
+	// usedSize is the offset from which the file has only zeros. It outlasts a reuse.
+	usedSize int64
 }
 
 func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }

@@ -85,7 +85,7 @@ func (s *Store) recordBoot(previous bootHistory) error {
 		if empty == nil {
 			return err
 		}
-		s.deleteFile(empty)
+		_ = s.deleteFile(empty) // deleteFile logs a failure.
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
@@ -97,6 +98,7 @@ func (s *Store) loadFile(path string) error {
 	}
 	s.retiredFiles = append(s.retiredFiles, file)
 	s.fileBytes += file.size
+	file.usedSize = int64(measureUsedSize(content))
 	if file.salt, err = decodeFileHeader(content); err != nil {
 		return err
 	}
@@ -131,4 +133,13 @@ func (f *logFile) readContent() ([]byte, error) {
 		return nil, err
 	}
 	return content[:count], nil
+}
+
+// measureUsedSize returns the end of the last page of content that is not all zeros.
+func measureUsedSize(content []byte) int {
+	end := alignUp(len(content))
+	for end > 0 && block.IsZeroContent(content[end-pageSize:min(end, len(content))]) {
+		end -= pageSize
+	}
+	return end
 }

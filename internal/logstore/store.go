@@ -18,9 +18,11 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/transport"
@@ -81,20 +83,26 @@ type Store struct {
 	minFileBytes int64
 	// lastFileNumber belongs to the allocator goroutine.
 	lastFileNumber uint64
+	eraseLock      *semaphore.Weighted
 
 	mutex     sync.Mutex
 	isClosed  bool
 	segments  map[id.Segment]*segment
 	liveBytes int64
 
-	queue        []*group
-	idleGroups   []*group
-	isCommitting bool
-	groupQueued  sync.Cond
+	queue          []*group
+	idleGroups     []*group
+	isCommitting   bool
+	lastCommitTime time.Time
+	groupQueued    sync.Cond
 
-	activeFile    *logFile
-	spareFiles    []*logFile
-	retiredFiles  []*logFile
+	activeFile   *logFile
+	spareFiles   []*logFile
+	retiredFiles []*logFile
+	// recycledFile is on its way from the retired files to the spare ones.
+	recycledFile *logFile
+	// erasedFile is the file that EraseDiscarded waits for. It is retired after its next commit, and not recycled.
+	erasedFile    *logFile
 	fileBytes     int64
 	allocationErr error
 	fileAllocated sync.Cond
@@ -115,6 +123,7 @@ func Open(config Config) (*Store, error) {
 		closing:       make(chan struct{}),
 		wakeAllocator: make(chan struct{}, 1),
 		wakeRelocator: make(chan struct{}, 1),
+		eraseLock:     semaphore.NewWeighted(1),
 		segments:      make(map[id.Segment]*segment),
 	}
 	s.groupQueued.L = &s.mutex

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -12,6 +13,29 @@ const (
 	// minCachedBytes is the space that short content occupies, which bounds the index.
 	minCachedBytes = 512
 )
+
+type bypassCacheKey struct{}
+
+// WithoutCache makes gets ask the holders, so that they fail for a block that was collected.
+func WithoutCache(ctx context.Context) context.Context {
+	return context.WithValue(ctx, bypassCacheKey{}, true)
+}
+
+func mayUseCache(ctx context.Context) bool { return ctx.Value(bypassCacheKey{}) == nil }
+
+// ClearCache overwrites all cached content.
+func (c *Client) ClearCache() {
+	for shardIndex := range c.cache.shards {
+		shard := &c.cache.shards[shardIndex]
+		for index := range shard.segments {
+			shard.mutex.Lock()
+			content := shard.segments[index].content
+			clear(content[:cap(content)])
+			shard.clearSegment(index)
+			shard.mutex.Unlock()
+		}
+	}
+}
 
 // getShardIndex uses a hash byte that does not select the partition.
 func getShardIndex(hash block.Hash) int { return int(hash[block.HashSize-1] % shardCount) }

@@ -85,7 +85,7 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 		if err != nil {
 			return nil, err
 		}
-		c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache, IsBackground(ctx))
+		c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache && mayUseCache(ctx), IsBackground(ctx))
 		select {
 		case <-finished:
 		case <-ctx.Done():

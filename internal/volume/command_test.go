@@ -49,7 +49,7 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 			getError(m.Map(ctx, "data", volumeBytes, volume.Instant{})),
 			getError(m.SetLabels(ctx, "data", map[string]string{"": "value"}, nil)),
 			getError(m.ReadHistory(ctx, volume.HistoryRequest{Name: "data", Bucket: 1})),
-			m.Purge(ctx, "data"),
+			getError(m.Purge(ctx, "data")),
 			restore(volume.Instant{}, true, "data"),
 		},
 		volume.ErrNotFound: {

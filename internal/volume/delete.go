@@ -17,7 +17,7 @@ func (m *Manager) Delete(ctx context.Context, request DeleteRequest) error {
 		return err
 	}
 	if volume.DeletedAt != 0 {
-		return m.resumeFence(ctx, volume)
+		return errors.Join(m.removeEndedViews(ctx, volume), m.resumeFence(ctx, volume))
 	}
 	_, err = m.Fence(ctx, volume, func(volume *catalog.Volume) error {
 		if volume.DeletedAt != 0 {
@@ -41,18 +41,28 @@ func (m *Manager) Undelete(ctx context.Context, name string) (Info, error) {
 	})
 }
 
-// Purge destroys a deleted volume without waiting for its retention. Its snapshots remain,
-// and the name is free once it has none.
-func (m *Manager) Purge(ctx context.Context, name string) (err error) {
+// Purge destroys a deleted volume without waiting for its retention, and returns what still keeps
+// its data. Its snapshots remain, and the name is free once it has none.
+func (m *Manager) Purge(ctx context.Context, name string) (_ []Retainer, err error) {
 	defer translateError(&err)
 	volume, err := m.getVolume(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if volume.DeletedAt == 0 {
-		return fmt.Errorf("%w: volume %q is not deleted; run `varve volume delete %s` first", ErrInvalidArgument, name, name)
+		return nil, fmt.Errorf("%w: volume %q is not deleted; run `varve volume delete %s` first", ErrInvalidArgument, name, name)
 	}
-	return m.purgeVolume(ctx, volume)
+	if err := m.purgeVolume(ctx, volume); err != nil {
+		return nil, err
+	}
+	pins, err := m.config.Catalog.ListPins(ctx)
+	if err == nil {
+		err = m.releaseMappedBlocks(ctx, volume.ID, pins)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return m.listRetainers(ctx, volume, pins)
 }
 
 // isPurged reports whether the record of a volume remains only for its snapshots.
@@ -70,7 +80,7 @@ func (m *Manager) purgeVolume(ctx context.Context, volume catalog.Volume) error 
 		current.Epoch++
 		current.Root, current.Segments, current.GCHold, current.Imports = block.Hash{}, nil, nil, nil
 		return checkNotHeld(*current)
-	}, m.retention.RequireNoHold(errClusterHeld))
+	}, m.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volume.ID))
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil // Another purge has finished.
 	}

@@ -122,7 +122,7 @@ func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {
 
 func TestPurgeSucceedsDespiteAConcurrentChangeOfTheRecord(t *testing.T) {
 	for name, changeRecord := range map[string]func(*fixture) error{
-		"purge": func(f *fixture) error { return f.Nodes[0].Manager.Purge(f.ctx, "data") },
+		"purge": func(f *fixture) error { return getError(f.Nodes[0].Manager.Purge(f.ctx, "data")) },
 		"update": func(f *fixture) error {
 			_, err := f.Nodes[0].Manager.SetHold(f.ctx, "data", false)
 			return err
@@ -135,7 +135,7 @@ func TestPurgeSucceedsDespiteAConcurrentChangeOfTheRecord(t *testing.T) {
 				require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "data"}))
 				ctx, paused, resume := f.armPause(step)
 				result := make(chan error, 1)
-				go func() { result <- f.manager.Purge(ctx, "data") }()
+				go func() { result <- getError(f.manager.Purge(ctx, "data")) }()
 				require.NoError(t, notify.Wait(f.ctx, paused))
 				require.NoError(t, changeRecord(f))
 				resume()

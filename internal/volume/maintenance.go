@@ -77,6 +77,7 @@ func (t *maintainer) run(ctx context.Context) error {
 			volumeCount, err := t.scanVolumes(ctx, members)
 			t.manager.logFailure(ctx, err, "cannot scan volumes")
 			t.manager.logFailure(ctx, t.removeOrphanedPins(ctx, members), "cannot remove orphaned pins")
+			t.manager.logFailure(ctx, t.manager.removeLeakedViews(ctx), "cannot remove the views of deleted or moved volumes")
 			interval = max(interval, time.Duration(volumeCount)*scanTimePerVolume)
 		}
 		select {

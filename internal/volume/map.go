@@ -65,3 +65,13 @@ func (m *Manager) storePinnedBlock(ctx context.Context, pin catalog.Pin, stored 
 		}
 	}
 }
+
+// releaseMappedBlocks deletes those of pins that Map has created for a volume.
+func (m *Manager) releaseMappedBlocks(ctx context.Context, volumeID id.Volume, pins []catalog.Pin) (err error) {
+	for _, pin := range pins {
+		if pin.Purpose == catalog.PinMap && pin.Volume == ^volumeID {
+			err = errors.Join(err, m.config.Catalog.RemovePin(ctx, pin.ID))
+		}
+	}
+	return err
+}

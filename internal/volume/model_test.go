@@ -133,6 +133,6 @@ func TestVolumeMatchesModel(t *testing.T) {
 			fixture: &f, name: name, disk: f.attachVolume(name, 0), content: make([]byte, modelBytes), history: map[volume.Instant][]byte{},
 		}))
 		require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: name, Force: true}))
-		require.NoError(t, f.manager.Purge(f.ctx, name))
+		require.NoError(t, getError(f.manager.Purge(f.ctx, name)))
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
@@ -104,6 +106,7 @@ func (m *Manager) surrenderLease(ctx context.Context, writer writerID) error {
 // whole log is published and no writer can serve a read. mutate checks and edits the
 // record in the transaction that raises the epoch; if it fails, nothing has changed.
 // After ErrPoolFull the writer is fenced, but its log is not published.
+// The views of a volume that is then deleted or leaving end too.
 func (m *Manager) Fence(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (fenced catalog.Volume, err error) {
 	defer translateError(&err)
 	var events []timeindex.Event
@@ -115,10 +118,16 @@ func (m *Manager) Fence(ctx context.Context, volume catalog.Volume, mutate func(
 		volume.Attachment = nil
 		return err
 	})
-	if err != nil || len(taken.volume.Segments) == 0 && !taken.volume.LeaseOutstanding && events == nil {
+	if err != nil {
 		return taken.volume, err
 	}
-	return m.completeFence(ctx, taken, events)
+	var views errgroup.Group
+	views.Go(func() error { return m.removeEndedViews(ctx, taken.volume) })
+	fenced = taken.volume
+	if len(fenced.Segments) > 0 || fenced.LeaseOutstanding || events != nil {
+		fenced, err = m.completeFence(ctx, taken, events)
+	}
+	return fenced, cmp.Or(err, views.Wait())
 }
 
 // resumeFence completes a Fence of a detached volume that was interrupted after it raised

@@ -26,7 +26,7 @@ func (m *Manager) ApplyRetention(ctx context.Context) error {
 	err = runForEach(volumes, func(volume catalog.Volume) error {
 		return m.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
 	})
-	return errors.Join(err, m.expireSnapshots(ctx, volumes, state))
+	return errors.Join(err, m.expireSnapshots(ctx, volumes, state), m.removeLeakedViews(ctx))
 }
 
 // PublishDirectWrites publishes the logs that may name blocks in the pool, so that a scrub reaches those blocks.

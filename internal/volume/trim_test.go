@@ -85,7 +85,7 @@ func TestHoldSuspendsExpiry(t *testing.T) {
 			requireSameBytes(t, generateBlock(1), f.readAt("data", instant)[:block.Size])
 			require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "data", Force: true}))
 			f.expireHistory(2 * time.Hour)
-			require.ErrorIs(t, f.manager.Purge(f.ctx, "data"), volume.ErrHeld)
+			require.ErrorIs(t, getError(f.manager.Purge(f.ctx, "data")), volume.ErrHeld)
 			require.True(t, f.hasBlock(generateBlock(1)))
 
 			require.NoError(t, setHold(f, false))

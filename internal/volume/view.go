@@ -4,17 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-
-	"golang.org/x/sync/semaphore"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/volume/datapath"
-	"github.com/varve-storage/varve/internal/volume/tail"
+	"github.com/varve-storage/varve/internal/notify"
 )
+
+// viewSyncTimeout bounds the wait for a node to end the export of a removed view.
+const viewSyncTimeout = writerProgressTimeout
+
+var errIdenticalView = errors.New("a concurrent request has created the same view")
 
 // viewRecord is the catalog record of a read-only attachment. Field names are part of the stored format.
 type viewRecord struct {
@@ -37,25 +38,9 @@ func (r viewRecord) getExport() Export {
 
 func getViewPrefix(node id.Node) string { return string(node) + "/" }
 
-// viewSet holds the read-only attachments of this node.
-type viewSet struct {
-	records *catalog.Collection[viewRecord]
-	// lock guards exports, and makes an export and the write of its record one step.
-	lock    *semaphore.Weighted
-	exports map[id.Attachment]exportedView
-}
-
-type exportedView struct {
-	export Export
-	info   ExportInfo
-}
-
-func newViewSet(c *catalog.Catalog) viewSet {
-	return viewSet{records: catalog.NewCollection[viewRecord](c, "volume-view"), lock: semaphore.NewWeighted(1), exports: map[id.Attachment]exportedView{}}
-}
-
 // AttachAt exports a read-only view of an instant, beside the volume's writer. The view
-// keeps that instant beyond the retention, until DetachView or the removal of its node. An identical view is reused.
+// keeps that instant beyond the retention, until DetachView, the deletion or move of the volume, or the
+// removal of its node. An identical view is reused.
 func (m *Manager) AttachAt(ctx context.Context, request AttachAtRequest) (Attachment, error) {
 	request.Node = cmp.Or(request.Node, m.config.Self)
 	if err := m.checkTargetNode(request.Node); err != nil {
@@ -70,41 +55,79 @@ func (m *Manager) attachViewLocally(ctx context.Context, request AttachAtRequest
 		return Attachment{}, err
 	}
 	defer m.releasePin(state.pin)
+	record := viewRecord{
+		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Time: state.time},
+		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: id.NewRandom[id.Pin](), IsNewest: state.isNewest,
+	}
+	for {
+		existing, err := m.findIdenticalView(ctx, record)
+		if err != nil || existing.ID != 0 {
+			return existing, err
+		}
+		created, err := m.createView(ctx, record, state)
+		if !errors.Is(err, errIdenticalView) {
+			return created, err
+		}
+	}
+}
+
+// findIdenticalView returns the zero Attachment if this node has no view that is identical to requested.
+func (m *Manager) findIdenticalView(ctx context.Context, requested viewRecord) (Attachment, error) {
+	if err := m.syncViews(ctx); err != nil {
+		return Attachment{}, err
+	}
 	if err := m.views.lock.Acquire(ctx, 1); err != nil {
 		return Attachment{}, err
 	}
-	defer m.views.lock.Release(1)
-	existing, err := m.listViewRecords(ctx, getViewPrefix(m.config.Self), state.volume.ID)
-	if err != nil {
+	view := m.views.findIdenticalLocked(requested)
+	m.views.lock.Release(1)
+	if view == nil {
+		return Attachment{}, nil
+	}
+	if err := notify.Wait(ctx, view.resumed); err != nil || view.info == (ExportInfo{}) {
 		return Attachment{}, err
 	}
-	for _, record := range existing {
-		exported, isExported := m.views.exports[record.Attachment.ID]
-		if record.Attachment.Time == state.time && record.Device == request.Device && isExported {
-			record.Attachment.ExportInfo = exported.info
-			return record.Attachment, nil
-		}
-	}
+	return view.getAttachment(), nil
+}
 
-	pin := state.pin
-	pin.ID, pin.Owner = id.NewRandom[id.Pin](), catalog.Member{}
-	record := viewRecord{
-		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Time: state.time},
-		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: pin.ID, IsNewest: state.isNewest,
-	}
+// createView exports a view and then stores its record and pin.
+func (m *Manager) createView(ctx context.Context, record viewRecord, state pinnedState) (_ Attachment, err error) {
 	info, err := m.exportView(ctx, record, state)
 	if err != nil {
 		return Attachment{}, err
 	}
+	defer func() {
+		if err != nil {
+			m.unexportView(record.getExport())
+		}
+	}()
+	if err := m.views.lock.Acquire(ctx, 1); err != nil {
+		return Attachment{}, err
+	}
+	defer m.views.lock.Release(1)
+	if m.views.findIdenticalLocked(record) != nil {
+		return Attachment{}, errIdenticalView
+	}
 	record.Attachment.URI = info.URI // The device is not recorded, because it changes with a reboot.
-	// The export exists, so the record must be written even if the caller leaves.
-	_, err = m.config.Catalog.Transact(m.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkNotDeleted),
+	pin := state.pin
+	pin.ID, pin.Owner = record.Pin, catalog.Member{}
+	// With ctx, a caller that leaves would make the outcome unknown.
+	_, err = m.config.Catalog.Transact(m.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
 		catalog.AddPin(pin), m.views.records.PutRecord(record.getKey(), record))
 	if err != nil {
-		m.unexportView(record.getExport())
+		return Attachment{}, err
 	}
-	record.Attachment.ExportInfo = info
-	return record.Attachment, err
+	view := newExportedView(record, info)
+	m.views.exports[record.Attachment.ID] = view
+	return view.getAttachment(), nil
+}
+
+// checkViewable accepts a volume that may have views: one that is not deleted, and that no move has fenced.
+func checkViewable(volume catalog.Volume) error {
+	if volume.Leaving == catalog.UnconfirmedMove {
+		return checkNotDeleted(volume)
+	}
+	return checkMutable(volume, Precondition{})
 }
 
 // ListViews returns the read-only attachments of a volume.
@@ -133,22 +156,32 @@ func (m *Manager) DetachView(ctx context.Context, name string, view id.Attachmen
 	return m.removeViews(ctx, volume.ID, view)
 }
 
+// removeEndedViews removes the views of a volume that may have none.
+func (m *Manager) removeEndedViews(ctx context.Context, volume catalog.Volume) error {
+	if checkViewable(volume) == nil {
+		return nil
+	}
+	return m.removeViews(ctx, volume.ID, 0)
+}
+
 func (m *Manager) removeViews(ctx context.Context, volumeID id.Volume, view id.Attachment) error {
 	records, err := m.listViewRecords(ctx, "", volumeID)
 	if err != nil {
 		return err
 	}
-	return runForEach(records, func(record viewRecord) error {
-		if view != 0 && record.Attachment.ID != view {
-			return nil
-		}
-		if err := m.deleteViewRecord(ctx, record); err != nil {
-			return err
-		}
-		// A node that does not answer learns of the change from its watch.
-		_, _ = callNode[empty](ctx, m, record.Attachment.Node, writerTimeout, syncViewsMethod, empty{})
-		return nil
-	})
+	records = slices.DeleteFunc(records, func(record viewRecord) bool { return view != 0 && record.Attachment.ID != view })
+	return runForEach(records, func(record viewRecord) error { return m.removeView(ctx, record) })
+}
+
+func (m *Manager) removeView(ctx context.Context, record viewRecord) error {
+	if err := m.deleteViewRecord(ctx, record); err != nil {
+		return err
+	}
+	// A node that does not answer, or that cannot read the catalog, learns of the change from its watch.
+	ctx, cancel := context.WithTimeout(ctx, viewSyncTimeout)
+	defer cancel()
+	_, _ = callNode[empty](ctx, m, record.Attachment.Node, writerTimeout, syncViewsMethod, empty{})
+	return nil
 }
 
 func (m *Manager) deleteViewRecord(ctx context.Context, record viewRecord) error {
@@ -167,6 +200,22 @@ func (m *Manager) listOrphanedViews(ctx context.Context, members *membership.Sna
 	return orphaned, err
 }
 
+// removeLeakedViews is removeEndedViews for all volumes, including those without a record. It finds
+// what an interrupted command, a catalog restore or release 0.1.0 has left.
+func (m *Manager) removeLeakedViews(ctx context.Context) error {
+	records, err := m.listViewRecords(ctx, "", 0)
+	if err != nil {
+		return err
+	}
+	return runForEach(records, func(record viewRecord) error {
+		volume, err := m.config.Catalog.GetVolume(ctx, record.Volume)
+		if errors.Is(err, catalog.ErrNotFound) || err == nil && checkViewable(volume) != nil {
+			return m.removeView(ctx, record)
+		}
+		return err
+	})
+}
+
 // listViewRecords returns the records under keyPrefix, of all volumes if volumeID is zero.
 func (m *Manager) listViewRecords(ctx context.Context, keyPrefix string, volumeID id.Volume) ([]viewRecord, error) {
 	records, err := m.views.records.List(ctx, keyPrefix)
@@ -177,64 +226,4 @@ func (m *Manager) listViewRecords(ctx context.Context, keyPrefix string, volumeI
 		}
 	}
 	return selected, err
-}
-
-func (m *Manager) watchViews(ctx context.Context) error {
-	return m.views.records.Watch(ctx, getViewPrefix(m.config.Self), func(map[string]catalog.Record[viewRecord]) {
-		m.logFailure(ctx, m.syncViews(ctx), "cannot export read-only views")
-	})
-}
-
-// syncViews makes the exports of this node match its view records.
-func (m *Manager) syncViews(ctx context.Context) error {
-	if err := m.views.lock.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer m.views.lock.Release(1)
-	records, err := m.listViewRecords(ctx, getViewPrefix(m.config.Self), 0)
-	if err != nil {
-		return err
-	}
-	removed := maps.Clone(m.views.exports)
-	for _, record := range records {
-		delete(removed, record.Attachment.ID)
-		if _, isExported := m.views.exports[record.Attachment.ID]; !isExported {
-			err = errors.Join(err, m.resumeView(ctx, record))
-		}
-	}
-	for _, view := range removed {
-		m.unexportView(view.export)
-	}
-	return err
-}
-
-func (m *Manager) resumeView(ctx context.Context, record viewRecord) error {
-	pin, err := m.config.Catalog.GetPin(ctx, record.Pin)
-	if err == nil {
-		_, err = m.exportView(ctx, record, pinnedState{pin: pin, time: record.Attachment.Time, isNewest: record.IsNewest})
-	}
-	return err
-}
-
-// exportView requires m.views.lock.
-func (m *Manager) exportView(ctx context.Context, record viewRecord, state pinnedState) (ExportInfo, error) {
-	view, err := m.openView(ctx, state)
-	if err != nil {
-		return ExportInfo{}, err
-	}
-	backend := datapath.NewPastView(m.ctx, tail.Image{View: view, Reader: m.destage.OpenReader(state.pin.Imports)})
-	info, err := m.config.Exporter.Export(record.getExport(), backend)
-	if err != nil {
-		m.unexportView(record.getExport())
-		return ExportInfo{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, m.config.Self, err)
-	}
-	m.views.exports[record.Attachment.ID] = exportedView{export: record.getExport(), info: info}
-	return info, nil
-}
-
-// unexportView requires m.views.lock.
-func (m *Manager) unexportView(view Export) {
-	m.config.Exporter.Unexport(view)
-	delete(m.views.exports, view.Attachment)
-	m.pruneDevices()
 }

@@ -23,7 +23,10 @@ func (s *Server) Run(ctx context.Context) error {
 			count := previous[info] + 1
 			unchangedSweeps[info] = count
 			if (info.Oldest != 0 && (count > 1 || previous == nil)) || count%emptySegmentSweeps == 0 {
-				s.sweepSegment(ctx, info)
+				err := s.sweepSegment(ctx, info)
+				if err != nil && ctx.Err() == nil {
+					s.config.Logger.Warn("cannot sweep log segment", "volume", info.Volume, "segment", info.ID, "error", err)
+				}
 			}
 		}
 		if retry.Sleep(ctx, s.config.SweepInterval) != nil {
@@ -37,19 +40,17 @@ func (s *Server) Run(ctx context.Context) error {
 // A segment that was used before this catalog read had been listed, so its absence
 // is final. An unused one may still be listed later. Dropping it is safe while it
 // remains unused: this member then acts as sealed.
-func (s *Server) sweepSegment(ctx context.Context, info logstore.SegmentInfo) {
+func (s *Server) sweepSegment(ctx context.Context, info logstore.SegmentInfo) error {
 	volume, err := s.config.Catalog.GetVolume(ctx, info.Volume)
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		if ctx.Err() == nil {
-			s.config.Logger.Warn("cannot sweep log segment", "volume", info.Volume, "segment", info.ID, "error", err)
-		}
-		return
+		return err
 	}
 	for _, segment := range volume.Segments {
 		if segment.ID == info.ID {
 			s.store.Trim(info.ID, volume.PublishedSequence)
-			return
+			return nil
 		}
 	}
 	s.store.DropSegment(info)
+	return nil
 }

@@ -1387,6 +1387,114 @@ func (x *PurgeVolumeRequest) GetName() string {
 	return ""
 }
 
+type PurgeVolumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// What still keeps data of the volume. CollectGarbage erases the rest.
+	RetainedBy    []*Retainer `protobuf:"bytes,2,rep,name=retained_by,json=retainedBy,proto3" json:"retained_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeVolumeResponse) Reset() {
+	*x = PurgeVolumeResponse{}
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeVolumeResponse) ProtoMessage() {}
+
+func (x *PurgeVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeVolumeResponse.ProtoReflect.Descriptor instead.
+func (*PurgeVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PurgeVolumeResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PurgeVolumeResponse) GetRetainedBy() []*Retainer {
+	if x != nil {
+		return x.RetainedBy
+	}
+	return nil
+}
+
+// Retainer is an object that keeps data of a volume beyond its purge.
+type Retainer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "backup", "clone", "move" or "snapshot".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The time of a backup, the ID of a move, or the name of a clone or snapshot.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retainer) Reset() {
+	*x = Retainer{}
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retainer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retainer) ProtoMessage() {}
+
+func (x *Retainer) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retainer.ProtoReflect.Descriptor instead.
+func (*Retainer) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Retainer) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Retainer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type SalvageVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1398,7 +1506,7 @@ type SalvageVolumeRequest struct {
 
 func (x *SalvageVolumeRequest) Reset() {
 	*x = SalvageVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1518,7 @@ func (x *SalvageVolumeRequest) String() string {
 func (*SalvageVolumeRequest) ProtoMessage() {}
 
 func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1531,7 @@ func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SalvageVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SalvageVolumeRequest) GetName() string {
@@ -1450,7 +1558,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1570,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1583,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1504,7 +1612,7 @@ type SetWriteLimitsRequest struct {
 
 func (x *SetWriteLimitsRequest) Reset() {
 	*x = SetWriteLimitsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1624,7 @@ func (x *SetWriteLimitsRequest) String() string {
 func (*SetWriteLimitsRequest) ProtoMessage() {}
 
 func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1637,7 @@ func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWriteLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetWriteLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetWriteLimitsRequest) GetName() string {
@@ -1564,7 +1672,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1684,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1697,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1616,7 +1724,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1736,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1749,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetClusterHoldRequest) GetRelease() bool {
@@ -1662,7 +1770,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1782,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1795,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1722,7 +1830,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1842,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1855,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1783,7 +1891,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1903,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1916,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1840,7 +1948,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1960,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1973,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -1911,7 +2019,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2031,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2044,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -1999,7 +2107,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2119,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2132,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -2087,7 +2195,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2207,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2220,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -2149,7 +2257,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2269,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2282,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2216,7 +2324,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2336,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2349,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2268,7 +2376,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2388,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2401,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2432,7 +2540,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x15UndeleteVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"(\n" +
 	"\x12PurgeVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\\\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"^\n" +
+	"\x13PurgeVolumeResponse\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\vretained_by\x18\x02 \x03(\v2\x12.varve.v1.RetainerR\n" +
+	"retainedBy\"2\n" +
+	"\bRetainer\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\\\n" +
 	"\x14SalvageVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\x14accept_inexact_times\x18\x02 \x01(\bR\x12acceptInexactTimes\"b\n" +
@@ -2502,7 +2617,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xdb\v\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xe2\v\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -2515,8 +2630,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\vCloneVolume\x12\x1c.varve.v1.CloneVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fResizeVolume\x12\x1d.varve.v1.ResizeVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fDeleteVolume\x12\x1d.varve.v1.DeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
-	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
-	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x16.google.protobuf.Empty\x12A\n" +
+	"\x0eUndeleteVolume\x12\x1f.varve.v1.UndeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
+	"\vPurgeVolume\x12\x1c.varve.v1.PurgeVolumeRequest\x1a\x1d.varve.v1.PurgeVolumeResponse\x12A\n" +
 	"\rSalvageVolume\x12\x1e.varve.v1.SalvageVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fSetRetention\x12\x1d.varve.v1.SetRetentionRequest\x1a\x10.varve.v1.Volume\x12C\n" +
 	"\x0eSetWriteLimits\x12\x1f.varve.v1.SetWriteLimitsRequest\x1a\x10.varve.v1.Volume\x125\n" +
@@ -2541,7 +2656,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2562,119 +2677,122 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*DeleteVolumeRequest)(nil),   // 16: varve.v1.DeleteVolumeRequest
 	(*UndeleteVolumeRequest)(nil), // 17: varve.v1.UndeleteVolumeRequest
 	(*PurgeVolumeRequest)(nil),    // 18: varve.v1.PurgeVolumeRequest
-	(*SalvageVolumeRequest)(nil),  // 19: varve.v1.SalvageVolumeRequest
-	(*SetRetentionRequest)(nil),   // 20: varve.v1.SetRetentionRequest
-	(*SetWriteLimitsRequest)(nil), // 21: varve.v1.SetWriteLimitsRequest
-	(*SetHoldRequest)(nil),        // 22: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 23: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 24: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 25: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 26: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 27: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 28: varve.v1.History
-	(*HistoryBucket)(nil),         // 29: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 30: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 31: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 32: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 33: varve.v1.ByteRange
-	nil,                           // 34: varve.v1.Volume.LabelsEntry
-	nil,                           // 35: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 36: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 37: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 38: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 39: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 40: google.protobuf.Empty
+	(*PurgeVolumeResponse)(nil),   // 19: varve.v1.PurgeVolumeResponse
+	(*Retainer)(nil),              // 20: varve.v1.Retainer
+	(*SalvageVolumeRequest)(nil),  // 21: varve.v1.SalvageVolumeRequest
+	(*SetRetentionRequest)(nil),   // 22: varve.v1.SetRetentionRequest
+	(*SetWriteLimitsRequest)(nil), // 23: varve.v1.SetWriteLimitsRequest
+	(*SetHoldRequest)(nil),        // 24: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 25: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 26: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 27: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 28: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 29: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 30: varve.v1.History
+	(*HistoryBucket)(nil),         // 31: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 32: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 33: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 34: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 35: varve.v1.ByteRange
+	nil,                           // 36: varve.v1.Volume.LabelsEntry
+	nil,                           // 37: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 38: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 39: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 42: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	38, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	34, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	39, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	39, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	39, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	39, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	38, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	35, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	40, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	36, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	41, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	41, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	41, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	41, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	40, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	37, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	38, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	39, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	40, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	41, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	2,  // 13: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	38, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	40, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
 	1,  // 15: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
 	2,  // 16: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	39, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	39, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	41, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	41, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
 	1,  // 19: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	36, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	38, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	38, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	40, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
 	2,  // 22: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	38, // 23: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	37, // 24: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 25: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	39, // 26: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	39, // 27: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	39, // 28: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	38, // 29: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	39, // 30: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	39, // 31: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	38, // 32: varve.v1.History.step:type_name -> google.protobuf.Duration
-	29, // 33: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	30, // 34: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	39, // 35: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	39, // 36: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 37: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 38: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	33, // 39: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 40: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 41: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 42: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 43: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 44: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 45: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
-	10, // 46: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
-	12, // 47: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	14, // 48: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	15, // 49: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	16, // 50: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	17, // 51: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	18, // 52: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	19, // 53: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
-	20, // 54: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	21, // 55: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
-	22, // 56: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	23, // 57: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	24, // 58: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	25, // 59: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	27, // 60: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	31, // 61: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 62: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 63: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 64: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 65: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 66: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 67: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	40, // 68: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	13, // 69: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 70: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 71: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 72: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 73: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	40, // 74: varve.v1.VolumeService.PurgeVolume:output_type -> google.protobuf.Empty
-	0,  // 75: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 76: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 77: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
-	0,  // 78: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	40, // 79: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 80: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	26, // 81: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	28, // 82: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	32, // 83: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	20, // 23: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
+	40, // 24: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	39, // 25: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	1,  // 26: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	41, // 27: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	41, // 28: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	41, // 29: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	40, // 30: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	41, // 31: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	41, // 32: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	40, // 33: varve.v1.History.step:type_name -> google.protobuf.Duration
+	31, // 34: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	32, // 35: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	41, // 36: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	41, // 37: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	1,  // 38: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	1,  // 39: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	35, // 40: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	3,  // 41: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	4,  // 42: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	5,  // 43: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	7,  // 44: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	9,  // 45: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	10, // 46: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	10, // 47: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	12, // 48: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	14, // 49: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	15, // 50: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	16, // 51: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	17, // 52: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	18, // 53: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	21, // 54: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	22, // 55: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	23, // 56: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	24, // 57: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	25, // 58: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	26, // 59: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	27, // 60: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	29, // 61: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	33, // 62: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 63: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 64: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 65: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 66: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 67: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 68: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	42, // 69: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	13, // 70: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 71: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 72: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 73: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 74: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	19, // 75: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
+	0,  // 76: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 77: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 78: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 79: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	42, // 80: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 81: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	28, // 82: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	30, // 83: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	34, // 84: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	63, // [63:85] is the sub-list for method output_type
+	41, // [41:63] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -2687,15 +2805,15 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[21].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[32].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[23].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,7 +72,7 @@ type VolumeServiceClient interface {
 	DeleteVolume(ctx context.Context, in *DeleteVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	UndeleteVolume(ctx context.Context, in *UndeleteVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
-	PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*PurgeVolumeResponse, error)
 	// SalvageVolume accepts the loss of log records, and leaves the volume detached at the
 	// last write before the first lost one. It fences nothing if the log is complete.
 	SalvageVolume(ctx context.Context, in *SalvageVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
@@ -221,9 +221,9 @@ func (c *volumeServiceClient) UndeleteVolume(ctx context.Context, in *UndeleteVo
 	return out, nil
 }
 
-func (c *volumeServiceClient) PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+func (c *volumeServiceClient) PurgeVolume(ctx context.Context, in *PurgeVolumeRequest, opts ...grpc.CallOption) (*PurgeVolumeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(emptypb.Empty)
+	out := new(PurgeVolumeResponse)
 	err := c.cc.Invoke(ctx, VolumeService_PurgeVolume_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -349,7 +349,7 @@ type VolumeServiceServer interface {
 	DeleteVolume(context.Context, *DeleteVolumeRequest) (*Volume, error)
 	UndeleteVolume(context.Context, *UndeleteVolumeRequest) (*Volume, error)
 	// PurgeVolume destroys a deleted volume before its retention ends, and frees its name.
-	PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error)
+	PurgeVolume(context.Context, *PurgeVolumeRequest) (*PurgeVolumeResponse, error)
 	// SalvageVolume accepts the loss of log records, and leaves the volume detached at the
 	// last write before the first lost one. It fences nothing if the log is complete.
 	SalvageVolume(context.Context, *SalvageVolumeRequest) (*Volume, error)
@@ -414,7 +414,7 @@ func (UnimplementedVolumeServiceServer) DeleteVolume(context.Context, *DeleteVol
 func (UnimplementedVolumeServiceServer) UndeleteVolume(context.Context, *UndeleteVolumeRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method UndeleteVolume not implemented")
 }
-func (UnimplementedVolumeServiceServer) PurgeVolume(context.Context, *PurgeVolumeRequest) (*emptypb.Empty, error) {
+func (UnimplementedVolumeServiceServer) PurgeVolume(context.Context, *PurgeVolumeRequest) (*PurgeVolumeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PurgeVolume not implemented")
 }
 func (UnimplementedVolumeServiceServer) SalvageVolume(context.Context, *SalvageVolumeRequest) (*Volume, error) {

@@ -1,0 +1,92 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+// maxHoldPublishCount exceeds one, because a writer learns the generation only from the first publish.
+const maxHoldPublishCount = 3
+
+// erasure is the part of a requested cycle that removes the data of purged and moved volumes from all files.
+type erasure struct {
+	// requests is empty if the cycle erases nothing.
+	requests []catalog.ErasureRequest
+	// mustRepeat means that a later cycle may free more of that data.
+	mustRepeat  bool
+	erasedNodes []id.Node
+}
+
+// readErasureRequests precedes the new generation, so that the requests' blocks have lower stamps.
+func (c *cycle) readErasureRequests(ctx context.Context) (err error) {
+	if c.isFullCompaction {
+		c.erasure.requests, err = c.config.Catalog.ListErasureRequests(ctx)
+	}
+	return err
+}
+
+// advanceHolds publishes the logs whose GC holds would keep recent garbage for one more cycle. inspectRoots reports a hold that remains.
+func (c *cycle) advanceHolds(ctx context.Context) {
+	if len(c.erasure.requests) == 0 || c.config.PublishDirectWrites == nil {
+		return
+	}
+	for range maxHoldPublishCount {
+		volumes, err := c.config.Catalog.ListVolumes(ctx)
+		if err != nil || (catalog.Roots{Volumes: volumes}).GetSweepLimit(c.report.Generation) == c.report.Generation {
+			return
+		}
+		if err := c.config.PublishDirectWrites(ctx); err != nil {
+			c.config.Logger.Warn("cannot advance the GC holds", "error", err)
+			return
+		}
+	}
+}
+
+// inspectRoots finds what may still retain data that is to be erased.
+func (c *cycle) inspectRoots(roots catalog.Roots) {
+	if len(c.erasure.requests) == 0 {
+		return
+	}
+	hasRoot := map[id.Volume]bool{}
+	for _, volume := range roots.Volumes {
+		hasRoot[volume.ID] = !volume.Root.IsZero()
+	}
+	c.erasure.mustRepeat = slices.ContainsFunc(roots.Snapshots, func(snapshot catalog.Snapshot) bool { return !hasRoot[snapshot.Volume] }) ||
+		slices.ContainsFunc(roots.Pins, func(pin catalog.Pin) bool { return !hasRoot[pin.Volume] && !hasRoot[^pin.Volume] })
+	if c.sweepLimit < c.report.Generation {
+		c.erasure.mustRepeat = true
+		c.addProblem("an unpublished log with direct writes keeps recent garbage, which may include purged data; run `varve cluster gc` again")
+	}
+}
+
+// finishErasure completes the requests, unless a node or a root may still have their data.
+func (c *cycle) finishErasure(ctx context.Context) error {
+	if len(c.erasure.requests) == 0 {
+		return nil
+	}
+	for _, node := range c.config.Members.GetSnapshot().ListNodes() {
+		if node.State != membership.Destroyed && !slices.Contains(c.erasure.erasedNodes, node.Name) {
+			c.erasure.mustRepeat = true
+			c.addProblem(fmt.Sprintf("node %s may keep purged data in its files; run `varve cluster gc` again when it takes part", node.Name))
+		}
+	}
+	if c.erasure.mustRepeat {
+		return nil
+	}
+	return c.config.Catalog.CompleteErasureRequests(ctx, c.erasure.requests)
+}
+
+// eraseGarbage removes the deleted blocks from the packs, and all their other copies from this node.
+func (p *participant) eraseGarbage(ctx context.Context) error {
+	err := p.config.Store.EraseGarbage(ctx)
+	if p.config.EraseCopies != nil {
+		err = errors.Join(err, p.config.EraseCopies(ctx))
+	}
+	return err
+}

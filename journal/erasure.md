@@ -1,0 +1,37 @@
+# Ending views and erasing purged data
+
+## Problem
+
+In release 0.1.0, data outlived its volume in five ways:
+
+- A move removed the volume record but not its views. They served on, their pins kept every block, and `detach --views` could no longer name them.
+- `block get` answered from the node's read cache after the block was collected.
+- A recycled log file got a new salt and kept its old bytes, in plain form if the data was incompressible.
+- `cluster gc` rewrote the last eighth of the garbage only while the node was idle.
+- The GC hold of any volume with direct writes kept all recent garbage for one more cycle.
+
+## Views
+
+| Option | Verdict |
+| --- | --- |
+| Refuse a move or delete while views exist | A view on a dead node would block both. |
+| End them when the volume record is removed | Three call sites, and a deleted volume would stay readable for its retention. |
+| End them in the fence, as the writer ends | Chosen. An aborted warm-up keeps them, because it fences nothing. |
+
+The transaction that creates a view checks the volume record, so no view starts after the fence. The maintenance scan and `cluster gc` remove what an
+interrupted command or an older release has left. A node used to open views under the lock that their removal needs, so one unreachable index
+page blocked every removal, and a failed export was never repeated. Each resumption is now a task of its own.
+
+## Erasure
+
+| Option | Verdict |
+| --- | --- |
+| Zero each log file when it is recycled | Doubles the log's writes at all times, and misses the active file. Not built. |
+| Delete and recreate the log files | The same writes, and the old blocks stay on the device. Not built. |
+| Encrypt each use of a file with a key in its header | A new format, and CPU time in every commit. Not built. |
+| Erase in every `cluster gc` | Every manual cycle would rewrite most packs of a busy cluster. |
+| Erase in `cluster gc` while the catalog has a request | Chosen. A cluster that removes no volume pays nothing. |
+
+A request must outlive the first cycle, because a backup may be released later and a node may be down. It is deleted once a cycle has seen no root without
+a volume, no hold below its generation, and a confirmation from every node. A new salt precedes the zeros: otherwise a crash would leave a gap
+between valid entries, which a start reports as corruption.
