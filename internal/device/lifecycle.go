@@ -1,7 +1,9 @@
 package device
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -17,12 +19,20 @@ const keyFormat = "%016x-%016x"
 // getLabelPrefix includes the version of the label's format.
 func (s *Set) getLabelPrefix() string { return "varve1-" + s.ownerID + "-" }
 
+func (s *Set) formatLabel(key Key) string {
+	return s.getLabelPrefix() + fmt.Sprintf(keyFormat, uint64(key.Volume), uint64(key.Attachment))
+}
+
 func (e *entry) hasDevice() bool { return e.device != kernel.Device{} }
 
 func (e *entry) stopSession() {
 	if e.session != nil {
 		e.session.stop()
 		e.session = nil
+	}
+	if e.overlay != nil {
+		_ = e.overlay.close() // The file is read-only, and each failed read was reported.
+		e.overlay = nil
 	}
 }
 
@@ -37,6 +47,9 @@ func (s *Set) loadEntries() error {
 			}
 			return err
 		})
+	}
+	if err == nil {
+		err = s.removeUnusedOverlays(devices)
 	}
 	if err != nil {
 		return err
@@ -67,10 +80,16 @@ func (s *Set) loadEntries() error {
 }
 
 func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
-	label := s.getLabelPrefix() + fmt.Sprintf(keyFormat, uint64(key.Volume), uint64(key.Attachment))
-	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.SelectDriver(s.ctx), label)
-	if err != nil {
+	if err := s.replayJournal(key, backend); err != nil {
 		return err
+	}
+	label := s.formatLabel(key)
+	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.SelectDriver(s.ctx), label)
+	if err == nil {
+		backend, err = e.applyOverlay(label, backend)
+	}
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(getOverlayPath(label)))
 	}
 	e.device, e.session = device, s.newSession(device, backend)
 	if device.Driver == kernel.DriverNBD {
@@ -89,6 +108,10 @@ func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
 func (s *Set) resumeDevice(e *entry, backend nbd.Backend) error {
 	if e.session == nil || e.session.Backend != backend {
 		e.stopSession()
+		backend, err := e.applyOverlay(e.device.Label, backend)
+		if err != nil {
+			return err
+		}
 		e.session = s.newSession(e.device, backend)
 		if connection, isLoop := s.connections.Get(e.device.GetName()); !isLoop {
 			e.session.reconnectNBDDevice()
@@ -107,6 +130,9 @@ func (s *Set) removeDevice(e *entry) error {
 	e.stopSession()
 	s.connections.Remove(e.device.GetName())
 	if err := e.device.Remove(s.ctx); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(getOverlayPath(e.device.Label)); err != nil {
 		return err
 	}
 	e.device = kernel.Device{}

@@ -6,6 +6,8 @@
 //   - While a device has no backend, its requests wait. The next backend receives all
 //     that were not answered. Only the removal of the device fails them, or the exception in session.stop.
 //   - The path of a device is reported only after the kernel confirmed its label.
+//   - A read-only device presents its file system with the journal replayed. The blocks that this
+//     changes are in an overlay file, which is complete before the device exists and ends with it.
 package device
 
 import (
@@ -37,6 +39,8 @@ type Config struct {
 	HolderSocket string
 	// IsBackendStopped reports whether a request that failed with err should wait for the next backend.
 	IsBackendStopped func(err error) bool
+	// CanStoreOverlays, if set, reports whether every release that may resume a device reads overlay files.
+	CanStoreOverlays func() bool
 	Metrics          *nbd.Metrics
 	Logger           *slog.Logger
 }
@@ -69,6 +73,7 @@ type entry struct {
 	mutex   sync.Mutex
 	device  kernel.Device // zero if there is none
 	session *session      // nil while requests wait
+	overlay *overlay      // nil unless session reads one
 }
 
 // NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
@@ -82,32 +87,37 @@ func NewSet(config Config) *Set {
 // Attach serves the device of key from backend, with the backend's present size, and returns
 // its path. It creates the device if there is none.
 func (s *Set) Attach(key Key, backend nbd.Backend) (path string, err error) {
-	var e *entry
-	if err := s.useEntries(func() {
-		e = cmp.Or(s.entries[key], new(entry))
-		s.entries[key], e.isAttached = e, true
-	}); err != nil {
-		return "", err
-	}
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if err := s.ctx.Err(); err != nil {
-		return "", err
-	}
-	if e.hasDevice() && !e.device.Exists() {
-		if err := s.removeDevice(e); err != nil {
-			return "", err
-		}
-	}
-	if e.hasDevice() {
-		err = s.resumeDevice(e, backend)
-	} else if err = s.createDevice(e, key, backend); errors.Is(err, fs.ErrPermission) {
+	_, device, err := s.attachEntry(key, backend)
+	if errors.Is(err, fs.ErrPermission) {
 		err = fmt.Errorf("%w; run the node as root, or attach without --device", err)
 	}
 	if err != nil {
 		return "", err
 	}
-	return e.device.GetPath(), nil
+	return device.GetPath(), nil
+}
+
+// attachEntry returns the entry of key also with an error, if it has added one.
+func (s *Set) attachEntry(key Key, backend nbd.Backend) (e *entry, _ kernel.Device, err error) {
+	if err := s.useEntries(func() {
+		e = cmp.Or(s.entries[key], new(entry))
+		s.entries[key], e.isAttached = e, true
+	}); err != nil {
+		return nil, kernel.Device{}, err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err = s.ctx.Err(); err == nil && e.hasDevice() && !e.device.Exists() {
+		err = s.removeDevice(e)
+	}
+	switch {
+	case err != nil:
+	case e.hasDevice():
+		err = s.resumeDevice(e, backend)
+	default:
+		err = s.createDevice(e, key, backend)
+	}
+	return e, e.device, err
 }
 
 // Suspend makes the requests of a device wait for the next Attach.
@@ -156,6 +166,10 @@ func (s *Set) pruneEntry(key Key, e *entry, hasEnded func(Key) (bool, error)) er
 	if ended, err := hasEnded(key); err != nil || !ended {
 		return err
 	}
+	return s.removeEntry(key, e)
+}
+
+func (s *Set) removeEntry(key Key, e *entry) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if err := s.removeDevice(e); err != nil {

@@ -24,6 +24,7 @@ const (
 	operationDrain     operation = "drain"
 	operationResize    operation = "resize"
 	operationFindUser  operation = "inspect"
+	operationReplay    operation = "replay"
 	operationRemove    operation = "remove"
 	// operationDeleteWhenClosed is for a removed loop device. The kernel does the same for an NBD device.
 	operationDeleteWhenClosed operation = "delete-when-closed"
@@ -32,9 +33,10 @@ const (
 // controlRequest is the input of the child process, which is always the same binary as its parent.
 type controlRequest struct {
 	Device
-	Operation operation
-	SizeBytes uint64
-	ReadOnly  bool
+	Operation  operation
+	SizeBytes  uint64
+	ReadOnly   bool
+	FileSystem FileSystem
 }
 
 func (r controlRequest) formatArguments() []string {
@@ -152,6 +154,10 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 	case request.Operation == operationFindUser:
 		user, err := findUser(request.GetPath())
 		fmt.Fprint(stdout, user)
+		return err
+	case request.Operation == operationReplay:
+		output, err := request.replayJournal()
+		fmt.Fprint(stdout, output)
 		return err
 	case request.Operation == operationDrain: // Setting a queue limit freezes the queue.
 		return request.tuneQueue("max_sectors_kb", request.readAttribute("queue/max_sectors_kb"))

@@ -1,0 +1,163 @@
+package device
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/nbd"
+)
+
+// An overlay file is a sequence of records: a little-endian block index, then that block.
+const (
+	overlayHeaderSize = 8
+	overlayRecordSize = overlayHeaderSize + block.Size
+)
+
+// overlay is a Backend that keeps the blocks written to it in a file, and reads the others from a read-only one.
+// It accepts only whole blocks, as a device sends them.
+type overlay struct {
+	nbd.Backend
+	file *os.File
+	// maxFileBytes is zero in a read-only overlay.
+	maxFileBytes int64
+
+	mutex sync.RWMutex
+	// positions has the file offset of each written block.
+	positions map[block.Index]int64
+	// firstError is the first failure of a request, which the kernel need not report.
+	firstError error
+}
+
+// createOverlay returns an empty, writable overlay. It takes at most half of the free space, which is usually memory.
+func createOverlay(path string, base nbd.Backend) (*overlay, error) {
+	var usage unix.Statfs_t
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), unix.Statfs(filepath.Dir(path), &usage)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &overlay{Backend: base, file: file, maxFileBytes: max(1, int64(usage.Bavail)*usage.Bsize/2), positions: map[block.Index]int64{}}, nil
+}
+
+// openOverlay returns a read-only overlay of a complete file.
+func openOverlay(path string, base nbd.Backend) (*overlay, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	o := &overlay{Backend: base, file: file, positions: map[block.Index]int64{}}
+	var header [overlayHeaderSize]byte
+	for offset := int64(0); ; offset += overlayRecordSize {
+		if _, err := file.ReadAt(header[:], offset); errors.Is(err, io.EOF) {
+			return o, nil
+		} else if err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		o.positions[block.Index(binary.LittleEndian.Uint64(header[:]))] = offset + overlayHeaderSize
+	}
+}
+
+// close also returns the first failure of a request.
+func (o *overlay) close() error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return errors.Join(o.firstError, o.file.Close())
+}
+
+func (o *overlay) recordResult(err error) error {
+	if err != nil {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.firstError = cmp.Or(o.firstError, err)
+	}
+	return err
+}
+
+func checkWholeBlocks(offset block.Offset, length uint64) error {
+	if offset%block.Size != 0 || length%block.Size != 0 {
+		return fmt.Errorf("offset %d or length %d is not a multiple of %d", offset, length, block.Size)
+	}
+	return nil
+}
+
+// IsReadOnly implements nbd.Backend.
+func (o *overlay) IsReadOnly() bool { return o.maxFileBytes == 0 }
+
+// StartWrite implements nbd.Backend.
+func (o *overlay) StartWrite(offset block.Offset, data []byte, done func(error)) {
+	done(o.recordResult(o.writeBlocks(offset, uint64(len(data)), func(start uint64) []byte { return data[start:][:block.Size] })))
+}
+
+// StartZero implements nbd.Backend.
+func (o *overlay) StartZero(offset block.Offset, length uint64, done func(error)) {
+	zeros := make([]byte, block.Size)
+	done(o.recordResult(o.writeBlocks(offset, length, func(uint64) []byte { return zeros })))
+}
+
+func (o *overlay) writeBlocks(offset block.Offset, length uint64, getContent func(start uint64) []byte) error {
+	if err := checkWholeBlocks(offset, length); err != nil {
+		return err
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	record := make([]byte, 0, overlayRecordSize)
+	for start := uint64(0); start < length; start += block.Size {
+		index := (offset + block.Offset(start)).Index()
+		position := cmp.Or(o.positions[index], int64(len(o.positions))*overlayRecordSize+overlayHeaderSize)
+		if position+block.Size > o.maxFileBytes {
+			return fmt.Errorf("%s would exceed %d bytes, half of the free space: %w", o.file.Name(), o.maxFileBytes, unix.ENOSPC)
+		}
+		record = append(binary.LittleEndian.AppendUint64(record[:0], uint64(index)), getContent(start)...)
+		if _, err := o.file.WriteAt(record, position-overlayHeaderSize); err != nil {
+			return err
+		}
+		o.positions[index] = position
+	}
+	return nil
+}
+
+// Read implements nbd.Backend.
+func (o *overlay) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+	err := cmp.Or(checkWholeBlocks(offset, uint64(len(buffer))), o.Backend.Read(ctx, offset, buffer))
+	if err == nil {
+		err = o.readWrittenBlocks(offset, buffer)
+	}
+	if ctx.Err() != nil { // The device is gone, and a probe by udev may still have been reading.
+		return err
+	}
+	return o.recordResult(err)
+}
+
+func (o *overlay) readWrittenBlocks(offset block.Offset, buffer []byte) error {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	for start := 0; start < len(buffer); start += block.Size {
+		if position, isWritten := o.positions[(offset + block.Offset(start)).Index()]; isWritten {
+			if _, err := o.file.ReadAt(buffer[start:][:block.Size], position); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// TryRead always leaves the read to Read.
+func (o *overlay) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
+
+// ListExtents reports the whole range as allocated.
+func (o *overlay) ListExtents(_ context.Context, _ block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
+	visit(length, true)
+	return nil
+}

@@ -1,0 +1,116 @@
+package device
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/nbd"
+)
+
+// Values from fs/ext4/ext4.h and fs/xfs/libxfs/xfs_format.h.
+const (
+	ext4SuperblockOffset   = 1024
+	ext4MagicOffset        = 0x38
+	ext4IncompatibleOffset = 0x60
+	ext4JournalDevOffset   = 0xe4
+	ext4Magic              = 0xef53
+	ext4NeedsRecovery      = 0x4
+	xfsMagic               = "XFSB"
+)
+
+func getOverlayPath(label string) string { return filepath.Join(stateDirectory, label+".overlay") }
+
+// detectJournal returns the type of a file system that may have an unreplayed journal, or "". It ignores
+// ext4 with an external journal, because the kernel would open and change that device.
+func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
+	superblock := firstBlock[ext4SuperblockOffset:]
+	switch {
+	case bytes.HasPrefix(firstBlock[:], []byte(xfsMagic)):
+		return kernel.FileSystemXFS
+	case binary.LittleEndian.Uint16(superblock[ext4MagicOffset:]) == ext4Magic &&
+		binary.LittleEndian.Uint32(superblock[ext4IncompatibleOffset:])&ext4NeedsRecovery != 0 &&
+		binary.LittleEndian.Uint32(superblock[ext4JournalDevOffset:]) == 0:
+		return kernel.FileSystemExt4
+	}
+	return ""
+}
+
+// replayJournal writes the overlay file of a new read-only device, if its file system has an unreplayed journal.
+// Without one, a mount would fail, or skip the journal and hide synced files.
+func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
+	if !backend.IsReadOnly() || s.config.CanStoreOverlays != nil && !s.config.CanStoreOverlays() {
+		return nil
+	}
+	var firstBlock [block.Size]byte
+	if err := backend.Read(s.ctx, 0, firstBlock[:]); err != nil {
+		return fmt.Errorf("read the superblock: %w", err)
+	}
+	fileSystem := detectJournal(&firstBlock)
+	if fileSystem == "" {
+		return nil
+	}
+	path := getOverlayPath(s.formatLabel(key))
+	writable, err := createOverlay(path, backend)
+	if err != nil {
+		return err
+	}
+	isReplayed, err := s.replayOnTemporaryDevice(key.Volume, writable, fileSystem)
+	if err = cmp.Or(writable.close(), err); err != nil {
+		err = fmt.Errorf("replay the %s journal: %w; use `varve volume clone`, or attach without --device", fileSystem, err)
+	}
+	if err != nil || !isReplayed {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+func (s *Set) replayOnTemporaryDevice(volume id.Volume, writable *overlay, fileSystem kernel.FileSystem) (isReplayed bool, err error) {
+	// No attachment has this key, so Prune removes the device after a crash.
+	key := Key{Volume: volume, Attachment: id.NewRandom[id.Attachment]()}
+	e, device, err := s.attachEntry(key, writable)
+	if err == nil {
+		isReplayed, err = device.ReplayJournal(s.ctx, fileSystem)
+	}
+	if e != nil {
+		s.Suspend(key)
+		err = errors.Join(err, s.removeEntry(key, e))
+	}
+	return isReplayed, err
+}
+
+// applyOverlay returns backend with the overlay file of a device, if it has one.
+func (e *entry) applyOverlay(label string, backend nbd.Backend) (nbd.Backend, error) {
+	if !backend.IsReadOnly() {
+		return backend, nil
+	}
+	opened, err := openOverlay(getOverlayPath(label), backend)
+	if errors.Is(err, fs.ErrNotExist) {
+		return backend, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.overlay = opened
+	return opened, nil
+}
+
+// removeUnusedOverlays deletes the files that a crash has left without a device.
+func (s *Set) removeUnusedOverlays(devices []kernel.Device) error {
+	paths, err := filepath.Glob(getOverlayPath(s.getLabelPrefix() + "*"))
+	for _, path := range paths {
+		if !slices.ContainsFunc(devices, func(device kernel.Device) bool { return getOverlayPath(device.Label) == path }) {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
