@@ -15,7 +15,7 @@ type backupService struct {
 }
 
 func (s *backupService) CreateBackup(ctx context.Context, _ *varvev1.CreateBackupRequest) (*varvev1.Backup, error) {
-	backup, err := s.Catalog.CreateBackup(ctx, s.Clock.ReadInterval().Midpoint())
+	backup, err := s.Volumes.CreateBackup(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,23 +1,17 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
 )
 
-const (
-	backupKey = "backup"
-	// backupConcurrency bounds the transactions that one backup has in flight.
-	backupConcurrency = 32
-)
+const backupKey = "backup"
 
 // Backup is a copy of the catalog's records. It contains no blocks.
 type Backup struct {
@@ -25,100 +19,117 @@ type Backup struct {
 	Entries   []Entry
 }
 
-// CreateBackup copies the catalog and pins every root in the copy until ReleaseBackups.
-// Without the pins, the next GC cycle would delete the index pages of replaced roots.
-// Each volume is copied as of its last publish, detached and without its write log.
-func (c *Catalog) CreateBackup(ctx context.Context, now clock.Timestamp) (Backup, error) {
-	entries, _, err := c.listEntries(ctx, "", 0)
+// CreateBackup copies the catalog and retains every root in the copy until ReleaseBackups.
+// Otherwise the next GC cycle would delete the index pages of replaced roots.
+//
+// Each volume is copied as of its last publish, detached and without its write log. now must have
+// passed, and flushed lists the volumes that have published their log since.
+func (c *Catalog) CreateBackup(ctx context.Context, now clock.Timestamp, flushed ...id.Volume) (Backup, error) {
+	clusterVersion, err := c.GetClusterVersion(ctx)
 	if err != nil {
 		return Backup{}, err
 	}
-	copies := make([][]Entry, len(entries))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backupConcurrency)
-	for index, entry := range entries {
-		group.Go(func() (err error) {
-			copies[index], err = c.copyEntry(ctx, entry, Pin{Purpose: PinBackup, BackupTime: now})
-			if errors.Is(err, ErrNotFound) {
-				return nil // The record was deleted after the listing.
-			}
-			return err
-		})
+	copier := backupCopier{catalog: c, time: now, flushed: slices.Sorted(slices.Values(flushed))}
+	copyEntries := copier.copyWithRootSet
+	if clusterVersion < version.Cluster2 {
+		copyEntries = copier.copyWithPins
 	}
-	if err := group.Wait(); err != nil {
-		return Backup{}, err
-	}
-	return Backup{CreatedAt: now, Entries: slices.Concat(copies...)}, nil
+	entries, err := copyEntries(ctx)
+	return Backup{CreatedAt: now, Entries: entries}, err
 }
 
-// copyEntry returns the backup's entries for one catalog entry.
-func (c *Catalog) copyEntry(ctx context.Context, entry Entry, pin Pin) ([]Entry, error) {
+// backupCopier holds the parameters of one backup.
+type backupCopier struct {
+	catalog *Catalog
+	time    clock.Timestamp
+	// flushed is sorted.
+	flushed []id.Volume
+}
+
+// copyEntry returns the backup's copy of entry, if it has one, and the pin that retains the copy's root, if that is not zero.
+func (b backupCopier) copyEntry(entry Entry) (copies []Entry, pin Pin, err error) {
+	c := b.catalog
 	switch {
 	case c.volumes.containsKey(entry.Key):
-		return c.volumes.copyWithPin(ctx, entry.Key, func(volume *Volume) Pin {
-			volume.Attachment, volume.Segments, volume.GCHold, volume.LeaseOutstanding = nil, nil, nil, false
-			pin.Root, pin.Volume, pin.Imports = volume.Root, volume.ID, volume.Imports
-			return pin
+		entry, err = editEntry(entry, func(volume *Volume) {
+			if _, isFlushed := slices.BinarySearch(b.flushed, volume.ID); isFlushed {
+				volume.Segments = nil
+			}
+			volume.advanceIdleTime(b.time)
+			volume.Attachment, volume.Segments, volume.GCHold, volume.LeaseOutstanding, volume.LostTail = nil, nil, nil, false, nil
+			pin = Pin{Root: volume.Root, Volume: volume.ID, Imports: volume.Imports}
 		})
 	case c.snapshots.containsKey(entry.Key):
-		return c.snapshots.copyWithPin(ctx, entry.Key, func(snapshot *Snapshot) Pin {
-			pin.Root, pin.Volume, pin.Imports = snapshot.Root, snapshot.Volume, snapshot.Imports
-			return pin
-		})
+		var snapshot Snapshot
+		err = decodeValue(entry, &snapshot)
+		pin = Pin{Root: snapshot.Root, Volume: snapshot.Volume, Imports: snapshot.Imports}
 	case c.pins.containsKey(entry.Key):
-		record, err := c.pins.decodeRecord(entry)
-		if err != nil || record.Value.Purpose == PinBackup || record.Value.Owner != (Member{}) {
-			return nil, err
+		if err = decodeValue(entry, &pin); pin.Purpose == PinBackup || pin.Owner != (Member{}) {
+			return nil, Pin{}, err
 		}
-		return c.pins.copyWithPin(ctx, entry.Key, func(original *Pin) Pin {
-			pin.Root, pin.Volume, pin.Imports = original.Root, original.Volume, original.Imports
-			return pin
-		})
 	}
-	return []Entry{entry}, nil
+	pin.ID, pin.Purpose, pin.BackupTime = 0, PinBackup, b.time
+	return []Entry{entry}, pin, err
 }
 
-// copyWithPin reads a record and pins its root in one transaction. prepare may change
-// the copy, and returns the pin. The result is the copy and the pin.
-func (c *Collection[T]) copyWithPin(ctx context.Context, storeKey string, prepare func(*T) Pin) ([]Entry, error) {
-	key, pinID := strings.TrimPrefix(storeKey, c.prefix), id.NewRandom[id.Pin]()
-	var value T
-	var pin Pin
-	_, err := c.catalog.Transact(ctx, func(tx *Transaction) error {
-		record, exists, err := c.Read(tx, key)
-		if !exists {
-			return cmp.Or(err, ErrNotFound)
-		}
-		value = record.Value
-		pin = prepare(&value)
-		pin.ID = pinID
-		return AddPin(pin)(tx)
-	})
-	if err != nil {
-		return nil, err
-	}
-	valueEntry, valueErr := newEntry(storeKey, value)
-	pinEntry, pinErr := newEntry(c.catalog.pins.prefix+pinID.String(), pin)
-	return []Entry{valueEntry, pinEntry}, errors.Join(valueErr, pinErr)
-}
-
-// ReleaseBackups deletes the pins of the backups created before a time, interrupted ones
+// ReleaseBackups ends the retention for the backups created before a time, interrupted ones
 // included, and returns the number of those backups.
 func (c *Catalog) ReleaseBackups(ctx context.Context, before clock.Timestamp) (backupCount int, err error) {
-	pins, err := c.ListPins(ctx)
-	if err != nil {
-		return 0, err
-	}
-	released := map[clock.Timestamp]struct{}{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backupConcurrency)
-	for _, pin := range pins {
-		if pin.Purpose == PinBackup && pin.BackupTime < before {
-			released[pin.BackupTime] = struct{}{}
-			group.Go(func() error { return c.RemovePin(ctx, pin.ID) })
+	setTimes, setsErr := c.releaseRootSets(ctx, before)
+	pinTimes, pinsErr := c.releaseBackupPins(ctx, before)
+	times := slices.Concat(setTimes, pinTimes)
+	slices.Sort(times)
+	return len(slices.Compact(times)), errors.Join(setsErr, pinsErr)
+}
+
+// ListBackupPins returns the roots that backups retain. A root of several backups may have only the time of the newest.
+func (c *Catalog) ListBackupPins(ctx context.Context) ([]Pin, error) {
+	roots, err := c.ListRoots(ctx)
+	return slices.DeleteFunc(roots.Pins, func(pin Pin) bool { return pin.Purpose != PinBackup }), err
+}
+
+// FindNewestBackupTime includes the backups in progress. It returns zero if all are released.
+func (c *Catalog) FindNewestBackupTime(ctx context.Context) (newest clock.Timestamp, err error) {
+	sets, err := c.rootSets.List(ctx, "")
+	for _, set := range sets {
+		if set.Value.State != rootSetReleased {
+			newest = max(newest, set.Value.BackupTime)
 		}
 	}
-	return len(released), group.Wait()
+	if err != nil || newest != 0 {
+		return newest, err
+	}
+	pins, err := c.ListPins(ctx)
+	for _, pin := range pins {
+		newest = max(newest, pin.BackupTime)
+	}
+	return newest, err
+}
+
+// ConfirmCommitsThrough records that a salvaged backup has every commit that preceded instant.
+func (b Backup) ConfirmCommitsThrough(instant clock.Timestamp) (err error) {
+	volumes := New(nil).volumes
+	for index := 0; index < len(b.Entries) && err == nil; index++ {
+		if volumes.containsKey(b.Entries[index].Key) {
+			b.Entries[index], err = editEntry(b.Entries[index], func(volume *Volume) { volume.advanceIdleTime(instant) })
+		}
+	}
+	return err
+}
+
+// ListBackupRecords returns the records of one collection in backup.
+func ListBackupRecords[T any](backup Backup, collectionName string) (records []Record[T], err error) {
+	collection := &Collection[T]{name: collectionName, prefix: collectionName + "/"}
+	for _, entry := range backup.Entries {
+		if collection.containsKey(entry.Key) {
+			record, err := collection.decodeRecord(entry)
+			if err != nil {
+				return nil, err
+			}
+			records = append(records, record)
+		}
+	}
+	return records, nil
 }
 
 // CountVolumes returns the number of volumes in the backup, deleted ones included.
@@ -148,4 +159,14 @@ func (c *Collection[T]) containsKey(storeKey string) bool {
 func newEntry(key string, value any) (Entry, error) {
 	encoded, err := encodeValue(key, nonce{}, value)
 	return Entry{Key: key, Value: encoded}, err
+}
+
+// editEntry returns a copy of entry with the value that edit leaves.
+func editEntry[T any](entry Entry, edit func(*T)) (Entry, error) {
+	var value T
+	if err := decodeValue(entry, &value); err != nil {
+		return Entry{}, err
+	}
+	edit(&value)
+	return newEntry(entry.Key, value)
 }

@@ -1,7 +1,11 @@
 package catalog_test
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +14,14 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 func listPinnedRoots(t *testing.T, c *catalog.Catalog) map[catalog.PinPurpose][]block.Hash {
-	pins, err := c.ListPins(t.Context())
+	listed, err := c.ListRoots(t.Context())
 	require.NoError(t, err)
 	roots := map[catalog.PinPurpose][]block.Hash{}
-	for _, pin := range pins {
+	for _, pin := range listed.Pins {
 		roots[pin.Purpose] = append(roots[pin.Purpose], pin.Root)
 	}
 	return roots
@@ -27,18 +32,27 @@ func restoreBackup(t *testing.T, backup catalog.Backup, now time.Time) *catalog.
 	require.NoError(t, err)
 	backup, err = catalog.DecodeBackup(content)
 	require.NoError(t, err)
-	entries, err := backup.ListRestoredEntries(clock.FromTime(now))
-	require.NoError(t, err)
 	restored, store := catalogtest.NewWithStore(t)
-	for _, entry := range entries {
-		_, err := store.Commit(t.Context(), nil, []catalog.Write{{Key: entry.Key, Value: entry.Value}})
-		require.NoError(t, err)
-	}
+	require.NoError(t, store.RestoreBackup(backup, clock.FromTime(now)))
 	return restored
 }
 
+func newCatalogAtVersion(t *testing.T, clusterVersion version.Cluster) (*catalog.Catalog, *catalogtest.Store) {
+	c, store := catalogtest.NewWithStore(t)
+	_, err := c.Transact(t.Context(), catalog.RaiseClusterVersion(clusterVersion))
+	require.NoError(t, err)
+	return c, store
+}
+
 func TestBackupPinsItsRootsUntilReleased(t *testing.T) {
-	c, ctx := catalogtest.New(t), t.Context()
+	for _, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
+		c, _ := newCatalogAtVersion(t, clusterVersion)
+		checkBackupPinsItsRootsUntilReleased(t, c)
+	}
+}
+
+func checkBackupPinsItsRootsUntilReleased(t *testing.T, c *catalog.Catalog) {
+	ctx := t.Context()
 	volume := createVolume(t, c, catalog.Volume{Name: "v", Root: block.Hash{1}})
 	_, err := c.CreateBackup(ctx, 100)
 	require.NoError(t, err)
@@ -77,7 +91,10 @@ func TestRestoreDetachesVolumesAndAdvancesCounters(t *testing.T) {
 
 	volume, err := restored.GetVolumeByName(ctx, "v")
 	require.NoError(t, err)
-	require.Equal(t, catalog.Volume{ID: original.ID, Name: "v", Revision: volume.Revision, Root: original.Root, Epoch: counter, PublishedSequence: 9}, volume)
+	require.Equal(t, catalog.Volume{
+		ID: original.ID, Name: "v", Revision: volume.Revision, Root: original.Root, Epoch: counter, PublishedSequence: 9,
+		AmbiguousTimes: []clock.Interval{{Earliest: 1, Latest: clock.FromTime(time.UnixMilli(counter))}},
+	}, volume)
 	attached, err := restored.ListAttachments(ctx, "n")
 	require.NoError(t, err)
 	require.Empty(t, attached)
@@ -114,4 +131,80 @@ func TestRestoredCatalogStartsNoCycleBeforeItsPeersAnswer(t *testing.T) {
 	require.NoError(t, restored.ConfirmOwnership(ctx))
 	_, err = restored.RaiseGeneration(ctx)
 	require.NoError(t, err)
+}
+
+func TestRepeatedBackupsStoreEachRootOnce(t *testing.T) {
+	const backupCount, snapshotCount = 20, 200
+	ctx := t.Context()
+	c, store := newCatalogAtVersion(t, version.Cluster2)
+	volume := createVolume(t, c, catalog.Volume{Name: "v"})
+	for index := range snapshotCount {
+		require.NoError(t, c.CreateSnapshot(ctx, catalog.Snapshot{Volume: volume.ID, Name: fmt.Sprint(index), Root: block.Hash{1, byte(index)}}))
+	}
+	countRecords := func(prefix string) int {
+		page, err := store.List(ctx, catalog.ListRequest{Prefix: prefix})
+		require.NoError(t, err)
+		return len(page.Entries)
+	}
+	for index := range backupCount {
+		_, err := c.UpdateVolume(ctx, volume, setRoot(block.Hash{2, byte(index)}))
+		require.NoError(t, err)
+		_, err = c.CreateBackup(ctx, clock.Timestamp(100+index))
+		require.NoError(t, err)
+		require.NoError(t, c.RemoveSnapshot(ctx, volume.ID, fmt.Sprint(index)))
+	}
+	require.Len(t, listPinnedRoots(t, c)[catalog.PinBackup], snapshotCount+backupCount)
+	require.Equal(t, 2*backupCount, countRecords("backup/")+countRecords("pin/"))
+
+	for index := range backupCount {
+		require.Subset(t, listPinnedRoots(t, c)[catalog.PinBackup], []block.Hash{{1, byte(index)}, {1, snapshotCount - 1}, {2, byte(index)}})
+		_, err := c.ReleaseBackups(ctx, clock.Timestamp(101+index))
+		require.NoError(t, err)
+		require.NotContains(t, listPinnedRoots(t, c)[catalog.PinBackup], block.Hash{1, byte(index)})
+	}
+	require.Zero(t, countRecords("backup/"))
+}
+
+func TestPausedBackupNamesNoRootThatACycleHasMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		c, store := newCatalogAtVersion(t, version.Cluster2)
+		volume := createVolume(t, c, catalog.Volume{Name: "v", Root: block.Hash{1}})
+		pausedStore, hasPaused := store.NewClient(), false
+		pausedStore.SetBeforeCommit(func(_ context.Context, writes []catalog.Write) {
+			if hasPaused || len(writes) == 0 || !strings.HasPrefix(writes[0].Key, "backup/roots/") {
+				return
+			}
+			hasPaused = true
+			_, err := c.UpdateVolume(ctx, volume, setRoot(block.Hash{2}))
+			require.NoError(t, err)
+			require.Empty(t, listPinnedRoots(t, c))
+		})
+		backup, err := catalog.New(pausedStore).CreateBackup(ctx, 100)
+		require.NoError(t, err)
+
+		require.Equal(t, []block.Hash{{2}}, listPinnedRoots(t, c)[catalog.PinBackup])
+		restored, err := restoreBackup(t, backup, time.Now()).GetVolumeByName(ctx, "v")
+		require.NoError(t, err)
+		require.Equal(t, block.Hash{2}, restored.Root)
+	})
+}
+
+func TestRestoreRefusesExactlyTheInstantsThatMayLackWrites(t *testing.T) {
+	const publishedTime, backupTime, restoreTime = 100, 200, 300
+	c, ctx := catalogtest.New(t), t.Context()
+	withLog := []catalog.Segment{{ID: 1}}
+	createVolume(t, c, catalog.Volume{Name: "idle", PublishedTime: publishedTime})
+	createVolume(t, c, catalog.Volume{Name: "leaving", PublishedTime: publishedTime, Leaving: 1})
+	createVolume(t, c, catalog.Volume{Name: "unpublished", PublishedTime: publishedTime, Segments: withLog})
+	flushed := createVolume(t, c, catalog.Volume{Name: "flushed", PublishedTime: publishedTime, Segments: withLog})
+	backup, err := c.CreateBackup(ctx, backupTime, flushed.ID)
+	require.NoError(t, err)
+
+	restored := restoreBackup(t, backup, time.Unix(0, restoreTime))
+	for name, lastExactTime := range map[string]clock.Timestamp{"idle": backupTime, "flushed": backupTime, "leaving": publishedTime, "unpublished": publishedTime} {
+		volume, err := restored.GetVolumeByName(ctx, name)
+		require.NoError(t, err)
+		require.Equal(t, []clock.Interval{{Earliest: lastExactTime + 1, Latest: restoreTime}}, volume.AmbiguousTimes, name)
+	}
 }

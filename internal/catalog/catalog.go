@@ -40,6 +40,8 @@ type Catalog struct {
 	pins        *Collection[Pin]
 	snapshots   *Collection[Snapshot]
 	gcState     *Collection[GCState]
+	rootSets    *Collection[rootSet]
+	rootChunks  *Collection[[]backupRoot]
 
 	clusterVersion *Collection[clusterVersionRecord]
 }
@@ -53,6 +55,8 @@ func New(store Store) *Catalog {
 	c.pins = NewCollection[Pin](c, "pin")
 	c.snapshots = NewCollection[Snapshot](c, "snapshot")
 	c.gcState = NewCollection[GCState](c, "gc-state")
+	c.rootSets = NewCollection[rootSet](c, backupKeyPrefix+"set")
+	c.rootChunks = NewCollection[[]backupRoot](c, backupKeyPrefix+"roots")
 	c.clusterVersion = NewCollection[clusterVersionRecord](c, MemberCollection)
 	return c
 }

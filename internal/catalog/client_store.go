@@ -3,7 +3,9 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,40 +21,53 @@ const maxMergedResponses = 128
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key string) (Entry, error) {
-	page, err := c.readRange(ctx, "get", &pb.RangeRequest{Key: []byte(key)})
-	if err != nil || len(page.Entries) == 0 {
-		return Entry{Key: key}, err
-	}
-	return page.Entries[0], nil
-}
-
-// List implements Store.
-func (c *Client) List(ctx context.Context, request ListRequest) (Page, error) {
-	return c.readRange(ctx, "list", &pb.RangeRequest{
-		Key:      []byte(max(request.Prefix, request.After+"\x00")),
-		RangeEnd: []byte(clientv3.GetPrefixRangeEnd(request.Prefix)),
-		Limit:    int64(request.Limit),
-		Revision: int64(request.Revision),
-	})
-}
-
-func (c *Client) readRange(ctx context.Context, operation string, request *pb.RangeRequest) (page Page, err error) {
-	err = c.callVoter(ctx, operation, func(ctx context.Context, connection *grpc.ClientConn) error {
-		response, err := pb.NewKVClient(connection).Range(ctx, request)
-		if err != nil {
-			return err
+	entry := Entry{Key: key}
+	err := c.callVoter(ctx, "get", func(ctx context.Context, connection *grpc.ClientConn) error {
+		response, err := pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte(key)})
+		if len(response.GetKvs()) > 0 {
+			entry, err = ConvertKeyValue(response.Kvs[0])
 		}
-		page = Page{Revision: id.Revision(cmp.Or(request.Revision, response.Header.Revision)), HasMore: response.More}
-		for _, pair := range response.Kvs {
+		return err
+	})
+	return entry, err
+}
+
+// List implements Store. It uses one stream, because etcd counts all remaining keys for each page of a paged range.
+func (c *Client) List(ctx context.Context, request ListRequest) (page Page, err error) {
+	end := clientv3.GetPrefixRangeEnd(request.Prefix)
+	if request.Before != "" && (request.Prefix == "" || request.Before < end) {
+		end = request.Before
+	}
+	keys := &pb.RangeRequest{Key: []byte(max(request.Prefix, request.After+"\x00")), RangeEnd: []byte(end), Revision: int64(request.Revision)}
+	err = c.callVoter(ctx, "list", func(ctx context.Context, connection *grpc.ClientConn) error {
+		stream, err := pb.NewKVClient(connection).RangeStream(ctx, keys)
+		if err == nil {
+			page, err = receiveRange(stream)
+		}
+		return err
+	})
+	page.Revision = cmp.Or(request.Revision, page.Revision)
+	return page, err
+}
+
+func receiveRange(stream pb.KV_RangeStreamClient) (page Page, err error) {
+	for {
+		chunk, err := stream.Recv()
+		if errors.Is(err, io.EOF) && page.Revision != 0 { // Only the last chunk has a header.
+			return page, nil
+		}
+		if err != nil {
+			return Page{}, err
+		}
+		page.Revision = id.Revision(chunk.GetRangeResponse().GetHeader().GetRevision())
+		for _, pair := range chunk.GetRangeResponse().GetKvs() {
 			entry, err := ConvertKeyValue(pair)
 			if err != nil {
-				return err
+				return Page{}, err
 			}
 			page.Entries = append(page.Entries, entry)
 		}
-		return nil
-	})
-	return page, err
+	}
 }
 
 // Commit implements Store.

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/varve-storage/varve/internal/id"
 )
+
+// deletionsPerTransaction keeps a transaction, with its deletion markers, below the voters' limit.
+const deletionsPerTransaction = 500
 
 // Collection is a set of records of one type under one key prefix. Values are
 // stored as CBOR, so only exported fields are kept.
@@ -65,6 +69,20 @@ func (c *Collection[T]) Update(ctx context.Context, key string, mutate func(valu
 func (c *Collection[T]) Delete(ctx context.Context, key string, options ...Option) error {
 	_, err := c.catalog.Transact(ctx, append(options[:len(options):len(options)], c.DeleteRecord(key))...)
 	return err
+}
+
+// DeleteListed deletes the records of a listing in several transactions, each of which also runs options.
+func (c *Collection[T]) DeleteListed(ctx context.Context, records []Record[T], options ...Option) error {
+	for batch := range slices.Chunk(records, deletionsPerTransaction) {
+		steps := slices.Clone(options)
+		for _, record := range batch {
+			steps = append(steps, func(tx *Transaction) error { return c.assumeRecord(tx, record) }, c.DeleteRecord(record.Key))
+		}
+		if _, err := c.catalog.Transact(ctx, steps...); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // PutRecord is Write as an Option.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
@@ -28,6 +29,9 @@ type Roots struct {
 
 // GetSweepLimit returns the lowest stamp that the cycle of generation must not delete.
 func (r Roots) GetSweepLimit(generation id.Generation) id.Generation {
+	if slices.ContainsFunc(r.Pins, func(pin Pin) bool { return pin.Purpose == PinAllBlocks }) {
+		return 0
+	}
 	for _, volume := range r.Volumes {
 		if volume.GCHold != nil && !defect.IsEnabled(defect.IgnoreGCHolds) {
 			generation = min(generation, volume.GCHold.Generation)
@@ -97,26 +101,38 @@ func RequireFloorAtMost(generation id.Generation) Option {
 	}
 }
 
-// ListRoots reads all volumes, pins and snapshots at one revision, which is not older
-// than any commit that preceded the call.
+// ListRoots reads all volumes, pins, snapshots and roots of backups at one revision, which is not
+// older than any commit that preceded the call, and at which no backup is in progress.
 func (c *Catalog) ListRoots(ctx context.Context) (Roots, error) {
 	for {
-		if roots, err := c.readRoots(ctx); !errors.Is(err, ErrCompacted) {
+		sets, revision, err := c.listSettledRootSets(ctx)
+		if err != nil {
+			return Roots{}, err
+		}
+		roots, rootsErr := c.readRoots(ctx, revision)
+		roots.Pins, err = c.appendRootSets(ctx, roots.Pins, sets, revision)
+		if err = errors.Join(rootsErr, err); !errors.Is(err, ErrCompacted) {
 			return roots, err
 		}
 	}
 }
 
-func (c *Catalog) readRoots(ctx context.Context) (Roots, error) {
-	_, revision, err := c.gcState.listAtRevision(ctx, gcStateKey, 0) // The smallest read that yields a revision.
+// ListLiveRoots is ListRoots for a caller that needs no roots of backups.
+func (c *Catalog) ListLiveRoots(ctx context.Context) (Roots, error) {
+	for {
+		if roots, err := c.readRoots(ctx, 0); !errors.Is(err, ErrCompacted) {
+			return roots, err
+		}
+	}
+}
+
+// readRoots reads at revision or, if that is zero, at the newest one.
+func (c *Catalog) readRoots(ctx context.Context, revision id.Revision) (Roots, error) {
+	volumes, revision, err := c.volumes.listAtRevision(ctx, "", revision)
 	if err != nil {
 		return Roots{}, err
 	}
-	volumes, _, volumesErr := c.volumes.listAtRevision(ctx, "", revision)
 	pins, _, pinsErr := c.pins.listAtRevision(ctx, "", revision)
 	snapshots, _, snapshotsErr := c.snapshots.listAtRevision(ctx, "", revision)
-	if err := errors.Join(volumesErr, pinsErr, snapshotsErr); err != nil {
-		return Roots{}, err
-	}
-	return Roots{Volumes: convertVolumes(volumes), Pins: collectValues(pins), Snapshots: collectValues(snapshots)}, nil
+	return Roots{Volumes: convertVolumes(volumes), Pins: collectValues(pins), Snapshots: collectValues(snapshots)}, errors.Join(pinsErr, snapshotsErr)
 }

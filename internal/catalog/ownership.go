@@ -43,7 +43,7 @@ func (c *Catalog) IsOwnershipUnconfirmed(ctx context.Context) (bool, error) {
 func (c *Catalog) ConfirmOwnership(ctx context.Context) error {
 	volumes, err := c.ListVolumes(ctx)
 	var updates errgroup.Group
-	updates.SetLimit(backupConcurrency)
+	updates.SetLimit(bulkConcurrency)
 	for _, volume := range volumes {
 		updates.Go(func() error {
 			_, err := c.UpdateVolume(ctx, volume, func(volume *Volume) error {

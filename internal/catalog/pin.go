@@ -25,10 +25,13 @@ const (
 	PinBackup   PinPurpose = "backup"
 	PinImport   PinPurpose = "import"
 	PinHeat     PinPurpose = "heat"
+	// PinAllBlocks has no root. It retains every block, for a move whose roots a restored catalog does not know.
+	PinAllBlocks PinPurpose = "all-blocks"
 )
 
 // Pin is a root that the garbage collector must retain.
 type Pin struct {
+	// ID is zero for a root that a backup retains without a pin record.
 	ID      id.Pin
 	Root    block.Hash
 	Volume  id.Volume
@@ -82,11 +85,15 @@ func (c *Catalog) PinSnapshot(ctx context.Context, pin Pin, name string) (Pin, S
 }
 
 // CopyPin pins the current root of the pin source, which SetPin may replace at any time, and returns the completed pin.
-func (c *Catalog) CopyPin(ctx context.Context, pin Pin, source id.Pin) (Pin, error) {
+func (c *Catalog) CopyPin(ctx context.Context, pin, source Pin) (Pin, error) {
+	if source.ID == 0 {
+		pin.Root, pin.Imports = source.Root, source.Imports
+		return c.CreatePin(ctx, pin, c.requireRootSet(source.BackupTime, rootSetComplete))
+	}
 	_, err := c.Transact(ctx, func(tx *Transaction) error {
-		record, exists, err := c.pins.Read(tx, source.String())
+		record, exists, err := c.pins.Read(tx, source.ID.String())
 		if !exists {
-			return cmp.Or(err, c.pins.wrapError(source.String(), ErrNotFound))
+			return cmp.Or(err, c.pins.wrapError(source.ID.String(), ErrNotFound))
 		}
 		pin.Root, pin.Imports = record.Value.Root, record.Value.Imports
 		return AddPin(pin)(tx)

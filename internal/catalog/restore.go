@@ -60,6 +60,7 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 			var volume Volume
 			errs = append(errs, decodeValue(entry, &volume))
 			volume.Epoch = max(volume.Epoch+1, id.Epoch(counter))
+			volume.MarkLostWrites(max(now, b.CreatedAt))
 			// A salvaged record may predate the end of a format, while its log has the user's later writes.
 			volume.Formatting = false
 			if isPaired {

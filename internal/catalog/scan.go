@@ -7,8 +7,6 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
-const listPageSize = 1000
-
 // List returns the records whose keys start with keyPrefix, in key order and at one revision.
 func (c *Collection[T]) List(ctx context.Context, keyPrefix string) ([]Record[T], error) {
 	records, _, err := c.listAtRevision(ctx, keyPrefix, 0)
@@ -59,7 +57,7 @@ func (c *Collection[T]) watchUntilInterrupted(ctx context.Context, keyPrefix str
 
 // listAtRevision lists at revision or, if that is zero, at the newest one, which it returns.
 func (c *Collection[T]) listAtRevision(ctx context.Context, keyPrefix string, revision id.Revision) ([]Record[T], id.Revision, error) {
-	entries, revision, err := c.catalog.listEntries(ctx, c.prefix+keyPrefix, revision)
+	entries, revision, err := c.catalog.listEntries(ctx, ListRequest{Prefix: c.prefix + keyPrefix, Revision: revision})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -72,23 +70,13 @@ func (c *Collection[T]) listAtRevision(ctx context.Context, keyPrefix string, re
 	return records, revision, nil
 }
 
-// listEntries returns ErrCompacted only for a non-zero revision.
-func (c *Catalog) listEntries(ctx context.Context, prefix string, revision id.Revision) ([]Entry, id.Revision, error) {
-	var entries []Entry
-	request := ListRequest{Prefix: prefix, Limit: listPageSize, Revision: revision}
+// listEntries returns ErrCompacted only for a non-zero request.Revision.
+func (c *Catalog) listEntries(ctx context.Context, request ListRequest) ([]Entry, id.Revision, error) {
 	for {
 		page, err := callUntilAvailable(ctx, func() (Page, error) { return c.store.List(ctx, request) })
-		if errors.Is(err, ErrCompacted) && revision == 0 {
-			return c.listEntries(ctx, prefix, 0)
+		if !errors.Is(err, ErrCompacted) || request.Revision != 0 {
+			return page.Entries, page.Revision, err
 		}
-		if err != nil {
-			return nil, 0, err
-		}
-		entries = append(entries, page.Entries...)
-		if !page.HasMore {
-			return entries, page.Revision, nil
-		}
-		request.After, request.Revision = entries[len(entries)-1].Key, page.Revision
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 type Store interface {
 	// Get returns the entry of key. The Revision of an absent key is zero.
 	Get(ctx context.Context, key string) (Entry, error)
-	// List returns one page of entries in key order, or ErrCompacted.
+	// List returns entries in key order, in time proportional to their number, or ErrCompacted.
 	List(ctx context.Context, request ListRequest) (Page, error)
 	// Commit applies writes atomically if all conditions hold. The store may
 	// evaluate one call several times, also after the call has returned.
@@ -30,11 +30,9 @@ type Entry struct {
 	Revision id.Revision
 }
 
-// ListRequest selects at most Limit keys that start with Prefix and sort after After.
+// ListRequest selects the keys that start with Prefix and sort between After and Before. An empty bound excludes no key.
 type ListRequest struct {
-	Prefix string
-	After  string
-	Limit  int
+	Prefix, After, Before string
 	// Revision is the revision to read at. Zero selects the newest.
 	Revision id.Revision
 }
@@ -43,7 +41,6 @@ type ListRequest struct {
 type Page struct {
 	Entries  []Entry
 	Revision id.Revision
-	HasMore  bool
 }
 
 // Condition requires that the last change of Key has exactly Revision or, with

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -48,33 +46,14 @@ type Volume struct {
 	PublishedTime clock.Timestamp
 	// AmbiguousTimes are the disjoint ranges whose state is unknown, because cluster time stepped or writes were lost.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
+	// LostTail is set while Segments may hold the first writes of one of those ranges.
+	LostTail *LostTail `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
 	Leaving id.Move `cbor:",omitempty"`
-}
-
-// maxAmbiguousRangeCount bounds the record of a volume whose voters' clocks keep stepping.
-const maxAmbiguousRangeCount = 256
-
-// AddAmbiguousTimes records a range and returns its union with those that it overlaps. It drops expired
-// ranges. Beyond maxAmbiguousRangeCount, it also joins the two oldest, which refuses the instants between them.
-func (v *Volume) AddAmbiguousTimes(added clock.Interval) clock.Interval {
-	v.AmbiguousTimes = slices.DeleteFunc(v.AmbiguousTimes, func(other clock.Interval) bool {
-		overlaps := other.Overlaps(added)
-		if overlaps {
-			added = clock.Interval{Earliest: min(added.Earliest, other.Earliest), Latest: max(added.Latest, other.Latest)}
-		}
-		return overlaps || other.Latest < v.EarliestTime
-	})
-	v.AmbiguousTimes = append(v.AmbiguousTimes, added)
-	if ranges := v.AmbiguousTimes; len(ranges) > maxAmbiguousRangeCount {
-		slices.SortFunc(ranges, func(a, b clock.Interval) int { return cmp.Compare(a.Earliest, b.Earliest) })
-		ranges[1].Earliest, v.AmbiguousTimes = ranges[0].Earliest, ranges[1:]
-	}
-	return added
 }
 
 // Attachment names the writer of a volume.

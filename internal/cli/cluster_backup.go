@@ -19,6 +19,7 @@ import (
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/node"
+	"github.com/varve-storage/varve/internal/volume/retention"
 	"github.com/varve-storage/varve/internal/voter"
 )
 
@@ -88,7 +89,7 @@ func newClusterSalvageCommand(app *application) *cobra.Command {
 	acceptDamagedLog := command.Flags().Bool("accept-damaged-log", false, "if the voter's log is unreadable, salvage without its last 30 s of commits")
 	command.RunE = func(*cobra.Command, []string) error {
 		return node.UseCatalogDirectory(*dataDirectory, func(directory string) error {
-			backup, err := voter.SalvageReplica(directory, clock.System{}.ReadWall(), *acceptDamagedLog)
+			backup, err := salvageReplica(directory, *acceptDamagedLog)
 			if err != nil {
 				return err
 			}
@@ -103,6 +104,18 @@ func newClusterSalvageCommand(app *application) *cobra.Command {
 		})
 	}
 	return command
+}
+
+func salvageReplica(catalogDirectory string, acceptDamagedLog bool) (catalog.Backup, error) {
+	backup, err := voter.SalvageReplica(catalogDirectory, clock.System{}.ReadWall(), acceptDamagedLog)
+	if err != nil {
+		return backup, err
+	}
+	saveTime, err := retention.FindSaveTime(backup)
+	if err != nil {
+		return backup, err
+	}
+	return backup, backup.ConfirmCommitsThrough(saveTime)
 }
 
 func newClusterRestoreCommand(app *application) *cobra.Command {

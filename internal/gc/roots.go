@@ -48,9 +48,21 @@ func groupRootsByVolume(roots catalog.Roots) [][]root {
 	}
 	var ordered [][]root
 	for _, volume := range slices.Sorted(maps.Keys(groups)) {
-		ordered = append(ordered, groups[volume])
+		ordered = append(ordered, removeRepeatedRoots(groups[volume]))
 	}
 	return ordered
+}
+
+// removeRepeatedRoots keeps the first of equal roots. A backup repeats every root that has not changed since.
+func removeRepeatedRoots(group []root) []root {
+	importsByHash := make(map[block.Hash][]id.Move, len(group))
+	distinct := group[:0]
+	for _, r := range group {
+		if imports, isRepeated := importsByHash[r.Hash]; !isRepeated || !slices.Equal(imports, r.Imports) {
+			importsByHash[r.Hash], distinct = r.Imports, append(distinct, r)
+		}
+	}
+	return distinct
 }
 
 // splitIntoShards makes about one shard per worker, since every shard sends marks to every holder.

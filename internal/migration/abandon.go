@@ -50,6 +50,7 @@ func (s *Service) abandonMove(ctx context.Context, move registry.Move) error {
 		// The state at the cut-over may be the only copy left. It gets another name, because the volume may have moved on.
 		record := *move.Departed
 		record.Name, record.Leaving = fmt.Sprintf("%.*s-%s", maxRecoveredPrefixLength, move.Name, move.ID), 0
+		record.MarkLostWrites(s.Clock.ReadInterval().Latest)
 		_, err := s.Catalog.CreateVolume(ctx, record, endHydration)
 		return err
 	case move.State == registry.Warming:

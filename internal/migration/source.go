@@ -60,19 +60,21 @@ func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
 	}
 	defect.PauseAt(ctx, defect.PointMoveFenced)
 	pin := newSourcePin(move, id.NewRandom[id.Pin](), fenced.Root)
-	_, err = s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
+	fencedAt := s.Clock.ReadInterval().Earliest
+	_, err = s.Catalog.UpdateVolume(ctx, fenced, func(record *catalog.Volume) error {
+		if record.Root != pin.Root || record.Attachment != nil || len(record.Segments) > 0 || record.LeaseOutstanding {
+			return fmt.Errorf("volume %q changed after its fence", record.Name)
+		}
+		record.PublishedTime = max(record.PublishedTime, fencedAt)
+		return nil
+	}, catalog.AddPin(pin), s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
 		if !move.Root.IsZero() {
 			return registry.ErrUnchanged
 		}
 		move.Root, move.Pins = pin.Root, append(move.Pins, pin.ID)
 		return requireState(move, registry.Leaving)
-	}, catalog.AddPin(pin), catalog.RequireVolume(fenced, func(record catalog.Volume) error {
-		if record.Root != pin.Root || record.Attachment != nil || len(record.Segments) > 0 || record.LeaseOutstanding {
-			return fmt.Errorf("volume %q changed after its fence", record.Name)
-		}
-		return nil
 	}))
-	return err
+	return ignoreUnchanged(err)
 }
 
 func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
@@ -80,17 +82,12 @@ func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, er
 	if move.State != registry.Leaving || move.Root.IsZero() {
 		return result, nil
 	}
-	record, err := s.Catalog.GetVolume(ctx, move.Volume)
-	if err != nil {
-		return offer{}, err
-	}
-	isClusterHeld, err := s.Volumes.IsClusterHeld(ctx)
+	record, err := s.Volumes.GetRecordForMove(ctx, move.Volume)
 	if err != nil {
 		return offer{}, err
 	}
 	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
-	// A move must not let history expire that a hold protects here.
-	record.Root, record.Hold = move.Root, record.Hold || isClusterHeld
+	record.Root = move.Root
 	result.Volume, result.HasSnapshots = &record, len(snapshots) > 0
 	return result, err
 }

@@ -89,7 +89,7 @@ func (s *Service) pinRoot(ctx context.Context, pinID id.Pin, root rootReference)
 		pin.Root, pin.Imports = root.Snapshot.Root, root.Snapshot.Imports
 		return s.config.Catalog.CreatePin(ctx, pin, catalog.RequireSnapshot(*root.Snapshot))
 	case root.Pin != nil:
-		return s.config.Catalog.CopyPin(ctx, pin, root.Pin.ID)
+		return s.config.Catalog.CopyPin(ctx, pin, *root.Pin)
 	default:
 		pin, _, err := s.config.Catalog.PinVolume(ctx, pin)
 		return pin, err

@@ -10,8 +10,8 @@ import (
 	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
-// ambiguityFlushTimeout keeps one unavailable log from delaying the records of all volumes.
-const ambiguityFlushTimeout = 30 * time.Second
+// barrierTimeout keeps one unavailable log from delaying an operation on all volumes.
+const barrierTimeout = 30 * time.Second
 
 // recordAmbiguity moves a pending ambiguity into the records of the volumes that it affects,
 // so that it no longer applies to volumes that are created or first written later.
@@ -23,10 +23,8 @@ func (m *Manager) recordAmbiguity(ctx context.Context, ambiguity retention.Ambig
 }
 
 func (m *Manager) recordVolumeAmbiguity(ctx context.Context, ambiguity retention.Ambiguity, volume catalog.Volume) error {
-	flushContext, cancel := context.WithTimeout(ctx, ambiguityFlushTimeout)
-	defer cancel()
 	var maxUnpublishedStamp clock.Timestamp
-	if len(volume.Segments) > 0 && m.flushOnOwner(flushContext, flushRequest{Volume: volume.ID}) != nil {
+	if err := m.publishLog(ctx, volume); err != nil {
 		maxUnpublishedStamp = max(ambiguity.End, ambiguity.MaxStamp)
 	}
 	_, err := m.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volume.ID}, func(volume *catalog.Volume) error {
@@ -39,4 +37,14 @@ func (m *Manager) recordVolumeAmbiguity(ctx context.Context, ambiguity retention
 		return nil
 	}
 	return err
+}
+
+// publishLog publishes the writes that were acknowledged before volume was read, or fails after barrierTimeout.
+func (m *Manager) publishLog(ctx context.Context, volume catalog.Volume) error {
+	if len(volume.Segments) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	return m.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -30,10 +32,29 @@ func (m *Manager) PublishForMove(ctx context.Context, volume catalog.Volume) (er
 	return m.flushVolume(ctx, flushRequest{Volume: volume.ID})
 }
 
-// IsClusterHeld reports whether the history of all volumes is on hold.
-func (m *Manager) IsClusterHeld(ctx context.Context) (bool, error) {
+// GetRecordForMove returns the record of a volume with the hold and the ambiguous instants
+// that apply to all volumes of this cluster, so that they still apply in another.
+func (m *Manager) GetRecordForMove(ctx context.Context, volumeID id.Volume) (catalog.Volume, error) {
+	// An ambiguity moves from this state to the volume record, so the state is read first.
 	state, err := m.retention.ReadState(ctx)
-	return state.Hold, err
+	if err != nil {
+		return catalog.Volume{}, err
+	}
+	volume, err := m.config.Catalog.GetVolume(ctx, volumeID)
+	volume.Hold = volume.Hold || state.Hold
+	for _, ambiguous := range state.ListAmbiguousTimes(volume.PublishedTime) {
+		volume.AddAmbiguousTimes(ambiguous)
+	}
+	return volume, err
+}
+
+// checkOwnedAt refuses an instant, or zero for the present, at which another cluster may have accepted writes to volume.
+func checkOwnedAt(volume catalog.Volume, instant clock.Timestamp) error {
+	isBeforeFence := volume.Attachment != nil && volume.Leaving != catalog.UnconfirmedMove
+	if isBeforeFence || instant != 0 && instant <= volume.PublishedTime {
+		return nil
+	}
+	return checkNotLeaving(volume)
 }
 
 func (m *Manager) saveHeat(ctx context.Context, target writerID) error {

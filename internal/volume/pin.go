@@ -22,7 +22,19 @@ type pinnedState struct {
 }
 
 // pinState pins a root that has the state of a volume at an instant. releasePin must follow.
-func (m *Manager) pinState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (state pinnedState, err error) {
+func (m *Manager) pinState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (pinnedState, error) {
+	state, err := m.pinLocalState(ctx, name, at, purpose)
+	if err != nil || at.Snapshot != "" {
+		return state, err
+	}
+	if err = checkOwnedAt(state.volume, at.Time); err != nil {
+		m.releasePin(state.pin)
+	}
+	return state, err
+}
+
+// pinLocalState is pinState without regard to the writes that another cluster may have accepted.
+func (m *Manager) pinLocalState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (state pinnedState, err error) {
 	if at.Time != 0 && at.Snapshot != "" {
 		return state, fmt.Errorf("%w: both time %s and snapshot %q are set", ErrInvalidArgument, at.Time, at.Snapshot)
 	}
@@ -61,6 +73,9 @@ func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant cl
 		return pinnedState{}, err
 	}
 	now := reading.Latest
+	if volume.LostTail != nil {
+		volume.AmbiguousTimes = nil // The publish below may shrink a range. The pinned record is checked again.
+	}
 	if err := checkInstant(volume, instant, now); err != nil {
 		return pinnedState{}, err
 	}
@@ -103,9 +118,9 @@ func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
 	}
 	for _, ambiguous := range volume.AmbiguousTimes {
 		if ambiguous.Contains(instant) {
-			return fmt.Errorf("%w: the instants of volume %q from %s to %s are ambiguous, because cluster time stepped or log records were lost; "+
-				"choose another time or a snapshot, or run `varve volume salvage %[2]s --accept-inexact-times`",
-				ErrTimeOutOfRange, volume.Name, ambiguous.Earliest, ambiguous.Latest)
+			return fmt.Errorf("%w: the instants of volume %q from %s to %s are ambiguous, because cluster time stepped or writes were lost with a log, a catalog or a cluster; "+
+				"choose another time, such as %[5]s, or a snapshot, or run `varve volume salvage %[2]s --accept-inexact-times`",
+				ErrTimeOutOfRange, volume.Name, ambiguous.Earliest, ambiguous.Latest, ambiguous.Earliest-1)
 		}
 	}
 	return nil

@@ -100,7 +100,7 @@ func selectHistoryRange(request HistoryRequest, present pinnedState) (History, e
 // useIndex calls use with an index that has all acknowledged writes, and is pinned during the call.
 func (m *Manager) useIndex(ctx context.Context, name string, use func(pinnedState, *timeindex.Index) error) (err error) {
 	defer translateError(&err)
-	state, err := m.pinState(ctx, name, Instant{}, catalog.PinRead)
+	state, err := m.pinLocalState(ctx, name, Instant{}, catalog.PinRead)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -43,8 +42,7 @@ func (m *Manager) salvageLog(ctx context.Context, volume catalog.Volume) error {
 		return err
 	}
 	taken.volume, err = m.config.Log.Salvage(ctx, taken.volume, func(volume *catalog.Volume) {
-		now := m.config.Clock.ReadInterval().Latest
-		volume.AddAmbiguousTimes(clock.Interval{Earliest: min(volume.PublishedTime+1, now), Latest: now})
+		volume.MarkLostWrites(m.config.Clock.ReadInterval().Latest)
 	})
 	if err == nil {
 		_, err = m.completeFence(ctx, taken, m.newEvents(timeindex.EventDetach, "salvaged after a loss of log records"))

@@ -49,11 +49,11 @@ func checkPagedList(ctx context.Context, t *testing.T, store catalog.Store) {
 	for index, record := range records {
 		require.Equal(t, index+1, record.Value)
 	}
-	page, err := store.List(ctx, catalog.ListRequest{Prefix: "list/", Limit: 1, Revision: revision})
+	page, err := store.List(ctx, catalog.ListRequest{Prefix: "list/", Before: "list/0001", Revision: revision})
 	require.NoError(t, err)
 	require.Equal(t, "list/0000", page.Entries[0].Key)
 	require.Equal(t, revision, page.Revision)
-	require.True(t, page.HasMore)
+	require.Len(t, page.Entries, 1)
 }
 
 func checkConditions(ctx context.Context, t *testing.T, store catalog.Store) {
@@ -99,7 +99,7 @@ func TestClientReportsCompactionAndOversizedRecords(t *testing.T) {
 	revisions := []id.Revision{c.createVolume("a").Revision, c.createVolume("b").Revision, c.createVolume("c").Revision}
 	_, err := c.service.running.Load().etcd.Compact(c.ctx, &etcdserverpb.CompactionRequest{Revision: int64(revisions[2])})
 	require.NoError(t, err)
-	_, err = c.client.List(c.ctx, catalog.ListRequest{Limit: 1, Revision: revisions[0]})
+	_, err = c.client.List(c.ctx, catalog.ListRequest{Revision: revisions[0]})
 	require.ErrorIs(t, err, catalog.ErrCompacted)
 	require.ErrorIs(t, c.client.Watch(c.ctx, "volume/", revisions[0], nil), catalog.ErrCompacted)
 

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,10 +60,47 @@ func TestSalvagedCatalogKeepsUnpublishedWrites(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
 	cluster, backupPath, content := harness.StartCluster(t), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
-	cluster.CreateAndAttachVolume(t, "saved", size, "--node", "a-1").WriteBytes(t, 0, content)
+	attachment, firstContent := cluster.CreateAndAttachVolume(t, "saved", size, "--node", "a-1"), harness.GenerateBytes(size)
+	attachment.WriteBytes(t, 0, firstContent)
+	betweenWrites := harness.FormatTime(time.Now())
+	attachment.WriteBytes(t, 0, content)
+	afterLastWrite := harness.FormatTime(time.Now())
 	cluster.KillNodes(t, "a-1", "a-2", "a-3", "a-4")
 	cluster.StopAllNodes(t)
 	cluster.Run(t, "cluster", "salvage", "--data-dir", cluster.GetNode(t, "a-0").DataDirectory, "--out", backupPath)
 	restoreLostCatalog(t, cluster, backupPath)
+	cluster.AttachVolume(t, "saved", "--at", betweenWrites).RequireContent(t, 0, firstContent)
 	cluster.AttachVolume(t, "saved", "--force").RequireContent(t, 0, content)
+	// The replica may lack the commit of a later log segment.
+	require.Contains(t, cluster.RequireFailure(t, 1, "volume", "attach", "saved", "--at", afterLastWrite), "writes were lost")
+}
+
+func TestRestoredCatalogRefusesInstantsThatLackWrites(t *testing.T) {
+	t.Parallel()
+	const size = 64 << 10
+	cluster, backupPath, content := harness.StartCluster(t), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
+	cluster.CreateVolume(t, "idle", size, "--label", "group=g")
+	cluster.CreateVolume(t, "data", size, "--label", "group=g")
+	attachment := cluster.AttachVolume(t, "data")
+	attachment.WriteBytes(t, 0, content)
+	beforeBackup := harness.FormatTime(time.Now())
+	cluster.Run(t, "cluster", "backup", "--out", backupPath)
+	attachment.WriteBytes(t, 0, harness.GenerateBytes(size))
+	afterLostWrite := harness.FormatTime(time.Now())
+	cluster.StopAllNodes(t)
+	restoreLostCatalog(t, cluster, backupPath)
+	afterRestore := harness.FormatTime(time.Now())
+
+	for _, arguments := range [][]string{
+		{"volume", "restore", "data", "--to"}, {"volume", "restore", "--selector", "group=g", "--to"}, {"volume", "clone", "data", "copy", "--at"},
+		{"snapshot", "create", "data", "lost", "--at"}, {"volume", "attach", "data", "--at"}, {"volume", "map", "data", "--offset", "0", "--at"},
+		{"volume", "diff", "data", "--from"}, {"volume", "diff", "data", "--from", beforeBackup, "--to"},
+	} {
+		require.Contains(t, cluster.RequireFailure(t, 1, append(arguments, afterLostWrite)...), "writes were lost", "%q", arguments)
+	}
+	for _, instant := range []string{beforeBackup, afterRestore} {
+		cluster.AttachVolume(t, "data").WriteBytes(t, 0, harness.GenerateBytes(size))
+		cluster.Run(t, "volume", "restore", "--selector", "group=g", "--to", instant, "--force")
+		cluster.AttachVolume(t, "data").RequireContent(t, 0, content)
+	}
 }

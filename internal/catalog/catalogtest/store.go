@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -46,6 +47,20 @@ func NewStore() *Store {
 
 // NewClient returns another client of the same database.
 func (s *Store) NewClient() *Store { return &Store{database: s.database} }
+
+// RestoreBackup replaces the content of the database, as the voters do with a staged backup. No client may be running.
+func (s *Store) RestoreBackup(backup catalog.Backup, now clock.Timestamp) error {
+	entries, err := backup.ListRestoredEntries(now)
+	writes := make([]catalog.Write, len(entries))
+	for index, entry := range entries {
+		writes[index] = catalog.Write{Key: entry.Key, Value: entry.Value}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.versions)
+	s.applyWrites(writes)
+	return err
+}
 
 // SetUnavailable makes all calls of this client fail with catalog.ErrUnavailable.
 func (s *Store) SetUnavailable(isUnavailable bool) {
@@ -91,16 +106,15 @@ func (s *Store) List(ctx context.Context, request catalog.ListRequest) (page cat
 		if page.Revision = request.Revision; page.Revision == 0 {
 			page.Revision = s.revision
 		}
-		for _, key := range slices.Sorted(maps.Keys(s.versions)) {
-			entry := s.getEntry(key, page.Revision)
-			if !strings.HasPrefix(key, request.Prefix) || key <= request.After || entry.Value == nil {
+		for key := range s.versions {
+			if !strings.HasPrefix(key, request.Prefix) || key <= request.After || request.Before != "" && key >= request.Before {
 				continue
 			}
-			if page.HasMore = len(page.Entries) == request.Limit; page.HasMore {
-				break
+			if entry := s.getEntry(key, page.Revision); entry.Value != nil {
+				page.Entries = append(page.Entries, entry)
 			}
-			page.Entries = append(page.Entries, entry)
 		}
+		slices.SortFunc(page.Entries, func(a, b catalog.Entry) int { return strings.Compare(a.Key, b.Key) })
 		return nil
 	})
 	return page, err

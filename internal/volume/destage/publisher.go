@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -34,6 +35,16 @@ type Change struct {
 
 func (c Change) isEmpty() bool {
 	return c.Mutate == nil && len(c.Index.Events) == 0 && c.Index.SizeBytes == 0 && c.Index.RestoreTo == nil && c.Index.TrimBefore == 0
+}
+
+// findLastStamp returns the stamp of the last entry before sequence end, or zero.
+func (c Change) findLastStamp(end id.Sequence) clock.Timestamp {
+	for _, entry := range slices.Backward(c.Index.Entries) {
+		if entry.Sequence < end {
+			return entry.Time
+		}
+	}
+	return 0
 }
 
 // PublisherOptions configures a Publisher. All fields are optional.
@@ -237,6 +248,7 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 	volume.PublishedTime = max(volume.PublishedTime, change.Index.Time)
 	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
 	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
+	volume.ShrinkLostTail(change.findLastStamp)
 	dropPublishedLog(volume)
 	if change.Mutate == nil {
 		return nil

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	stateKey = "current"
+	collectionName = "retention"
+	stateKey       = "current"
 	// driftDivisor allows cluster time to run 500 ppm faster than a monotonic clock, as NTP may slew.
 	driftDivisor = 2000
 	// maxLead is how far cluster time may run ahead beyond drift before that counts as a step.
@@ -56,7 +57,7 @@ type Clock struct {
 
 // NewClock returns a Clock that has confirmed nothing yet.
 func NewClock(c *catalog.Catalog, cluster clock.Tracker, local clock.Local) *Clock {
-	return &Clock{states: catalog.NewCollection[State](c, "retention"), cluster: cluster, local: local, saveNeeded: make(chan struct{}, 1)}
+	return &Clock{states: catalog.NewCollection[State](c, collectionName), cluster: cluster, local: local, saveNeeded: make(chan struct{}, 1)}
 }
 
 // Run samples both clocks once per interval, and stores the ambiguities and forward steps that it finds,
@@ -244,6 +245,15 @@ func (c *Clock) SaveState(ctx context.Context) (State, error) {
 		c.noteSaved(record.Value.Pending)
 	}
 	return record.Value, err
+}
+
+// FindSaveTime returns an instant that preceded the last SaveState in backup, or zero.
+func FindSaveTime(backup catalog.Backup) (clock.Timestamp, error) {
+	records, err := catalog.ListBackupRecords[State](backup, collectionName)
+	if len(records) == 0 {
+		return 0, err
+	}
+	return records[0].Value.ConfirmedTime, nil
 }
 
 // SetHold suspends or resumes all expiry.

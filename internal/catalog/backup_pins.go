@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const (
+	// bulkConcurrency bounds the transactions that one operation on many records has in flight.
+	bulkConcurrency = 32
+)
+
+// copyWithPins retains each root with a pin record, which a garbage collector of
+// version.Cluster1 understands. Records with a root are copied at different revisions.
+func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
+	entries, err := b.catalog.listEntriesForBackup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	copies := make([][]Entry, len(entries))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkConcurrency)
+	for index, entry := range entries {
+		group.Go(func() (err error) {
+			var pin Pin
+			copies[index], pin, err = b.copyEntry(entry)
+			if err == nil && !pin.Root.IsZero() {
+				copies[index], err = b.copyAndPinEntry(ctx, entry.Key)
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.Concat(copies...), err
+}
+
+// copyAndPinEntry reads a record and pins its root in one transaction. The result is the copy and the pin.
+func (b backupCopier) copyAndPinEntry(ctx context.Context, key string) (copies []Entry, err error) {
+	pinID := id.NewRandom[id.Pin]()
+	_, err = b.catalog.Transact(ctx, func(tx *Transaction) error {
+		copies = nil
+		entry, err := tx.readEntry(key)
+		if err != nil || entry.Value == nil {
+			return err
+		}
+		copied, pin, err := b.copyEntry(entry)
+		pin.ID = pinID
+		pinEntry, pinErr := newEntry(b.catalog.pins.prefix+pinID.String(), pin)
+		copies = slices.Concat(copied, []Entry{pinEntry})
+		return cmp.Or(err, pinErr, AddPin(pin)(tx))
+	})
+	return copies, err
+}
+
+// releaseBackupPins returns the BackupTime of each pin that it deletes.
+func (c *Catalog) releaseBackupPins(ctx context.Context, before clock.Timestamp) (times []clock.Timestamp, err error) {
+	records, err := c.pins.List(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(pin Record[Pin]) bool { return pin.Value.Purpose != PinBackup || pin.Value.BackupTime >= before })
+	for _, pin := range records {
+		times = append(times, pin.Value.BackupTime)
+	}
+	return times, c.pins.DeleteListed(ctx, records)
+}
