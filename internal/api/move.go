@@ -23,6 +23,7 @@ import (
 type moveService struct {
 	varvev1.UnimplementedMoveServiceServer
 	Config
+	pager paging.Pager[registry.Move]
 }
 
 func (s *moveService) SetPeer(ctx context.Context, request *varvev1.SetPeerRequest) (*varvev1.Peer, error) {
@@ -90,8 +91,8 @@ func (s *moveService) AbortMove(ctx context.Context, request *varvev1.AbortMoveR
 }
 
 func (s *moveService) ListMoves(ctx context.Context, request *varvev1.ListMovesRequest) (*varvev1.MoveList, error) {
-	moves, err := s.selectMoves(ctx, request)
-	page, nextToken := paging.SelectPage(moves, func(move registry.Move) string { return move.StartedAt.String() + move.ID.String() }, request.PageToken, pageSize)
+	getKey := func(move registry.Move) string { return move.StartedAt.String() + move.ID.String() }
+	page, nextToken, err := s.pager.GetPage(request.PageToken, pageSize, getKey, func() ([]registry.Move, error) { return s.selectMoves(ctx, request) })
 	response, err := s.formatMoves(ctx, page, err)
 	if err == nil {
 		response.NextPageToken = nextToken

@@ -22,6 +22,7 @@ const csiSnapshotPrefix = "csi-"
 type snapshotService struct {
 	varvev1.UnimplementedSnapshotServiceServer
 	Config
+	pager paging.Pager[volume.Snapshot]
 }
 
 func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.CreateSnapshotRequest) (*varvev1.Snapshot, error) {
@@ -33,16 +34,18 @@ func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.C
 }
 
 func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.ListSnapshotsRequest) (*varvev1.ListSnapshotsResponse, error) {
-	snapshots, err := s.Volumes.ListSnapshots(ctx, request.Volume)
+	getKey := func(snapshot volume.Snapshot) string {
+		return snapshot.Volume + " " + snapshot.Time.String() + " " + snapshot.Name
+	}
+	page, nextToken, err := s.pager.GetPage(request.PageToken, pageSize, getKey, func() ([]volume.Snapshot, error) {
+		snapshots, err := s.Volumes.ListSnapshots(ctx, request.Volume)
+		return slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool {
+			return snapshot.DeletedAt != 0 && !request.IncludeDeleted || !strings.HasPrefix(snapshot.Name, request.NamePrefix)
+		}), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if !request.IncludeDeleted {
-		snapshots = slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool { return snapshot.DeletedAt != 0 })
-	}
-	page, nextToken := paging.SelectPage(snapshots, func(snapshot volume.Snapshot) string {
-		return snapshot.Volume + " " + snapshot.Time.String() + " " + snapshot.Name
-	}, request.PageToken, pageSize)
 	response := &varvev1.ListSnapshotsResponse{NextPageToken: nextToken}
 	for _, snapshot := range page {
 		response.Snapshots = append(response.Snapshots, formatSnapshot(snapshot))

@@ -20,6 +20,7 @@ var errReleaseDenied = status.Error(codes.PermissionDenied, "releasing a hold le
 type volumeService struct {
 	varvev1.UnimplementedVolumeServiceServer
 	Config
+	pager paging.Pager[volume.Info]
 }
 
 func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.CreateVolumeRequest) (*varvev1.Volume, error) {
@@ -42,12 +43,13 @@ func (s *volumeService) ListVolumes(ctx context.Context, request *varvev1.ListVo
 	if err != nil {
 		return nil, err
 	}
-	volumes, err := s.Volumes.List(ctx, volume.ListRequest{IncludeDeleted: request.IncludeDeleted})
+	page, nextToken, err := s.pager.GetPage(request.PageToken, pageSize, func(info volume.Info) string { return info.Name }, func() ([]volume.Info, error) {
+		volumes, err := s.Volumes.List(ctx, volume.ListRequest{IncludeDeleted: request.IncludeDeleted})
+		return slices.DeleteFunc(volumes, func(info volume.Info) bool { return !selector.Matches(info.Labels) }), err
+	})
 	if err != nil {
 		return nil, err
 	}
-	volumes = slices.DeleteFunc(volumes, func(info volume.Info) bool { return !selector.Matches(info.Labels) })
-	page, nextToken := paging.SelectPage(volumes, func(info volume.Info) string { return info.Name }, request.PageToken, pageSize)
 	response := &varvev1.ListVolumesResponse{NextPageToken: nextToken}
 	for _, info := range page {
 		response.Volumes = append(response.Volumes, formatVolume(info))

@@ -9,7 +9,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -113,7 +112,7 @@ type attemptState struct {
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var lastFailure error
 	start := time.Now()
-	for requestID, attempt := rand.Text(), 0; ; attempt++ {
+	for requestID, attempt := varvev1.NewRequestID(), 0; ; attempt++ {
 		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", requestID, attempt))
 		state := &attemptState{requestStart: start}
 		err := c.invokeOnce(attemptCtx, state, method, request, response, options)

@@ -107,6 +107,7 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		t.snapshotScanTime = time.Now()
 		t.tasks.Go(func() {
 			t.manager.logFailure(ctx, t.manager.expireSnapshots(ctx, volumes, state), "cannot expire deleted snapshots")
+			t.manager.logFailure(ctx, t.manager.config.Catalog.ExpireAttempts(ctx, state.ConfirmedTime), "cannot expire the records of repeated requests")
 		})
 	}
 	for _, volume := range volumes {
