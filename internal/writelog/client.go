@@ -137,6 +137,12 @@ func (c *Client) isDestroyed(name id.Node) bool {
 	return node.State == membership.Destroyed
 }
 
+// getRegisteredMember returns the process that a request to name reaches, unless a later one has replaced it by then.
+func (c *Client) getRegisteredMember(name id.Node) catalog.Member {
+	node, _ := c.members.GetSnapshot().GetNode(name)
+	return catalog.Member{Node: name, Boot: node.Boot}
+}
+
 // notifyMembers sends a trim or drop request without waiting. Server.Run compensates for lost ones.
 func (c *Client) notifyMembers(members []catalog.Member, method transport.Method, request position) {
 	message := appendPosition(nil, request)

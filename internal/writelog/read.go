@@ -104,13 +104,13 @@ func (r *segmentReader) waitForBatches(
 	}
 	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, isPublished)
 	defer cancel()
-	var misses sync.Map
-	noteMiss := func(node id.Node) {
-		misses.Store(node, nil)
-		waits.removeNode(wait, node)
+	var misses sync.Map // By process, because the next one of a node may have another disk.
+	noteMiss := func(process catalog.Member) {
+		misses.Store(process, nil)
+		waits.removeNode(wait, process.Node)
 	}
 	mayHold := func(node id.Node) bool {
-		_, hasMissed := misses.Load(node)
+		_, hasMissed := misses.Load(r.client.getRegisteredMember(node))
 		return !hasMissed && !r.client.isDestroyed(node)
 	}
 	err = retry.UntilSuccess(ctx, func() (err error) {
@@ -132,7 +132,7 @@ func (r *segmentReader) waitForBatches(
 // fetchBatches returns consecutive batches that start with the one containing from. It asks
 // the members that satisfy mayHold, and calls noteMiss, concurrently, for those that lack it.
 func (r *segmentReader) fetchBatches(
-	ctx context.Context, from, end id.Sequence, mayHold func(id.Node) bool, noteMiss func(id.Node),
+	ctx context.Context, from, end id.Sequence, mayHold func(id.Node) bool, noteMiss func(catalog.Member),
 ) ([]logstore.Batch, error) {
 	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) })
 	r.mutex.Lock()
@@ -143,13 +143,14 @@ func (r *segmentReader) fetchBatches(
 	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: readHedgeDelay}
 	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
 		r.setOutcome(node, readUnanswered)
+		process := r.client.getRegisteredMember(node)
 		batches, err := transport.CallTyped[readRequest, []logstore.Batch](ctx, r.client.endpoint, node, readMethod, request)
 		if err != nil {
 			return nil, err
 		}
 		if len(batches) == 0 {
 			r.setOutcome(node, readMiss)
-			noteMiss(node)
+			noteMiss(process)
 			return nil, errNotHeld
 		}
 		r.setOutcome(node, readHit)

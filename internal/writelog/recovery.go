@@ -111,8 +111,9 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 
 type sealReply struct {
 	segment *sealedSegment
-	node    id.Node
-	state   logstore.SealState
+	// member is as the segment lists it, and process is the one that was asked.
+	member, process catalog.Member
+	state           logstore.SealState
 }
 
 // sealSegments collects seal replies until they prove which records are absent.
@@ -125,8 +126,10 @@ func (c *Client) sealSegments(ctx context.Context, segments []*sealedSegment, wa
 			go c.sealMember(ctx, segment, member, replies)
 		}
 	}
+	var incomplete []sealReply
 	for {
 		membersChanged := c.members.Changed()
+		incomplete = c.repeatOutdatedSeals(ctx, incomplete, replies)
 		var awaited []id.Node
 		for _, segment := range segments {
 			nodes, err := segment.listAwaitedMembers(c.isDestroyed)
@@ -141,7 +144,10 @@ func (c *Client) sealSegments(ctx context.Context, segments []*sealedSegment, wa
 		}
 		select {
 		case reply := <-replies:
-			reply.segment.replies[reply.node] = reply.state
+			reply.segment.replies[reply.member.Node] = reply.state
+			if reply.state.Integrity != logstore.IntegrityComplete {
+				incomplete = append(incomplete, reply)
+			}
 		case <-membersChanged:
 		case <-ctx.Done():
 			return fmt.Errorf("waiting for members %v: %w", awaited, context.Cause(ctx))
@@ -149,10 +155,25 @@ func (c *Client) sealSegments(ctx context.Context, segments []*sealedSegment, wa
 	}
 }
 
+// repeatOutdatedSeals withdraws the incomplete replies of replaced processes and asks their
+// successors, which may have the disk that was missing. It returns the other replies.
+func (c *Client) repeatOutdatedSeals(ctx context.Context, incomplete []sealReply, replies chan<- sealReply) (current []sealReply) {
+	for _, reply := range incomplete {
+		if c.getRegisteredMember(reply.member.Node) == reply.process {
+			current = append(current, reply)
+		} else {
+			delete(reply.segment.replies, reply.member.Node)
+			go c.sealMember(ctx, reply.segment, reply.member, replies)
+		}
+	}
+	return current
+}
+
 func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member catalog.Member, replies chan<- sealReply) {
 	request := sealRequest{Segment: segment.ID, Boot: member.Boot}
-	reply := sealReply{segment: segment, node: member.Node}
+	reply := sealReply{segment: segment, member: member}
 	err := retry.UntilSuccess(ctx, func() (err error) {
+		reply.process = c.getRegisteredMember(member.Node)
 		reply.state, err = transport.CallTyped[sealRequest, logstore.SealState](ctx, c.endpoint, member.Node, sealMethod, request)
 		return err
 	})
@@ -203,7 +224,7 @@ func (c *Client) fetchReportedBatches(
 	for _, source := range sources {
 		isHolder := func(node id.Node) bool { return source.findMissing(node, from) > from }
 		reader := c.newSegmentReader(source.Segment)
-		if batches, err = reader.fetchBatches(ctx, from, end, isHolder, func(id.Node) {}); err == nil {
+		if batches, err = reader.fetchBatches(ctx, from, end, isHolder, func(catalog.Member) {}); err == nil {
 			break
 		}
 	}

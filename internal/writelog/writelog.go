@@ -14,6 +14,7 @@
 //     they hold the same batch at any sequence that they share.
 //   - A closed segment ends on a request boundary, and its bounds never change.
 //   - A record counts as absent only if no quorum can have synced it. No timeout proves that.
+//   - A reply that a record is missing counts only while the process that gave it is registered.
 package writelog
 
 import (
