@@ -29,9 +29,10 @@ type fakeNode struct {
 
 type fakeCluster struct {
 	*Client
-	ctx   context.Context
-	nodes []*fakeNode
-	epoch atomic.Uint64
+	configuration config.Cluster
+	ctx           context.Context
+	nodes         []*fakeNode
+	epoch         atomic.Uint64
 	// beforeAttach, if set, runs once, when the first attach request arrives.
 	beforeAttach atomic.Pointer[func(*fakeNode)]
 	attachErrors chan error
@@ -76,7 +77,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	t.Cleanup(cancel)
 
-	cluster := &fakeCluster{ctx: ctx, attachErrors: make(chan error, 16)}
+	cluster := &fakeCluster{configuration: configuration, ctx: ctx, attachErrors: make(chan error, 16)}
 	for index, listener := range listeners {
 		node := &fakeNode{server: grpc.NewServer(grpc.Creds(credentials.NewTLS(tlsConfig))), address: addresses[index], cluster: cluster}
 		varvev1.RegisterClusterServiceServer(node.server, node)
@@ -201,4 +202,16 @@ func TestTimeoutOfSilentNodeIsNotAttributedToTheQuorum(t *testing.T) {
 	defer cancel()
 	_, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{}})
 	require.ErrorContains(t, err, "stopped answering")
+}
+
+func TestEndpointOfAnotherClusterIsNeverUsed(t *testing.T) {
+	cluster, other := startFakeCluster(t), startFakeCluster(t)
+	configuration := cluster.configuration
+	configuration.Endpoints = append([]string{cluster.nodes[0].address}, other.configuration.Endpoints...)
+	require.NoError(t, cluster.Close())
+	var err error
+	cluster.Client, err = New(configuration)
+	require.NoError(t, err)
+	cluster.nodes[0].isUnready.Store(true)
+	cluster.requireServedBy(t, cluster.nodes[0])
 }

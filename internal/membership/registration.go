@@ -10,13 +10,28 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
+const catalogIDKey = "catalog"
+
+func newIdentityCollection(metadata *catalog.Catalog) *catalog.Collection[id.Catalog] {
+	return catalog.NewCollection[id.Catalog](metadata, "identity")
+}
+
+// GetCatalogID returns the ID of a catalog, which is empty until a node has joined it.
+func GetCatalogID(ctx context.Context, metadata *catalog.Catalog) (id.Catalog, error) {
+	record, err := newIdentityCollection(metadata).Get(ctx, catalogIDKey)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return "", nil
+	}
+	return record.Value, err
+}
+
 // verifyCatalogID keeps a node that holds blocks out of a new, empty catalog, whose
 // garbage collector would delete them all.
 func (a *Agent) verifyCatalogID(ctx context.Context) error {
-	identities := catalog.NewCollection[id.Catalog](a.catalog, "identity")
+	identities := newIdentityCollection(a.catalog)
 	var catalogID id.Catalog
 	_, err := a.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		record, exists, err := identities.Read(tx, "catalog")
+		record, exists, err := identities.Read(tx, catalogIDKey)
 		catalogID = record.Value
 		switch {
 		case err != nil:
@@ -27,7 +42,7 @@ func (a *Agent) verifyCatalogID(ctx context.Context) error {
 			return nil
 		}
 		catalogID = id.Catalog(rand.Text())
-		return identities.Write(tx, "catalog", catalogID)
+		return identities.Write(tx, catalogIDKey, catalogID)
 	})
 	if err != nil || a.catalogID == catalogID {
 		return err

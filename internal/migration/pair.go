@@ -36,6 +36,9 @@ func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 		if openErr != nil && !peer.Credential.IsSignedBy(stored.Credential.Authority) {
 			return fmt.Errorf("peer %q has another authority than before: %w", peer.Name, openErr)
 		}
+		if openErr == nil {
+			stored.Catalog = ""
+		}
 		stored.Name, stored.Credential = peer.Name, peer.Credential
 		stored.BitsPerSecond = cmp.Or(peer.BitsPerSecond, stored.BitsPerSecond, DefaultBitsPerSecond)
 		if len(peer.Addresses) > 0 {

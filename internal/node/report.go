@@ -34,6 +34,8 @@ type report struct {
 	CredentialSerial             string
 	CredentialExpiry             clock.Timestamp
 	Waits                        []recoveryWait
+	// UnreachablePeers has the cause for each node that is up, but to which this node cannot connect.
+	UnreachablePeers map[id.Node]string
 	// Problems make the cluster unhealthy; Warnings do not.
 	Problems, Warnings []string
 }
@@ -44,8 +46,10 @@ type recoveryWait struct {
 }
 
 func (p *process) serveReports() {
-	transport.HandleTyped(p.endpoint, reportMethod, func(context.Context, id.Node, struct{}) (report, error) {
-		return p.buildReport(), nil
+	transport.HandleTyped(p.endpoint, reportMethod, func(ctx context.Context, from id.Node, _ struct{}) (report, error) {
+		result := p.buildReport()
+		result.UnreachablePeers = p.findUnreachablePeers(ctx, from)
+		return result, nil
 	})
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/repair"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/voter"
 )
@@ -30,7 +32,9 @@ type observation struct {
 	self    id.Node
 	nodes   []membership.Node
 	reports map[id.Node]report
-	voters  voter.Status
+	// connectErrors are those of self.
+	connectErrors map[id.Node]error
+	voters        voter.Status
 	// lastCollection is zero before the first cycle and without the catalog.
 	lastCollection gc.Report
 	// volumes is nil if the catalog could not be read.
@@ -55,7 +59,10 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 	var queries sync.WaitGroup
 	defer queries.Wait()
 	queries.Go(func() { o.pool = s.repair.Load().GetClusterStatus(ctx) })
-	queries.Go(func() { o.reports = s.collectReports(ctx, o.nodes) })
+	queries.Go(func() {
+		o.reports = s.collectReports(ctx, o.nodes)
+		o.connectErrors = s.endpoint.ListConnectErrors()
+	})
 	queries.Go(func() {
 		if o.voters = s.voters.GetStatus(ctx); !o.voters.Available {
 			return
@@ -112,12 +119,17 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 		CredentialExpiryTime: api.FormatTimestamp(report.CredentialExpiry),
 	})
 	status.PhysicalBytes += report.FileBytes
+	isUnreachable := o.addReachability(status, node)
 	switch {
+	case isUnreachable:
 	case state == stateUnresponsive:
 		addFinding(&status.Problems, "node %s did not answer within %s; it is overloaded, or the catalog has yet to record its failure", node.Name, reportTimeout)
 	case node.Up && !report.IsStarted:
 		// Membership has not noticed the restart yet, so the health of the logs is out of date.
 		addFinding(&status.Problems, "node %s is %s", node.Name, state)
+	case state == stateDown && errors.Is(o.connectErrors[node.Name], transport.ErrWrongNode):
+		addFinding(&status.Warnings, "node %s is down, and %s; start it at a free address, or run `varve node remove %s --destroyed` if its disk is gone",
+			node.Name, o.connectErrors[node.Name], node.Name)
 	case state == stateDown:
 		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s --destroyed` if its disk is gone", node.Name, node.Name)
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	Dial func(ctx context.Context, peer id.Node) (net.Conn, error)
 	// Identify, if set, names the sender of an accepted connection. Otherwise the sender names itself.
 	Identify func(net.Conn) id.Node
+	// VerifyServer, if set, checks each dialed connection before its first request. SetMembers replaces it.
+	VerifyServer func(ctx context.Context, peer id.Node, call CallFunc) error
 	// VerifyLegacyBoot returns an error unless a server of release 0.1.0 is the process boot.
 	// Members.AcceptsLegacyPeers requires it.
 	VerifyLegacyBoot func(call CallFunc, boot id.Boot) error
@@ -76,17 +78,19 @@ type Endpoint struct {
 	handlers        sync.Map // From method code to *registeredHandler.
 	connectionCount atomic.Int64
 	members         atomic.Pointer[Members] // Nil if connections are not checked.
+	// sharingChangeCount counts the changes of Members.IsAddressShared.
+	sharingChangeCount atomic.Int64
 
 	mutex         sync.RWMutex // Also orders the start of goroutines before Close.
 	routes        map[route]*outbound
-	connectErrors map[id.Node]error
+	connectErrors map[route]error // Of the last attempt under the current record.
 }
 
 // NewEndpoint returns an endpoint with no handlers.
 func NewEndpoint(config Config) *Endpoint {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	lifetime, cancel := context.WithCancel(context.Background())
-	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}, connectErrors: map[id.Node]error{}}
+	e := &Endpoint{config: config, lifetime: lifetime, cancel: cancel, routes: map[route]*outbound{}, connectErrors: map[route]error{}}
 	if config.WaitUntilReady == nil {
 		e.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder Responder) { responder.Reply() })
 	} else {
@@ -153,7 +157,7 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		defer cancel()
 		stream := newStream()
 		server := newInbound(e, stream)
-		server.check = &inboundCheck{}
+		server.check = &inboundCheck{sharingChangeCount: e.sharingChangeCount.Load()}
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)
 		}
@@ -209,7 +213,7 @@ func (e *Endpoint) getOutbound(key route) (*outbound, error) {
 	case key.peer == e.config.Self:
 		e.routes[key] = e.connectLoopback()
 	default:
-		e.routes[key] = e.connectPeer(key.peer)
+		e.routes[key] = e.connectPeer(key)
 	}
 	return e.routes[key], nil
 }

@@ -38,23 +38,37 @@ func (e *Endpoint) SetMembers(members *Members) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if previous := e.members.Load(); previous != nil && previous.IsAddressShared != members.IsAddressShared {
+		e.sharingChangeCount.Add(1)
+	}
 	e.members.Store(members)
 	for key, caller := range e.routes {
 		if key.peer != e.config.Self && caller.handshake != members.buildHandshake(key.peer) {
 			caller.disconnect(errRecordChanged)
 			delete(e.routes, key)
-			delete(e.connectErrors, key.peer)
+			delete(e.connectErrors, key)
 		}
 	}
 }
 
-// verifyServer returns an error unless conn leads to the node that members has under the name peer.
-// No queued request is sent before it returns, because a server of release 0.1.0 would execute it.
+// verifyServer runs before any queued request is sent, because a server of release 0.1.0 would execute it.
 func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Members, peer id.Node) error {
 	defer context.AfterFunc(ctx, func() { _ = getUnderlyingConn(conn).Close() })()
 	call := func(method Method, request, response any) error {
 		return callSynchronously(conn, method, request, response)
 	}
+	switch {
+	case members != nil:
+		return e.verifyMember(call, members, peer)
+	case e.config.VerifyServer != nil:
+		return e.config.VerifyServer(ctx, peer, call)
+	default:
+		return nil
+	}
+}
+
+// verifyMember returns an error unless call reaches the node that members has under the name peer.
+func (e *Endpoint) verifyMember(call CallFunc, members *Members, peer id.Node) error {
 	request := members.buildHandshake(peer)
 	var actual Identity
 	switch err := call(handshakeMethod, request, &actual); {
@@ -99,6 +113,8 @@ type inboundCheck struct {
 	// mismatch is the result of the comparison with comparedMembers.
 	mismatch        *mismatch
 	comparedMembers *Members
+	// sharingChangeCount is that of the endpoint at the start of the connection.
+	sharingChangeCount int64
 }
 
 // admitRequest reports whether a request may go to its handler. Otherwise it has dealt with the request.
@@ -112,7 +128,8 @@ func (in *inbound) admitRequest(method Method, body []byte, responder Responder)
 		return false
 	}
 	if members != check.comparedMembers {
-		check.mismatch, check.comparedMembers = members.compareInbound(check.request), members
+		wasAddressShared := members.IsAddressShared || check.sharingChangeCount != in.endpoint.sharingChangeCount.Load()
+		check.mismatch, check.comparedMembers = members.compareInbound(check.request, wasAddressShared), members
 	}
 	switch err := check.mismatch.checkMatch(method.Match); {
 	case err == nil:

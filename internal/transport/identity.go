@@ -72,9 +72,9 @@ func areDifferentCatalogs(a, b id.Catalog) bool { return a != "" && b != "" && a
 func compareServer(actual, expected Identity) *mismatch {
 	switch {
 	case areDifferentCatalogs(actual.Catalog, expected.Catalog):
-		return newMismatch(matchNone, "node %s of catalog %s answers at its address, expected catalog %s", actual.Node, actual.Catalog, expected.Catalog)
+		return newMismatch(matchNone, "%w, %s of catalog %s instead of %s", ErrWrongNode, actual.Node, actual.Catalog, expected.Catalog)
 	case actual.Node != expected.Node:
-		return newMismatch(matchNone, "node %s answers at its address", actual.Node)
+		return newMismatch(matchNone, "%w, %s", ErrWrongNode, actual.Node)
 	case actual.Boot == expected.Boot:
 		return nil
 	case expected.Directory != 0 && actual.Directory != expected.Directory:
@@ -97,8 +97,9 @@ func (m *Members) compareCaller(request handshakeRequest) *mismatch {
 	}
 }
 
-// compareInbound compares both ends of an accepted connection. request is nil for a caller of release 0.1.0.
-func (m *Members) compareInbound(request *handshakeRequest) *mismatch {
+// compareInbound compares both ends of an accepted connection. request is nil for a caller of release 0.1.0,
+// which keeps its connection when records change. So wasAddressShared covers the connection's whole life.
+func (m *Members) compareInbound(request *handshakeRequest, wasAddressShared bool) *mismatch {
 	switch {
 	case request != nil:
 		server, caller := compareServer(m.Self, request.Expected), m.compareCaller(*request)
@@ -108,7 +109,7 @@ func (m *Members) compareInbound(request *handshakeRequest) *mismatch {
 		return server
 	case !m.AcceptsLegacyPeers:
 		return &mismatch{match: matchNone, cause: errLegacyPeer}
-	case m.IsAddressShared:
+	case wasAddressShared:
 		return newMismatch(matchNone, "a caller of release 0.1.0 may mean another node that is registered at the address of %s", m.Self.Node)
 	case m.Registered[m.Self.Node].Boot != m.Self.Boot:
 		return newMismatch(MatchName, "this process is not the registered one of node %s", m.Self.Node)

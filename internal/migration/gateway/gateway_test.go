@@ -223,6 +223,7 @@ func TestPeerReadsOnlyUnderItsOwnOpenMove(t *testing.T) {
 	require.ErrorIs(t, pullBlock(destination, testMove, 1), transport.ErrUnreachable, "the peer's own authority issued the credential")
 	destination.addPeer(t, source, source.port.Authority, pki.RoleOperator, 1e9)
 	require.ErrorIs(t, pullBlock(destination, testMove, 2), transport.ErrUnreachable, "the credential has another role")
+	destination.addPeer(t, source, source.port.Authority, pki.RolePeer, 1e9)
 
 	source.setMove(t, testMove, registry.Move{Direction: registry.Outgoing, Peer: "b", State: registry.Completed})
 	require.ErrorIs(t, pullBlock(destination, testMove, 0), ErrMoveClosed)

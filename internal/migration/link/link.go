@@ -5,6 +5,7 @@
 //     trusted for nothing but the servers that this cluster dials.
 //   - The sender of a request is the name in its certificate, never one that it states.
 //   - A peer reaches only the methods that are registered here, and only while it is paired.
+//   - A node of another catalog than the one that the peer first showed is unreachable, and cannot call.
 package link
 
 import (
@@ -19,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/id"
@@ -49,12 +51,16 @@ type Link struct {
 	failureLog    rate.Sometimes
 	isReady       func() bool
 	lastReadyTime atomic.Pointer[time.Time]
+	catalogID     atomic.Pointer[id.Catalog]
 }
 
 // New returns a Link that connects on first use. isReady reports whether this node reaches its own cluster.
 func New(peers *registry.Registry, isReady func() bool, logger *slog.Logger) *Link {
 	l := &Link{registry: peers, isReady: isReady, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
-	l.endpoint = transport.NewEndpoint(transport.Config{Dial: l.dialPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, Logger: logger})
+	l.endpoint = transport.NewEndpoint(transport.Config{
+		Dial: l.dialPeer, VerifyServer: l.verifyPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, Logger: logger,
+	})
+	transport.HandleTyped(l.endpoint, identifyMethod, l.handleIdentify)
 	return l
 }
 
@@ -78,6 +84,7 @@ func (l *Link) waitUntilReady(ctx context.Context) error {
 func (l *Link) Serve(ctx context.Context, listener net.Listener) error {
 	defer l.endpoint.Close()
 	defer context.AfterFunc(ctx, l.endpoint.Close)()
+	_, _ = l.getCatalogID(ctx) // A connection repeats a failed read.
 	if err := l.endpoint.Serve(listener); ctx.Err() == nil {
 		return err
 	}
@@ -93,7 +100,8 @@ func identifyPeer(conn net.Conn) id.Node {
 	return ""
 }
 
-// dialPeer connects to a target of the form "PEER ADDRESS CHANNEL".
+// dialPeer connects to a target of the form "PEER ADDRESS CHANNEL IDENTITY". The last field ends
+// the use of a connection when the peer's credential or catalog changes.
 func (l *Link) dialPeer(ctx context.Context, target id.Node) (net.Conn, error) {
 	fields := strings.Fields(string(target))
 	peer, err := l.registry.GetPeer(ctx, fields[0])
@@ -115,7 +123,7 @@ func Call[Response, Request any](ctx context.Context, l *Link, route Route, meth
 	}
 	count := len(peer.Addresses)
 	address := l.failover.SelectCandidate(count, func(rank int) string { return peer.Addresses[(route.Channel+rank)%count] })
-	target := id.Node(fmt.Sprintf("%s %s %d", peer.Name, address, route.Channel))
+	target := id.Node(fmt.Sprintf("%s %s %d %x", peer.Name, address, route.Channel, xxhash.Sum64String(peer.Credential.Certificate)^xxhash.Sum64String(string(peer.Catalog))))
 	response, err = transport.CallMonitored[Response](ctx, l.endpoint, target, peerTimeout, method, request)
 	if errors.Is(err, transport.ErrUnreachable) {
 		l.failover.RecordFailure(address)

@@ -15,6 +15,8 @@ type Peer struct {
 	Addresses []string
 	// Credential has pki.RolePeer and was issued by the peer's authority.
 	Credential pki.Credential
+	// Catalog is the ID of the peer's catalog. It is empty until the first connection, and for release 0.1.0.
+	Catalog id.Catalog `cbor:",omitempty"`
 	// BitsPerSecond is the budget of all pulls from the peer.
 	BitsPerSecond uint64
 }

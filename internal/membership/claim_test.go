@@ -1,0 +1,59 @@
+package membership_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+func TestCloneAtTheSameAddressIsRefusedAndChangesNoView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observer, subject := startPair(t)
+		unchanged := observer.GetSnapshot()
+		clone := startAgent(t, observer.store.NewClient(), "subject", "host-1", t.TempDir(), subjectLock+1)
+		require.ErrorIs(t, <-clone.result, membership.ErrNameInUse)
+		time.Sleep(time.Minute)
+		require.Same(t, unchanged, observer.GetSnapshot())
+		require.Empty(t, subject.result)
+	})
+}
+
+// After a power loss of many machines, the monitor extends the timeout to 30 s.
+func TestRebootedMachineDoesNotWaitForTheLivenessTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := catalogtest.NewStore()
+		predecessor := startAgent(t, store.NewClient(), "subject", "host-1", t.TempDir(), subjectLock)
+		predecessor.store.SetUnavailable(true)
+		start := time.Now()
+		<-startAgent(t, store.NewClient(), "subject", "host-1", t.TempDir(), subjectLock+1).Registered()
+		require.Equal(t, 2*time.Second, time.Since(start))
+		predecessor.store.SetUnavailable(false)
+		require.ErrorIs(t, <-predecessor.result, membership.ErrNameInUse)
+	})
+}
+
+func TestProcessThatCannotRejectClaimsIsReplacedOnlyOnceItIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type legacyRecord struct {
+			Boot    id.Boot
+			Address string
+		}
+		store := catalogtest.NewStore()
+		metadata, legacy := catalog.New(store), legacyRecord{Boot: 1, Address: "host-1"}
+		records := catalog.NewCollection[legacyRecord](metadata, catalog.MemberCollection)
+		_, err := metadata.Transact(t.Context(), records.PutRecord("node/subject", legacy), records.PutRecord("live/subject", legacy))
+		require.NoError(t, err)
+		require.ErrorIs(t, <-startAgent(t, store.NewClient(), "subject", "host-1", t.TempDir()).result, membership.ErrNameInUse)
+
+		successor := startAgent(t, store.NewClient(), "subject", "host-1", t.TempDir())
+		require.NoError(t, records.Delete(t.Context(), "live/subject"))
+		<-successor.Registered()
+	})
+}
