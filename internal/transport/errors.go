@@ -10,7 +10,7 @@ import (
 var (
 	// ErrUnreachable reports that no reply arrived. The peer may have executed the request.
 	ErrUnreachable = errors.New("node is unreachable")
-	// ErrWrongNode, from ListConnectErrors, reports that the address of a peer leads to another node.
+	// ErrWrongNode reports, in ListConnectErrors, that the address of a peer leads to another node.
 	ErrWrongNode = errors.New("its address leads to another node")
 	// ErrQueueFull reports that a request was not sent because the peer is not reading.
 	ErrQueueFull = errors.New("send queue is full")
