@@ -25,3 +25,13 @@ func TestBuffersNeverShareMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestCapacityIsPredictedAndCloseToLargeLengths(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		length := rapid.IntRange(0, 64).Draw(t, "steps")<<17 + rapid.IntRange(0, 1).Draw(t, "excess")
+		buffer := bufferpool.Get(length)
+		defer buffer.Release()
+		require.Equal(t, bufferpool.ComputeCapacity(length), cap(buffer.Bytes))
+		require.LessOrEqual(t, cap(buffer.Bytes), max(1<<20, length+length/4))
+	})
+}

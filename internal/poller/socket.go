@@ -8,21 +8,23 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/notify"
 )
 
-// Socket is a stream socket that Serve can move from Go's poller to this one. After that, it has no
-// deadlines, only the function passed to Serve may read, and only one goroutine at a time may write.
+// Socket is a stream socket that Serve can move from Go's poller to this one. After that,
+// only the function passed to Serve may read, and only one goroutine at a time may write.
 type Socket struct {
 	net.Conn
 	raw syscall.RawConn
 	// suspend leaves the reader's coroutine until the next event.
 	suspend func(struct{}) bool
 	// vectors is reused, whereas unix.Writev allocates.
-	vectors []unix.Iovec
+	vectors                     []unix.Iovec
+	readDeadline, writeDeadline time.Time
 
 	// mutex is held for reading during each system call on descriptor. None of them blocks.
 	mutex      sync.RWMutex
@@ -108,9 +110,7 @@ func (s *Socket) Close() error {
 		return s.Conn.Close()
 	}
 	notify.Send(s.source.writable)
-	if s.source.AddEvent() {
-		go s.source.Run()
-	}
+	s.resumeReader()
 	return errors.Join(s.poller.removeSource(s.descriptor), unix.Close(s.descriptor))
 }
 
@@ -135,7 +135,9 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	for {
 		length, err := s.UseDescriptor(func(descriptor int) (int, error) { return unix.Read(descriptor, buffer) })
 		if errors.Is(err, unix.EAGAIN) {
-			s.suspend(struct{}{})
+			if err := s.waitForInput(); err != nil {
+				return 0, err
+			}
 			continue
 		}
 		s.source.RunDetached(nil)

@@ -3,6 +3,7 @@ package poller
 import (
 	"cmp"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -80,9 +81,17 @@ func (s *Socket) writeInRuntimePoller(parts [][]byte) (err error) {
 func (s *Socket) writeAfterEvents(parts [][]byte) error {
 	err := s.selectEvents(unix.EPOLLIN | unix.EPOLLOUT)
 	defer func() { _ = s.selectEvents(unix.EPOLLIN) }() // It fails only after Close.
+	var expired <-chan time.Time
+	if !s.writeDeadline.IsZero() {
+		expired = time.After(time.Until(s.writeDeadline))
+	}
 	for err == nil && len(parts) > 0 {
-		<-s.source.writable
-		parts, err = s.TryWrite(parts)
+		select {
+		case <-s.source.writable:
+			parts, err = s.TryWrite(parts)
+		case <-expired:
+			err = os.ErrDeadlineExceeded
+		}
 	}
 	return err
 }
