@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 func newTestConfig(volumeCount int) Config {
@@ -36,14 +37,14 @@ type faultyBackend struct {
 	alterRead   func(buffer []byte)
 }
 
-func (b faultyBackend) StartWrite(offset block.Offset, data []byte, done func(error)) {
+func (b faultyBackend) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	if b.filterWrite != nil {
 		if apply, err := b.filterWrite(offset, data); !apply {
 			done(err)
 			return
 		}
 	}
-	b.Memory.StartWrite(offset, data, done)
+	b.Memory.StartWrite(client, offset, data, done)
 }
 
 func (b faultyBackend) Read(ctx context.Context, offset block.Offset, buffer []byte) error {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // An overlay file is a sequence of records: a little-endian block index, then that block.
@@ -95,13 +96,18 @@ func checkWholeBlocks(offset block.Offset, length uint64) error {
 // IsReadOnly implements nbd.Backend.
 func (o *overlay) IsReadOnly() bool { return o.maxFileBytes == 0 }
 
+// ReserveWrite reserves nothing, because the kernel sends one payload at a time and no write waits.
+func (o *overlay) ReserveWrite(*scheduling.Client, int) (release func(), err error) {
+	return func() {}, nil
+}
+
 // StartWrite implements nbd.Backend.
-func (o *overlay) StartWrite(offset block.Offset, data []byte, done func(error)) {
+func (o *overlay) StartWrite(_ *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	done(o.recordResult(o.writeBlocks(offset, uint64(len(data)), func(start uint64) []byte { return data[start:][:block.Size] })))
 }
 
 // StartZero implements nbd.Backend.
-func (o *overlay) StartZero(offset block.Offset, length uint64, done func(error)) {
+func (o *overlay) StartZero(_ *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
 	zeros := make([]byte, block.Size)
 	done(o.recordResult(o.writeBlocks(offset, length, func(uint64) []byte { return zeros })))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // resizeExitTimeout is how long a canceled resize may take before it counts as waiting for the requests in flight.
@@ -110,14 +111,20 @@ func (s *session) checkResult(err error) error {
 	return err
 }
 
+// ReserveWrite implements nbd.Backend.
+func (s *session) ReserveWrite(client *scheduling.Client, length int) (release func(), err error) {
+	release, err = s.Backend.ReserveWrite(client, length)
+	return release, s.checkResult(err)
+}
+
 // StartWrite implements nbd.Backend.
-func (s *session) StartWrite(offset block.Offset, data []byte, done func(error)) {
-	s.Backend.StartWrite(offset, data, func(err error) { done(s.checkResult(err)) })
+func (s *session) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
+	s.Backend.StartWrite(client, offset, data, func(err error) { done(s.checkResult(err)) })
 }
 
 // StartZero implements nbd.Backend.
-func (s *session) StartZero(offset block.Offset, length uint64, done func(error)) {
-	s.Backend.StartZero(offset, length, func(err error) { done(s.checkResult(err)) })
+func (s *session) StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
+	s.Backend.StartZero(client, offset, length, func(err error) { done(s.checkResult(err)) })
 }
 
 // Read implements nbd.Backend.
@@ -149,7 +156,7 @@ func (s *session) createKernelDevice(ctx context.Context, source *os.File) error
 }
 
 func (s *session) startFUSEServer(connection int) error {
-	server, err := fusefile.NewServer(connection, s.logger)
+	server, err := fusefile.NewServer(connection, s.config.Memory, s.logger)
 	if err != nil {
 		return err
 	}
@@ -181,7 +188,7 @@ func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) er
 	if err != nil {
 		return err
 	}
-	server := nbd.NewServer(s, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, SkipHandshake: true})
+	server := nbd.NewServer(s, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, Memory: s.config.Memory, SkipHandshake: true})
 	s.replaceServer(server)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.ServeConnection(serverSocket) })

@@ -26,6 +26,7 @@ import (
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // stateDirectory is shared by all nodes of a machine, as device names are. Like the devices, it ends with a reboot.
@@ -42,6 +43,7 @@ type Config struct {
 	// CanStoreOverlays, if set, reports whether every release that may resume a device reads overlay files.
 	CanStoreOverlays func() bool
 	Metrics          *nbd.Metrics
+	Memory           *scheduling.MemoryBudget
 	Logger           *slog.Logger
 }
 
@@ -79,6 +81,9 @@ type entry struct {
 // NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
 func NewSet(config Config) *Set {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Memory == nil {
+		config.Memory = scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil)
+	}
 	s := &Set{config: config, ownerID: fmt.Sprintf("%.8x", sha256.Sum256([]byte(config.Owner)))}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

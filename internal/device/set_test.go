@@ -21,6 +21,7 @@ import (
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
@@ -70,11 +71,11 @@ func (b *testBackend) isIntercepted(offset block.Offset) bool {
 	return b.intercept != nil && offset>>20 == testOffset>>20
 }
 
-func (b *testBackend) StartWrite(offset block.Offset, data []byte, done func(error)) {
+func (b *testBackend) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	if b.isIntercepted(offset) {
 		go func() { done(b.intercept()) }()
 	} else {
-		b.Memory.StartWrite(offset, data, done)
+		b.Memory.StartWrite(client, offset, data, done)
 	}
 }
 
@@ -198,7 +199,7 @@ func TestConcurrentRequestsAreResentToNextBackend(t *testing.T) {
 			backend, waitAndRelease := newBlockingBackend(t, errStopped)
 			file, written, read := attachAndOpen(t, s, testKey, backend), generateBlocks(t, depth), generateBlocks(t, depth)
 			for start := 0; start < len(written); start += block.Size {
-				successor.StartWrite(block.Offset(testOffset+2*start), written[start:][:block.Size], func(error) {})
+				successor.StartWrite(nil, block.Offset(testOffset+2*start), written[start:][:block.Size], func(error) {})
 			}
 			var group errgroup.Group
 			startTransfers(&group, file.ReadAt, read, testOffset)

@@ -3,16 +3,11 @@ package nbd
 import (
 	"bufio"
 	"context"
-	"io"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -21,10 +16,11 @@ import (
 const (
 	// maxRequestsInFlight counts requests from their receipt until their reply is written.
 	maxRequestsInFlight = 1024
-	maxReadWorkers      = 128
-	maxReadBufferBytes  = 2 * MaxPayloadSize
-	// receiveBufferSize is also the largest write that reaches the Backend without a copy.
-	receiveBufferSize = 256 << 10
+	// The size of the receive buffer is also the largest write that reaches the Backend without a copy.
+	maxReceiveBufferSize = 256 << 10
+	// The minimums apply while the node has no memory for connection buffers.
+	minRequestsInFlight  = 32
+	minReceiveBufferSize = 16 << 10
 )
 
 // connection is the server's side of one socket. One goroutine receives requests and starts
@@ -38,36 +34,82 @@ type connection struct {
 	ctx      context.Context // canceled by Close
 	cancel   context.CancelFunc
 
-	freeRequests  chan *request
-	pendingWrites atomic.Int32
-	pendingReads  atomic.Int32
-	readMemory    *semaphore.Weighted
+	client *scheduling.Client
+	memory *exportMemory
 
-	readMutex         sync.Mutex
-	readQueue         chan *request
-	isReadQueueClosed bool
-	workerCount       int32
+	freeRequests chan *request
+	reads        *readQueue
+	// pendingWrites has the bit receiveEnded set once no further write can start. settled is closed when only that bit is left.
+	pendingWrites atomic.Int32
+	settled       chan struct{}
 
 	// Only the receiving goroutine uses these fields.
 	reader        *bufio.Reader
 	needsDispatch bool
-	requestCount  int // allocated request objects
+	requestCount  int   // allocated request objects
+	bufferBytes   int64 // reserved from memory.buffers
 }
 
-func newConnection(socket net.Conn, backend Backend, metrics *Metrics) *connection {
+const receiveEnded = 1 << 30
+
+func newConnection(socket net.Conn, server *Server) *connection {
 	socket = wrapSocket(socket)
 	c := &connection{
 		socket:       socket,
-		backend:      backend,
-		metrics:      metrics,
+		backend:      server.backend,
+		metrics:      server.options.Metrics,
+		memory:       server.memory,
 		freeRequests: make(chan *request, maxRequestsInFlight),
-		readQueue:    make(chan *request, maxRequestsInFlight),
-		readMemory:   semaphore.NewWeighted(maxReadBufferBytes),
+		settled:      make(chan struct{}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.sender = newSender(socket, func(error) { _ = c.Close() })
-	c.reader = bufio.NewReaderSize(c, receiveBufferSize)
+	var hasPeerClosed func() bool
+	if polled, canPoll := socket.(interface{ HasPeerClosed() bool }); canPoll {
+		hasPeerClosed = polled.HasPeerClosed
+	}
+	c.client, c.reads = scheduling.NewClient(c.ctx, hasPeerClosed), newReadQueue(c)
+	c.sender = newSender(socket, func(err error) {
+		server.logConnectionError(err)
+		_ = c.Close()
+	})
+	c.sender.stalls = c
 	return c
+}
+
+// tryReserveBuffer reserves memory until the connection ends.
+func (c *connection) tryReserveBuffer(byteCount int64) bool {
+	isReserved := c.memory.buffers.TryReserve(byteCount)
+	if isReserved {
+		c.bufferBytes += byteCount
+	}
+	return isReserved
+}
+
+func (c *connection) allocateReceiveBuffer() {
+	size := minReceiveBufferSize
+	// The Backend may hold a copy of a write that waits.
+	isReserved := c.tryReserveBuffer(2 * maxReceiveBufferSize)
+	if isReserved {
+		size = maxReceiveBufferSize
+	}
+	c.reader = bufio.NewReaderSize(c, size)
+}
+
+// endReceiving releases what only the receipt of requests needs.
+func (c *connection) endReceiving() {
+	c.reads.close()
+	c.reader = nil
+	c.memory.buffers.Release(c.bufferBytes)
+	c.addPendingWrites(receiveEnded)
+}
+
+// addPendingWrites returns the new count.
+func (c *connection) addPendingWrites(delta int32) int32 {
+	count := c.pendingWrites.Add(delta)
+	if count == receiveEnded {
+		close(c.settled)
+	}
+	return count &^ receiveEnded
 }
 
 // Read is the source of c.reader. It runs only when the buffered requests are used up, so
@@ -102,15 +144,17 @@ func (c *connection) runHandshake(exportName string) (err error) {
 	return c.socket.SetDeadline(time.Time{})
 }
 
-func (c *connection) serve(options Options) error {
+func (c *connection) serve(options Options, beforeRequests func()) error {
+	c.allocateReceiveBuffer()
+	defer c.endReceiving() // After the replies, because a failed TryRead still needs a worker.
 	if !options.SkipHandshake {
 		if err := c.runHandshake(options.ExportName); err != nil {
 			return err
 		}
 	}
+	beforeRequests()
 	err := poller.Serve(c.socket, c.receiveRequests)
 	c.dispatchWrites()
-	defer c.closeReadQueue() // A failed TryRead still needs a worker.
 	if err == nil {
 		c.waitForReplies()
 	}
@@ -152,14 +196,15 @@ func consumeBytes(reader *bufio.Reader, length int) ([]byte, error) {
 	return data, err
 }
 
-// acquireRequest waits while maxRequestsInFlight requests are unanswered.
+// acquireRequest waits while the connection has its limit of unanswered requests.
 func (c *connection) acquireRequest() (*request, error) {
 	select {
 	case r := <-c.freeRequests:
 		return r, nil
 	default:
 	}
-	if c.requestCount < maxRequestsInFlight {
+	canAllocate := c.requestCount < minRequestsInFlight || c.requestCount < maxRequestsInFlight && c.tryReserveBuffer(requestBytes)
+	if canAllocate {
 		c.requestCount++
 		return newRequest(c), nil
 	}
@@ -186,9 +231,7 @@ func (c *connection) waitForReplies() {
 func (c *connection) startRequest(r *request, isSerial bool) error {
 	if invalid := c.validateRequest(r.requestHeader); invalid != nil {
 		if r.command == commandWrite {
-			if _, err := io.CopyN(io.Discard, c.reader, int64(r.length)); err != nil {
-				return err
-			}
+			return c.refuseWrite(r, int(r.length), invalid)
 		}
 		r.sendError(invalid)
 		return nil
@@ -200,67 +243,41 @@ func (c *connection) startRequest(r *request, isSerial bool) error {
 		return c.receiveWrite(r)
 	case r.command == commandTrim || r.command == commandWriteZeroes:
 		c.countWrite()
-		c.backend.StartZero(block.Offset(r.offset), uint64(r.length), r.completeWriteFunc)
+		c.backend.StartZero(c.client, block.Offset(r.offset), uint64(r.length), r.completeWriteFunc)
 	case r.command == commandRead && isSerial && c.reader.Buffered() == 0:
 		poller.RunDetached(c.socket, r.tryRead)
 	default:
-		c.queueRead(r)
+		c.reads.queueRequest(r)
 	}
 	return nil
 }
 
-func (c *connection) receiveWrite(r *request) (err error) {
-	var data []byte
-	if r.length <= receiveBufferSize {
-		data, err = consumeBytes(c.reader, int(r.length))
-	} else {
-		buffer := bufferpool.Get(int(r.length))
-		defer buffer.Release()
-		data = buffer.Bytes
-		_, err = io.ReadFull(c.reader, data)
-	}
-	if err != nil {
+// refuseWrite skips the unread part of the payload, and replies with cause.
+func (c *connection) refuseWrite(r *request, unreadLength int, cause error) error {
+	if _, err := c.reader.Discard(unreadLength); err != nil {
 		return err
 	}
-	c.countWrite()
-	c.backend.StartWrite(block.Offset(r.offset), data, r.completeWriteFunc)
+	r.sendError(cause)
 	return nil
+}
+
+func (c *connection) receiveWrite(r *request) error {
+	if int(r.length) > c.reader.Size() {
+		return c.receiveLargeWrite(r)
+	}
+	data, err := consumeBytes(c.reader, int(r.length))
+	if err == nil {
+		c.startWrite(r, data)
+	}
+	return err
+}
+
+func (c *connection) startWrite(r *request, data []byte) {
+	c.countWrite()
+	c.backend.StartWrite(c.client, block.Offset(r.offset), data, r.completeWriteFunc)
 }
 
 func (c *connection) countWrite() {
-	c.pendingWrites.Add(1)
+	c.addPendingWrites(1)
 	c.needsDispatch = true
-}
-
-// queueRead passes a read or block status request to a worker. It never blocks.
-// It discards the request if the connection has ended.
-func (c *connection) queueRead(r *request) {
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
-	if c.isReadQueueClosed {
-		return
-	}
-	if c.pendingReads.Add(1) > c.workerCount && c.workerCount < maxReadWorkers {
-		c.workerCount++
-		go c.runReadWorker()
-	}
-	c.readQueue <- r
-}
-
-func (c *connection) closeReadQueue() {
-	c.readMutex.Lock()
-	defer c.readMutex.Unlock()
-	c.isReadQueueClosed = true
-	close(c.readQueue)
-}
-
-func (c *connection) runReadWorker() {
-	for r := range c.readQueue {
-		if r.command == commandRead {
-			r.serveRead()
-		} else {
-			r.serveBlockStatus()
-		}
-		c.pendingReads.Add(-1)
-	}
 }

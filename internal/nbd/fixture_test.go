@@ -14,6 +14,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -136,12 +137,12 @@ func (b scriptedBackend) GetSize() uint64 {
 	return testExportSize
 }
 
-func (b scriptedBackend) StartWrite(offset block.Offset, data []byte, done func(error)) {
+func (b scriptedBackend) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	if b.onWrite != nil {
 		b.onWrite(offset, done)
 		return
 	}
-	b.Memory.StartWrite(offset, data, done)
+	b.Memory.StartWrite(client, offset, data, done)
 }
 
 func (b scriptedBackend) Dispatch() {

@@ -25,6 +25,8 @@ type replaySocket struct {
 func (s replaySocket) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
 func (replaySocket) Write(data []byte) (int, error)    { return len(data), nil }
 func (replaySocket) SetDeadline(time.Time) error       { return nil }
+func (replaySocket) SetReadDeadline(time.Time) error   { return nil }
+func (replaySocket) SetWriteDeadline(time.Time) error  { return nil }
 func (replaySocket) Close() error                      { return nil }
 
 func encodeClientHandshake() []byte {
@@ -46,7 +48,7 @@ func FuzzServer(f *testing.F) {
 	disconnect := appendRequest(nil, requestHeader{command: commandDisconnect})
 	f.Fuzz(func(t *testing.T, input []byte, readOnly bool) {
 		memory, content := nbdtest.NewMemory(4*block.Size), bytes.Repeat([]byte{0xa5}, 4*block.Size)
-		memory.StartWrite(0, content, func(error) {})
+		memory.StartWrite(nil, 0, content, func(error) {})
 		backend := scriptedBackend{Memory: memory, getSize: memory.GetSize, readOnly: readOnly}
 		NewServer(backend, Options{Metrics: metrics}).ServeConnection(replaySocket{input: bytes.NewReader(slices.Concat(input, disconnect))})
 		if readOnly {

@@ -1,10 +1,12 @@
 package nbd
 
 import (
+	"errors"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -23,7 +25,7 @@ type request struct {
 	completeWriteFunc func(error) // completeWrite, bound once
 	reply             message
 	replyHeader       [chunkHeaderSize + 8]byte
-	payload           *bufferpool.Buffer // counted in connection.readMemory
+	payload           *bufferpool.Buffer // reserved by connection.reads
 }
 
 func newRequest(c *connection) *request {
@@ -32,32 +34,42 @@ func newRequest(c *connection) *request {
 	return r
 }
 
-func (r *request) releasePayload() {
+// getReplyLength returns the size of the payload buffer of a read or block status request.
+func (r *request) getReplyLength() int {
+	if r.command == commandRead {
+		return int(r.length)
+	}
+	return maxExtentsPerReply * extentDescriptorSize
+}
+
+// allocatePayload returns the reply buffer, whose memory must be reserved.
+func (r *request) allocatePayload() []byte {
+	r.payload, r.reply.repeatable = bufferpool.Get(r.getReplyLength()), r
+	return r.payload.Bytes
+}
+
+// freePayload keeps the reservation.
+func (r *request) freePayload() {
+	r.payload.Release()
+	r.payload, r.reply.repeatable, r.reply.parts = nil, nil, [2][]byte{}
+}
+
+func (r *request) releasePayload(wasSent bool) {
 	if r.payload != nil {
-		r.connection.readMemory.Release(int64(len(r.payload.Bytes)))
-		r.payload.Release()
-		r.payload = nil
+		r.freePayload()
+		r.connection.reads.releaseMemory(r, wasSent)
 	}
 }
 
 func (r *request) releaseResources() {
-	r.releasePayload()
+	r.releasePayload(true)
 	r.reply.parts = [2][]byte{}
 	r.connection.freeRequests <- r
 }
 
-// acquirePayload waits for the connection's memory budget and returns a reply buffer.
-func (r *request) acquirePayload(length int) ([]byte, error) {
-	if err := r.connection.readMemory.Acquire(r.connection.ctx, int64(length)); err != nil {
-		return nil, err
-	}
-	r.payload = bufferpool.Get(length)
-	return r.payload.Bytes, nil
-}
-
 // completeWrite is the Backend's completion callback.
 func (r *request) completeWrite(err error) {
-	remainingWrites := r.connection.pendingWrites.Add(-1)
+	remainingWrites := r.connection.addPendingWrites(-1)
 	if err != nil {
 		r.sendError(err)
 		return
@@ -65,31 +77,39 @@ func (r *request) completeWrite(err error) {
 	r.sendEmptyReply(remainingWrites < maxInlineDepth)
 }
 
-func (r *request) serveRead() {
-	buffer, err := r.acquirePayload(int(r.length))
-	if err == nil {
-		err = r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer)
+// serveQuery answers a read or block status request whose memory is reserved.
+func (r *request) serveQuery() {
+	if r.command == commandRead {
+		r.serveRead()
+	} else {
+		r.serveBlockStatus()
 	}
-	if err != nil {
+}
+
+func (r *request) serveRead() {
+	buffer := r.allocatePayload()
+	if err := r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer); err != nil {
 		r.sendError(err)
 		return
 	}
 	r.sendData(buffer)
 }
 
-// tryRead is serveRead for a goroutine that should not wait.
+// tryRead starts a read on a goroutine that should not wait.
 func (r *request) tryRead() {
-	buffer, err := r.acquirePayload(int(r.length))
-	if err != nil {
-		r.sendError(err)
+	reads := r.connection.reads
+	isReserved := reads.tryReserveMemory(r)
+	if !isReserved {
+		reads.queueRequest(r)
 		return
 	}
+	buffer := r.allocatePayload()
 	r.connection.backend.TryRead(block.Offset(r.offset), buffer, func(isRead bool) {
 		if isRead {
 			r.sendData(buffer)
 		} else {
-			r.releasePayload()
-			r.connection.queueRead(r)
+			r.freePayload()
+			reads.startRequest(r)
 		}
 	})
 }
@@ -104,10 +124,7 @@ func (r *request) sendData(buffer []byte) {
 }
 
 func (r *request) serveBlockStatus() {
-	descriptors, err := r.acquirePayload(maxExtentsPerReply * extentDescriptorSize)
-	if err == nil {
-		descriptors, err = r.appendExtents(descriptors[:0])
-	}
+	descriptors, err := r.appendExtents(r.allocatePayload()[:0])
 	if err != nil {
 		r.sendError(err)
 		return
@@ -162,6 +179,10 @@ func (r *request) sendSuccess(header, payload []byte, inline bool) {
 }
 
 func (r *request) sendError(err error) {
+	if errors.Is(err, scheduling.ErrClientClosed) {
+		_ = r.connection.Close() // The sender then discards the reply.
+	}
+	r.releasePayload(false)
 	r.connection.metrics.errors.Inc()
 	code := getErrorCode(err)
 	if r.connection.features.structuredReplies {

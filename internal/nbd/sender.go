@@ -21,6 +21,8 @@ type message struct {
 	parts [2][]byte // header and payload
 	// onSent runs once, after the message was written or the connection failed. It must not block.
 	onSent func()
+	// repeatable is set while a reply holds reserved memory.
+	repeatable repeatableReply
 }
 
 // sender writes messages to a socket in order, and never blocks its caller.
@@ -29,12 +31,14 @@ type sender struct {
 	socket  net.Conn
 	polled  *poller.Socket // nil if socket has no file descriptor
 	onError func(error)
+	stalls  stallHandler // nil in a client
 	// drainQueueFunc is bound once, so that sending does not allocate.
 	drainQueueFunc func()
 
-	mutex   sync.Mutex
-	queue   []*message
-	writing bool // a goroutine owns the socket and the fields below; true whenever queue is not empty
+	mutex     sync.Mutex
+	queue     []*message
+	isStalled bool
+	writing   bool // a goroutine owns the socket and the fields below; true whenever queue is not empty
 
 	batch   []*message
 	vectors [][]byte
@@ -58,6 +62,11 @@ func newSender(socket net.Conn, onError func(error)) *sender {
 // send queues m. With inline set and the socket idle, it first tries a non-blocking write.
 func (s *sender) send(m *message, inline bool) {
 	s.mutex.Lock()
+	if s.isStalled && m.repeatable != nil {
+		s.mutex.Unlock()
+		m.repeatable.repeatLater()
+		return
+	}
 	wasWriting := s.writing
 	s.writing = true
 	if wasWriting || !inline || s.polled == nil {
@@ -95,17 +104,18 @@ func (s *sender) drainQueue() {
 		for _, m := range s.batch {
 			s.vectors = append(s.vectors, m.parts[:]...)
 		}
-		if err := s.writeVectors(s.vectors); err != nil {
+		if err := s.writeBatch(); err != nil {
 			s.onError(err)
 		}
 		for _, m := range s.batch {
 			m.onSent()
 		}
+		clear(s.vectors)
 		s.vectors, s.batch = s.vectors[:0], s.batch[:0]
 	}
 }
 
-func (s *sender) writeVectors(vectors [][]byte) error {
+func (s *sender) writeVectors(vectors ...[]byte) error {
 	if s.polled != nil {
 		return s.polled.WriteParts(vectors)
 	}

@@ -5,7 +5,8 @@
 //     each as one call, and only after the whole request was received and validated.
 //   - A write is acknowledged only after the Backend reported it durable, so flush and FUA need no work.
 //   - A Backend's completion callback never blocks, whatever the client does.
-//   - Memory is bounded per connection, and so is the number of connections.
+//   - Memory is reserved from the node's budget before it is allocated. A stalled client
+//     keeps none that another request waits for.
 package nbd
 
 import (
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -34,12 +36,16 @@ type Backend interface {
 	GetSize() uint64
 	// IsReadOnly reports whether the server must refuse all changes.
 	IsReadOnly() bool
+	// ReserveWrite blocks like StartWrite, until the next StartWrite of client may have a payload of length
+	// bytes. The server calls release once it has freed that payload, whether or not it has started the write.
+	ReserveWrite(client *scheduling.Client, length int) (release func(), err error)
 	// StartWrite sequences a write in call order. data is valid only during the call. It blocks
 	// only for backpressure, after dispatching. done runs once, when the write is durable or
-	// has failed, and does not block.
-	StartWrite(offset block.Offset, data []byte, done func(error))
+	// has failed, and does not block. A write that would follow one issued after the close of
+	// client fails with scheduling.ErrClientClosed.
+	StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error))
 	// StartZero is StartWrite for a range of zeros.
-	StartZero(offset block.Offset, length uint64, done func(error))
+	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
 	// Dispatch submits the writes that were started. The server calls it before it waits.
 	Dispatch()
 	// Read fills all of buffer. Calls are concurrent.
@@ -59,6 +65,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// Metrics is shared by all servers of a process.
 	Metrics *Metrics
+	// Memory is shared by all servers of a node.
+	Memory *scheduling.MemoryBudget
 	// SkipHandshake starts connections in the transmission phase with simple replies, as the Linux driver expects.
 	SkipHandshake bool
 }
@@ -67,11 +75,14 @@ type Options struct {
 type Server struct {
 	backend Backend
 	options Options
+	memory  *exportMemory
 
 	mutex           sync.Mutex
 	closed          bool
 	closers         map[io.Closer]struct{} // listeners and connections
 	connectionSlots chan struct{}
+	// unsettled includes all connections that can still change the export.
+	unsettled []*connection
 }
 
 // NewServer returns a server that exports backend.
@@ -82,7 +93,11 @@ func NewServer(backend Backend, options Options) *Server {
 	if options.Metrics == nil {
 		options.Metrics = NewMetrics(nil)
 	}
+	if options.Memory == nil {
+		options.Memory = scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil)
+	}
 	return &Server{
+		memory:          newExportMemory(options.Memory),
 		backend:         backend,
 		options:         options,
 		closers:         make(map[io.Closer]struct{}),
@@ -128,13 +143,21 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
+	isReserved := s.memory.connections.TryReserve(connectionBytes)
+	if !isReserved {
+		s.options.Logger.Warn("NBD connection refused at the node's memory limit; raise --memory-limit")
+		_ = socket.Close()
+		return
+	}
 	select {
 	case s.connectionSlots <- struct{}{}:
 		go func() {
+			defer s.memory.connections.Release(connectionBytes)
 			defer func() { <-s.connectionSlots }()
 			s.ServeConnection(socket)
 		}()
 	default:
+		s.memory.connections.Release(connectionBytes)
 		s.options.Logger.Warn("NBD connection refused at the connection limit", "limit", maxConnections)
 		_ = socket.Close()
 	}
@@ -142,7 +165,7 @@ func (s *Server) startConnection(socket net.Conn) {
 
 // ServeConnection serves and closes socket. After it returns, no request of socket reaches the Backend's write methods.
 func (s *Server) ServeConnection(socket net.Conn) {
-	c := newConnection(socket, s.backend, s.options.Metrics)
+	c := newConnection(socket, s)
 	defer s.closeAndUnregister(c)
 	if !s.registerCloser(c) {
 		return
@@ -150,7 +173,11 @@ func (s *Server) ServeConnection(socket net.Conn) {
 	s.options.Metrics.connections.Inc()
 	defer s.options.Metrics.connections.Dec()
 
-	if err := c.serve(s.options); errors.Is(err, ErrProtocol) {
+	s.logConnectionError(c.serve(s.options, func() { s.settlePredecessors(c) }))
+}
+
+func (s *Server) logConnectionError(err error) {
+	if errors.Is(err, ErrProtocol) || errors.Is(err, errStalled) {
 		s.options.Logger.Warn("NBD connection closed", "error", err)
 	} else if err != nil {
 		s.options.Logger.Debug("NBD connection closed", "error", err)

@@ -91,7 +91,7 @@ func TestInvalidRequestChangesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			memory, content := nbdtest.NewMemory(testExportSize), generateBytes(2, testExportSize)
-			memory.StartWrite(0, content, func(error) {})
+			memory.StartWrite(nil, 0, content, func(error) {})
 			client := dialSimpleClient(t, startServer(t, scriptedBackend{Memory: memory, readOnly: test.readOnly}))
 			client.writeBytes(appendRequest(nil, test.header))
 			client.requireSimpleReply(0, test.expected)
@@ -151,7 +151,7 @@ func TestBlockStatusMergesAndPaginatesExtents(t *testing.T) {
 	memory := nbdtest.NewMemory(size)
 	var expected []Extent
 	for pair := range block.Index(pairCount) {
-		memory.StartWrite((3 * pair).Offset(), []byte{1}, func(error) {})
+		memory.StartWrite(nil, (3 * pair).Offset(), []byte{1}, func(error) {})
 		expected = append(expected, Extent{block.Size, true}, Extent{2 * block.Size, false})
 	}
 	client := dialClient(t, startServer(t, memory))
@@ -166,7 +166,7 @@ func TestBlockStatusMergesAndPaginatesExtents(t *testing.T) {
 
 func TestBlockStatusReturnsOneExtentOnRequest(t *testing.T) {
 	memory := nbdtest.NewMemory(testExportSize)
-	memory.StartWrite(2*block.Size, []byte{1}, func(error) {})
+	memory.StartWrite(nil, 2*block.Size, []byte{1}, func(error) {})
 	client := dialRawClient(t, startServer(t, memory), handshakeFixedNewstyle)
 	client.exchangeOption(optionStructuredReply, nil)
 	client.exchangeOption(optionSetMetaContext, encodeQueries("", allocationContext))
@@ -232,7 +232,7 @@ func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
 
 func TestClientThatStopsReadingBlocksNoCallback(t *testing.T) {
 	const readCount, writeCount = 100, 2 * maxRequestsInFlight
-	const expectedReads = maxReadBufferBytes / testExportSize
+	const expectedReads = 24 << 20 / testExportSize // The limit of one export in the default budget.
 	var startedReads atomic.Int32
 	callbacks := make(chan func(error), writeCount)
 	client := dialSimpleClient(t, startScriptedServer(t, scriptedBackend{

@@ -30,7 +30,7 @@ func BenchmarkWrite(b *testing.B) {
 			for b.Loop() {
 				slots <- struct{}{}
 				binary.LittleEndian.PutUint64(data, random.Uint64())
-				target.StartWrite(block.Index(random.IntN(blockCount)).Offset(), data, done)
+				target.StartWrite(nil, block.Index(random.IntN(blockCount)).Offset(), data, done)
 				target.Dispatch()
 			}
 			f.detachVolume("data")

@@ -12,7 +12,7 @@ import (
 // startDiscard zeroes the whole volume. isSkipped is true if that succeeded before its dispatch.
 func (d disk) startDiscard() (result chan error, isSkipped bool) {
 	result = make(chan error, 1)
-	d.StartZero(0, volumeBytes, func(err error) { result <- err })
+	d.StartZero(nil, 0, volumeBytes, func(err error) { result <- err })
 	defer d.Dispatch()
 	select {
 	case err := <-result:

@@ -173,7 +173,7 @@ func (f *fixture) waitForResult(result <-chan error) error {
 
 func (d disk) startWrite(offset block.Offset, data []byte) <-chan error {
 	result := make(chan error, 1)
-	d.StartWrite(offset, data, func(err error) { result <- err })
+	d.StartWrite(nil, offset, data, func(err error) { result <- err })
 	d.Dispatch()
 	return result
 }
@@ -188,7 +188,7 @@ func (d disk) writeData(offset block.Offset, data []byte) {
 
 func (d disk) writeZeros(offset block.Offset, length uint64) {
 	result := make(chan error, 1)
-	d.StartZero(offset, length, func(err error) { result <- err })
+	d.StartZero(nil, offset, length, func(err error) { result <- err })
 	d.Dispatch()
 	require.NoError(d.fixture.t, d.fixture.waitForResult(result))
 }

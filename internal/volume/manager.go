@@ -70,6 +70,8 @@ type Config struct {
 	OpenReader func(imports []id.Move) pool.Reader
 	// Limits defaults to datapath.DefaultLimits.
 	Limits datapath.Limits
+	// Memory defaults to a budget of scheduling.DefaultMemoryBytes.
+	Memory *scheduling.MemoryBudget
 	// MeasurePoolSpace, if set, returns the bytes that this node's block store has left for log tails.
 	MeasurePoolSpace func() (uint64, error)
 	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.
@@ -108,6 +110,7 @@ func NewManager(config Config) *Manager {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Local = cmp.Or[clock.Local](config.Local, clock.System{})
 	config.Limits = cmp.Or(config.Limits, datapath.DefaultLimits)
+	config.Memory = cmp.Or(config.Memory, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil))
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, defaultMaintenanceInterval)
 	retentionClock := retention.NewClock(config.Catalog, config.Clock, config.Local)
 	service := destage.NewService(destage.Config{
@@ -118,7 +121,7 @@ func NewManager(config Config) *Manager {
 		config: config,
 		datapath: datapath.Config{
 			Catalog: config.Catalog, Log: config.Log, Members: config.Members, Pool: config.Pool, Destage: service, Clock: config.Clock,
-			Budget: datapath.NewBudget(config.Limits, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
+			Budget: datapath.NewBudget(config.Limits, config.Memory, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
 			Heat: heat.NewStore(heat.Config{Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader}),
 		},
 		destage:     service,

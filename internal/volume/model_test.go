@@ -42,13 +42,13 @@ func (m *volumeModel) WritePipelined(t *rapid.T) {
 		switch rapid.SampledFrom([]string{"data", "data", "zero data", "zero"}).Draw(t, "kind") {
 		case "data":
 			copy(m.content[offset:], generateData(rapid.Int().Draw(t, "seed"), end-offset))
-			m.disk.StartWrite(block.Offset(offset), m.content[offset:end], done)
+			m.disk.StartWrite(nil, block.Offset(offset), m.content[offset:end], done)
 		case "zero data":
 			clear(m.content[offset:end])
-			m.disk.StartWrite(block.Offset(offset), m.content[offset:end], done)
+			m.disk.StartWrite(nil, block.Offset(offset), m.content[offset:end], done)
 		default:
 			clear(m.content[offset:end])
-			m.disk.StartZero(block.Offset(offset), uint64(end-offset), done)
+			m.disk.StartZero(nil, block.Offset(offset), uint64(end-offset), done)
 		}
 	}
 	m.disk.Dispatch()

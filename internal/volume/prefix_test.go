@@ -50,7 +50,7 @@ func startCounterLoad(target disk, last uint64) *counterLoad {
 			slots <- struct{}{}
 			number := load.issued.Add(1)
 			load.tasks.Add(1)
-			target.StartWrite(block.Offset(number%slotCount*slotBytes), encodeSlot(number), func(err error) {
+			target.StartWrite(nil, block.Offset(number%slotCount*slotBytes), encodeSlot(number), func(err error) {
 				if err != nil {
 					load.failure.Store(&err)
 				} else {

@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -15,11 +16,13 @@ import (
 type Backend interface {
 	GetSize() uint64
 	IsReadOnly() bool
-	// StartWrite sequences a write in call order. data is valid only during the call.
+	// ReserveWrite reserves memory for the payload of the next StartWrite of client, until release.
+	ReserveWrite(client *scheduling.Client, length int) (release func(), err error)
+	// StartWrite sequences a write in call order, unless client has closed. data is valid only during the call.
 	// done runs once, when the write is durable or has failed, and must not block.
-	StartWrite(offset block.Offset, data []byte, done func(error))
+	StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error))
 	// StartZero is StartWrite for a range of zeros.
-	StartZero(offset block.Offset, length uint64, done func(error))
+	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
 	// Dispatch sends the started writes.
 	Dispatch()
 	Read(ctx context.Context, offset block.Offset, buffer []byte) error

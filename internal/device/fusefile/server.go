@@ -25,6 +25,9 @@ type Server struct {
 	logger  *slog.Logger
 	ctx     context.Context // canceled by Close
 	cancel  context.CancelFunc
+	// client ends with Close, so that no waiting write follows the copy that the next Server receives.
+	client           *scheduling.Client
+	buffers, replies *scheduling.MemoryAccount
 
 	// Only the goroutine of Serve sets these fields.
 	backend       nbd.Backend
@@ -34,7 +37,7 @@ type Server struct {
 
 // NewServer duplicates connection, and makes the kernel queue again every request that an
 // earlier server received and did not answer.
-func NewServer(connection int, logger *slog.Logger) (*Server, error) {
+func NewServer(connection int, memory *scheduling.MemoryBudget, logger *slog.Logger) (*Server, error) {
 	if err := writeMessage(connection, 0, notifyResend, nil); err != nil {
 		return nil, fmt.Errorf("send FUSE_NOTIFY_RESEND: %w", err)
 	}
@@ -47,6 +50,7 @@ func NewServer(connection int, logger *slog.Logger) (*Server, error) {
 		return nil, errors.Join(err, s.file.Close())
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.client, s.buffers, s.replies = scheduling.NewClient(s.ctx, nil), memory.ConnectionBuffers.NewAccount(), memory.Replies.NewAccount()
 	return s, nil
 }
 
@@ -62,8 +66,13 @@ func (s *Server) Serve(backend nbd.Backend) {
 			return
 		}
 		scheduling.NoteRequest(false)
+		// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
+		// that memory would let the devices whose writes are delayed stop the reads of all others.
+		usedBytes := int64(cap(request.Bytes) + len(request.Bytes))
+		s.buffers.AddUsage(usedBytes)
 		s.startRequest(request.Bytes)
 		request.Release()
+		s.buffers.Release(usedBytes)
 	}
 }
 
@@ -175,6 +184,11 @@ func (s *Server) runReadWorker(first fuse.ReadIn) {
 }
 
 func (s *Server) serveRead(request fuse.ReadIn) {
+	reservedBytes := int64(bufferpool.ComputeCapacity(int(request.Size)))
+	if err := s.replies.Reserve(s.ctx, reservedBytes); err != nil {
+		return // The next Server receives the request.
+	}
+	defer s.replies.Release(reservedBytes)
 	buffer := bufferpool.Get(int(request.Size))
 	defer buffer.Release()
 	err := s.backend.Read(s.ctx, block.Offset(request.Offset), buffer.Bytes)
@@ -187,7 +201,7 @@ func (s *Server) startWrite(request fuse.WriteIn, data []byte) {
 	}
 	s.needsDispatch = true
 	requestID, size := request.Unique, request.Size
-	s.backend.StartWrite(block.Offset(request.Offset), data, func(err error) {
+	s.backend.StartWrite(s.client, block.Offset(request.Offset), data, func(err error) {
 		s.sendReply(requestID, encodeMessage(&fuse.WriteOut{Size: size}), convertError(err))
 	})
 }
@@ -198,7 +212,7 @@ func (s *Server) startZero(request fuse.FallocateIn) {
 		s.sendReply(request.Unique, nil, unix.EOPNOTSUPP)
 	} else if s.acceptRange(request.InHeader, request.Offset, request.Length) {
 		s.needsDispatch = true
-		s.backend.StartZero(block.Offset(request.Offset), request.Length, func(err error) { s.sendReply(request.Unique, nil, convertError(err)) })
+		s.backend.StartZero(s.client, block.Offset(request.Offset), request.Length, func(err error) { s.sendReply(request.Unique, nil, convertError(err)) })
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // Memory is an nbd.Backend. Like a volume, it completes writes only after Dispatch.
@@ -38,8 +39,13 @@ func (m *Memory) GetSize() uint64 { return uint64(len(m.content)) }
 // IsReadOnly implements nbd.Backend.
 func (m *Memory) IsReadOnly() bool { return false }
 
+// ReserveWrite implements nbd.Backend.
+func (m *Memory) ReserveWrite(*scheduling.Client, int) (release func(), err error) {
+	return func() {}, nil
+}
+
 // StartWrite implements nbd.Backend.
-func (m *Memory) StartWrite(offset block.Offset, data []byte, done func(error)) {
+func (m *Memory) StartWrite(_ *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	copy(m.content[offset:][:len(data)], data)
@@ -47,7 +53,7 @@ func (m *Memory) StartWrite(offset block.Offset, data []byte, done func(error)) 
 }
 
 // StartZero implements nbd.Backend.
-func (m *Memory) StartZero(offset block.Offset, length uint64, done func(error)) {
+func (m *Memory) StartZero(_ *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clear(m.content[offset:][:length])

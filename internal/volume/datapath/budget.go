@@ -1,11 +1,14 @@
 package datapath
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -18,31 +21,50 @@ const (
 	// minPacingSleep is the resolution of Go's timers. Shorter delays accumulate.
 	minPacingSleep = time.Millisecond
 	maxPacingDelay = 100 * time.Millisecond
+	// While a write waits for tail memory, all tails are destaged once per reclaimInterval, except
+	// for small ones that together use at most 1/unreclaimedDivisor of the log budget.
+	reclaimInterval    = 100 * time.Millisecond
+	unreclaimedDivisor = 8
 )
 
 // Budget divides the log budget of a node among its volumes.
 //
 // A volume's share is the part of the node's budget that is still free. N saturated
 // volumes thus settle at 1/(N+1) of the budget each, and leave as much to the others.
-// A volume below its share may exceed it by one request, so a blocked volume waits
-// only for its own destage, and a large request cannot starve.
+// A volume below its share may exceed it by one request, so a large request cannot starve.
+// The pool memory.Tails bounds the sum of those excesses.
 type Budget struct {
 	limits    Limits
+	memory    *scheduling.MemoryBudget
 	usedBytes atomic.Int64
 	// nodeBytes is limits.NodeBytes, or less if the pool has little space.
 	nodeBytes        atomic.Int64
 	measurePoolSpace func() (uint64, error)
 
+	reclaimMutex sync.Mutex
+	// reclaimSignals has one element per open writer.
+	reclaimSignals map[signal]struct{}
+	lastReclaim    time.Time
+
+	waitSeconds                                                     [gateCount]prometheus.Counter
 	delaySeconds, throttledSeconds, directBytes, directTimeoutCount prometheus.Counter
 }
 
 // NewBudget returns an unused budget. measurePoolSpace returns the bytes that this node's block
 // store has left for log tails. It and registerer may be nil.
-func NewBudget(limits Limits, measurePoolSpace func() (uint64, error), registerer prometheus.Registerer) *Budget {
+func NewBudget(limits Limits, memory *scheduling.MemoryBudget, measurePoolSpace func() (uint64, error), registerer prometheus.Registerer) *Budget {
+	limits.NodeBytes = min(limits.NodeBytes, memory.Tails.GetHeavyCapacity())
 	factory := promauto.With(registerer)
-	b := &Budget{limits: limits, measurePoolSpace: measurePoolSpace, delaySeconds: factory.NewCounter(prometheus.CounterOpts{
+	b := &Budget{limits: limits, memory: memory, measurePoolSpace: measurePoolSpace, reclaimSignals: map[signal]struct{}{}}
+	waitSeconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "varve_volume_admission_wait_seconds_total", Help: "Time that writes waited for admission.",
+	}, []string{"reason"})
+	for reason, name := range gateNames {
+		b.waitSeconds[reason] = waitSeconds.WithLabelValues(name)
+	}
+	b.delaySeconds = factory.NewCounter(prometheus.CounterOpts{
 		Name: "varve_volume_backpressure_seconds_total", Help: "Time that writes waited for the log budget.",
-	})}
+	})
 	b.throttledSeconds = factory.NewCounter(prometheus.CounterOpts{
 		Name: "varve_volume_throttled_seconds_total", Help: "Time that writes waited for the write limits of their volumes.",
 	})
@@ -77,6 +99,49 @@ func (b *Budget) getShare() int64 {
 
 // getBatchLimit keeps a batch small enough that its destage starts before pacing does.
 func (b *Budget) getBatchLimit() int64 { return min(b.limits.BatchBytes, b.getShare()/4) }
+
+func (b *Budget) recordWait(reason gate, duration time.Duration) {
+	b.waitSeconds[reason].Add(duration.Seconds())
+	switch reason {
+	case gateWriteLimit:
+		b.throttledSeconds.Add(duration.Seconds())
+	case gateLogBudget, gatePacing, gateTailMemory, gateStaging:
+		b.delaySeconds.Add(duration.Seconds())
+	}
+}
+
+// addTail makes requestReclaim notify reclaimNeeded, until removeTail.
+func (b *Budget) addTail(reclaimNeeded signal) {
+	b.reclaimMutex.Lock()
+	defer b.reclaimMutex.Unlock()
+	b.reclaimSignals[reclaimNeeded] = struct{}{}
+}
+
+func (b *Budget) removeTail(reclaimNeeded signal) {
+	b.reclaimMutex.Lock()
+	defer b.reclaimMutex.Unlock()
+	delete(b.reclaimSignals, reclaimNeeded)
+}
+
+// requestReclaim asks all writers to destage now, because an idle one would keep its memory for Limits.BatchAge.
+func (b *Budget) requestReclaim() {
+	b.reclaimMutex.Lock()
+	defer b.reclaimMutex.Unlock()
+	if time.Since(b.lastReclaim) < reclaimInterval {
+		return
+	}
+	b.lastReclaim = time.Now()
+	for reclaimNeeded := range b.reclaimSignals {
+		reclaimNeeded.notify()
+	}
+}
+
+// getReclaimThreshold returns the size in bytes from which a tail follows requestReclaim.
+func (b *Budget) getReclaimThreshold() int64 {
+	b.reclaimMutex.Lock()
+	defer b.reclaimMutex.Unlock()
+	return b.limits.NodeBytes / int64(unreclaimedDivisor*max(len(b.reclaimSignals), 1))
+}
 
 // pacer slows the writes of a volume to the rate of its destage. Without it, a saturated
 // volume would alternate between full speed and a stall as long as a publish.

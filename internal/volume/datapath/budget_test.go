@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 func TestSaturatedVolumesLeaveAShareFree(t *testing.T) {
 	const volumeCount, requestBytes = 15, 64 << 10
-	budget := NewBudget(DefaultLimits, nil, nil)
+	budget := NewBudget(DefaultLimits, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), nil, nil)
 	var usedBytes [volumeCount]int64
 	for range DefaultLimits.NodeBytes / requestBytes {
 		for index := range usedBytes {
@@ -19,7 +21,7 @@ func TestSaturatedVolumesLeaveAShareFree(t *testing.T) {
 			}
 		}
 	}
-	require.InEpsilon(t, DefaultLimits.NodeBytes/(volumeCount+1), budget.getShare(), 0.01)
+	require.InEpsilon(t, budget.limits.NodeBytes/(volumeCount+1), budget.getShare(), 0.01)
 	require.LessOrEqual(t, budget.getBatchLimit(), budget.getShare()/4, "a slow volume is destaged before it is paced")
 }
 

@@ -1,11 +1,15 @@
 // Package datapath serves the reads and writes of the volumes attached to a node.
 //
-// A write is compressed on the caller's goroutine, stamped and sequenced under one lock,
-// and acknowledged on the goroutine that receives the log's quorum. Hashing, puts and
-// publishing run behind the acknowledgement, except that a direct write is hashed and put
-// before it is sequenced.
+// A write is compressed on the caller's goroutine, and then passes the stages of its Writer:
+//  1. admissionQueue, the only place where it can be delayed or refused.
+//  2. stager, which puts the blocks of a direct write in the pool, and passes other writes on.
+//  3. sequencer, which stamps and logs it, and acknowledges it on the goroutine that receives the log's quorum.
+//  4. memoryTail, from which reads see it.
+//  5. destager, which hashes, puts and publishes it.
 //
 // Invariants:
+//   - Writes are admitted in their order of arrival, with their memory reserved.
+//   - No write of a closed connection is admitted after another connection's write that followed the close.
 //   - Stamps increase strictly with the sequence, and are never before the issue of a write.
 //   - A request is acknowledged after it is durable and cluster time has passed its stamp,
 //     unless the catalog records that stamp as ambiguous.

@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -57,8 +58,13 @@ type directGroup struct {
 	useCount int
 }
 
-// directQueue holds the requests that are started but not yet sequenced.
-type directQueue struct {
+// stager holds the requests that are admitted but not yet sequenced, and runs their direct puts.
+type stager struct {
+	*writerCore
+	sequencer    *sequencer
+	hold         *holdKeeper
+	hasDeepQueue atomic.Bool
+
 	groups      []*directGroup
 	stagedBytes int
 	// putCount counts the puts in flight, and abandonedCount those of them that no request waits for.
@@ -67,8 +73,8 @@ type directQueue struct {
 	suspendedUntil           time.Time
 }
 
-func (q *directQueue) increaseRetryDelay() {
-	q.retryDelay = min(max(2*q.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
+func (s *stager) increaseRetryDelay() {
+	s.retryDelay = min(max(2*s.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
 }
 
 func (g *directGroup) releaseBuffers() {
@@ -82,77 +88,103 @@ func (g *directGroup) releaseBuffers() {
 	}
 }
 
-// isBulkWrite reports whether a write gains more from a direct put than it loses to the extra round trip.
-func (w *Writer) isBulkWrite(length int) bool {
-	threshold := w.getDirectThreshold()
-	if w.hasDeepQueue.Load() {
+// encodeWrite compresses data. A bulk write is one that gains more from a direct put than it loses to the extra round trip.
+func (s *stager) encodeWrite(offset block.Offset, data []byte) request {
+	s.updateQueueDepth(len(data))
+	encoded := request{dataBytes: len(data), isBulk: s.hasDeepQueue.Load() && len(data) >= block.Size}
+	if encoded.isBulk && s.canPutDirectly() {
+		encoded.payloads, encoded.buffer = record.EncodePooledWrite(offset, data)
+	} else {
+		encoded.payloads = record.EncodeWrite(offset, data)
+	}
+	return encoded
+}
+
+func (s *stager) updateQueueDepth(addedBytes int) {
+	threshold := s.getDirectThreshold()
+	if s.hasDeepQueue.Load() {
 		threshold /= hysteresisDivisor
 	}
-	hasDeepQueue := threshold > 0 && int(w.queuedBytes.Load())+length >= threshold
-	w.hasDeepQueue.Store(hasDeepQueue)
-	return hasDeepQueue && length >= block.Size
+	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)
 }
 
-func (w *Writer) getDirectThreshold() int {
-	return int(w.config.Budget.limits.DirectQueueBytes) * max(1, w.config.Members.GetSnapshot().CountNodes()/nodesPerThreshold)
+// addRequest sequences an admitted request, unless it or an earlier one needs a direct put. It requires the mutex.
+func (s *stager) addRequest(added request) {
+	if added.buffer != nil || len(s.groups) > 0 {
+		s.stageRequest(added)
+	} else {
+		s.sequencer.sequenceRequest(added)
+	}
+	s.sequencer.queuedBytes.Add(int64(added.dataBytes))
 }
 
-func (w *Writer) isGroupFull(group *directGroup) bool {
-	return group.byteCount >= w.getDirectThreshold()/directPipelineDepth
+// dispatchWrites sends the admitted writes to the log, on the calling goroutine, or to the pool.
+func (s *stager) dispatchWrites() {
+	s.log.Dispatch()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startOpenGroup()
 }
 
-// isStagingFull requires w.mutex.
-func (w *Writer) isStagingFull() bool {
-	return w.direct.stagedBytes >= minStagingBytes && w.direct.stagedBytes >= w.getDirectThreshold()
+func (s *stager) getDirectThreshold() int {
+	return int(s.config.Budget.limits.DirectQueueBytes) * max(1, s.config.Members.GetSnapshot().CountNodes()/nodesPerThreshold)
 }
 
-func (w *Writer) canPutDirectly() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.hold.confirmed != 0 && w.direct.abandonedCount == 0 && time.Now().After(w.direct.suspendedUntil)
+func (s *stager) isGroupFull(group *directGroup) bool {
+	return group.byteCount >= s.getDirectThreshold()/directPipelineDepth
 }
 
-// stageRequest requires w.mutex.
-func (w *Writer) stageRequest(added request) {
-	queue := &w.direct
-	if count := len(queue.groups); count == 0 || queue.groups[count-1].state != groupOpen {
-		group := &directGroup{hold: w.hold.confirmed, generation: w.hold.generation, useCount: 1}
+// isFull requires the mutex.
+func (s *stager) isFull() bool {
+	return s.stagedBytes >= minStagingBytes && s.stagedBytes >= s.getDirectThreshold()
+}
+
+func (s *stager) canPutDirectly() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hold.confirmed != 0 && s.abandonedCount == 0 && time.Now().After(s.suspendedUntil)
+}
+
+// stageRequest requires the mutex.
+func (s *stager) stageRequest(added request) {
+	if count := len(s.groups); count == 0 || s.groups[count-1].state != groupOpen {
+		group := &directGroup{hold: s.hold.confirmed, generation: s.hold.generation, useCount: 1}
 		if added.buffer == nil {
 			group.state = groupUnstored
 		}
-		queue.groups = append(queue.groups, group)
+		s.groups = append(s.groups, group)
 	}
-	group := queue.groups[len(queue.groups)-1]
+	group := s.groups[len(s.groups)-1]
 	group.requests = append(group.requests, added)
 	group.byteCount += added.dataBytes
-	queue.stagedBytes += added.dataBytes
-	if w.isGroupFull(group) {
-		w.startOpenGroup()
+	s.stagedBytes += added.dataBytes
+	if s.isGroupFull(group) {
+		s.startOpenGroup()
 	}
 }
 
-// startOpenGroup requires w.mutex.
-func (w *Writer) startOpenGroup() {
-	if len(w.direct.groups) == 0 {
+// startOpenGroup requires the mutex.
+func (s *stager) startOpenGroup() {
+	if len(s.groups) == 0 {
 		return
 	}
-	group := w.direct.groups[len(w.direct.groups)-1]
-	if group.state != groupOpen || !w.isGroupFull(group) && w.direct.putCount-w.direct.abandonedCount >= directPipelineDepth {
+	group := s.groups[len(s.groups)-1]
+	if group.state != groupOpen || !s.isGroupFull(group) && s.putCount-s.abandonedCount >= directPipelineDepth {
 		return
 	}
 	group.state = groupPutting
 	group.useCount++
-	w.direct.putCount++
-	w.workers.Go(func() {
-		timeout := w.config.Budget.limits.DirectPutTimeout + time.Duration(group.byteCount)*directTimeoutPerByte
-		timer := time.AfterFunc(timeout, func() { w.expireGroup(group) })
-		references, generation, err := w.putGroup(group)
+	s.putCount++
+	s.workers.Go(func() {
+		timeout := s.config.Budget.limits.DirectPutTimeout + time.Duration(group.byteCount)*directTimeoutPerByte
+		timer := time.AfterFunc(timeout, func() { s.expireGroup(group) })
+		references, generation, err := s.putGroup(group)
 		timer.Stop()
-		w.completeGroup(group, references, generation, err)
+		s.completeGroup(group, references, generation, err)
 	})
 }
 
-func (w *Writer) putGroup(group *directGroup) (references [][][]byte, generation id.Generation, err error) {
+func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation id.Generation, err error) {
 	references = make([][][]byte, len(group.requests))
 	blocks := make([]block.Block, 0, group.byteCount/block.Size)
 	for index, staged := range group.requests {
@@ -166,59 +198,59 @@ func (w *Writer) putGroup(group *directGroup) (references [][][]byte, generation
 			}
 		}
 	}
-	generation, err = w.config.Pool.Put(w.ctx, blocks)
+	generation, err = s.config.Pool.Put(s.ctx, blocks)
 	return references, generation, err
 }
 
-func (w *Writer) completeGroup(group *directGroup, references [][][]byte, generation id.Generation, err error) {
-	defer w.log.Dispatch()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.direct.putCount--
+func (s *stager) completeGroup(group *directGroup, references [][][]byte, generation id.Generation, err error) {
+	defer s.log.Dispatch()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putCount--
 	switch {
 	case group.state != groupPutting:
-		w.direct.abandonedCount--
-		w.direct.suspendedUntil = time.Now().Add(w.direct.retryDelay)
+		s.abandonedCount--
+		s.suspendedUntil = time.Now().Add(s.retryDelay)
 	case err != nil || generation < group.generation:
-		w.direct.increaseRetryDelay()
-		group.state, w.direct.suspendedUntil = groupUnstored, time.Now().Add(w.direct.retryDelay)
+		s.increaseRetryDelay()
+		group.state, s.suspendedUntil = groupUnstored, time.Now().Add(s.retryDelay)
 	default:
 		group.state, group.references, group.generation = groupStored, references, generation
-		w.hold.generation = max(w.hold.generation, generation)
-		w.direct.retryDelay /= 2
+		s.hold.generation = max(s.hold.generation, generation)
+		s.retryDelay /= 2
 	}
 	group.releaseBuffers()
-	w.sequenceReadyGroups()
-	w.startOpenGroup()
+	s.sequenceReadyGroups()
+	s.startOpenGroup()
 }
 
 // expireGroup stops waiting for all puts if that of overdue is still in flight, because they use the same nodes.
-func (w *Writer) expireGroup(overdue *directGroup) {
-	defer w.log.Dispatch()
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+func (s *stager) expireGroup(overdue *directGroup) {
+	defer s.log.Dispatch()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if overdue.state != groupPutting {
 		return
 	}
-	w.config.Budget.directTimeoutCount.Inc()
-	w.direct.increaseRetryDelay()
-	for _, group := range w.direct.groups {
+	s.config.Budget.directTimeoutCount.Inc()
+	s.increaseRetryDelay()
+	for _, group := range s.groups {
 		if group.state == groupPutting {
-			w.direct.abandonedCount++
+			s.abandonedCount++
 		}
 		if group.state != groupStored {
 			group.state = groupUnstored
 		}
 	}
-	w.sequenceReadyGroups()
+	s.sequenceReadyGroups()
 }
 
-// sequenceReadyGroups requires w.mutex.
-func (w *Writer) sequenceReadyGroups() {
-	queue, readyCount := &w.direct, 0
-	for ; readyCount < len(queue.groups) && queue.groups[readyCount].state >= groupStored; readyCount++ {
-		group := queue.groups[readyCount]
-		isProtected := group.state == groupStored && group.hold != 0 && group.hold == w.hold.confirmed
+// sequenceReadyGroups requires the mutex.
+func (s *stager) sequenceReadyGroups() {
+	readyCount := 0
+	for ; readyCount < len(s.groups) && s.groups[readyCount].state >= groupStored; readyCount++ {
+		group := s.groups[readyCount]
+		isProtected := group.state == groupStored && group.hold != 0 && group.hold == s.hold.confirmed
 		for index, staged := range group.requests {
 			switch {
 			case staged.buffer == nil:
@@ -228,15 +260,15 @@ func (w *Writer) sequenceReadyGroups() {
 			default:
 				staged.payloads = record.ClonePayloads(staged.payloads)
 			}
-			w.sequenceRequest(staged)
+			s.sequencer.sequenceRequest(staged)
 		}
 		if isProtected {
-			w.hold.addReferences(group.generation, w.sequenced)
-			w.config.Budget.directBytes.Add(float64(group.byteCount))
+			s.hold.addReferences(group.generation, s.sequencer.sequenced)
+			s.config.Budget.directBytes.Add(float64(group.byteCount))
 		}
-		queue.stagedBytes -= group.byteCount
+		s.stagedBytes -= group.byteCount
 		group.releaseBuffers()
 	}
-	queue.groups = slices.Delete(queue.groups, 0, readyCount)
-	w.broadcastChange()
+	s.groups = slices.Delete(s.groups, 0, readyCount)
+	s.broadcastChange()
 }

@@ -13,11 +13,19 @@ const (
 	zeroCheckTimeout = time.Millisecond
 )
 
-// canSkipZero reports whether zeroing a range is known to change nothing, now or in the history: it is unallocated,
+// trySkipZero succeeds if zeroing a range is known to change nothing, now or in the history: it is unallocated,
 // and no earlier request of any connection is unacknowledged. The check is a read, which a fenced writer cannot complete.
 // The fstrim of ext4 sends one discard per 128 MiB of free space, and waits for each.
-func (w *Writer) canSkipZero(offset block.Offset, length uint64) bool {
-	if length < minCheckedZeroLength || w.hasStartedRequests() || !w.isCheckingZero.CompareAndSwap(false, true) {
+func (w *Writer) trySkipZero(offset block.Offset, length uint64) bool {
+	if length < minCheckedZeroLength {
+		return false
+	}
+	w.mutex.Lock()
+	isIdle := len(w.admission.tickets) == 0 && len(w.stager.groups) == 0 && len(w.sequencer.pending) == 0
+	w.admission.noteSkippedWrite()
+	w.mutex.Unlock()
+	ownsCheck := isIdle && w.isCheckingZero.CompareAndSwap(false, true)
+	if !ownsCheck {
 		return false
 	}
 	result := make(chan bool, 1)
@@ -33,12 +41,6 @@ func (w *Writer) canSkipZero(offset block.Offset, length uint64) bool {
 	case <-time.After(zeroCheckTimeout):
 		return false
 	}
-}
-
-func (w *Writer) hasStartedRequests() bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return len(w.pending) > 0 || len(w.direct.groups) > 0
 }
 
 // isUnallocated is false after an error, which the commit then reports.

@@ -31,7 +31,7 @@ func (w *Writer) loadHeat() {
 		}
 		ranges = append(ranges, hot)
 	}
-	image := w.getImage()
+	image := w.tail.getImage()
 	if reader, canPrefetch := image.Reader.(pool.Prefetcher); canPrefetch && len(ranges) > 0 {
 		// A failure is left to the read that needs the blocks.
 		if hashes, err := image.View.ListHashes(w.ctx, ranges); err == nil {

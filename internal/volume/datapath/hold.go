@@ -2,13 +2,16 @@ package datapath
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
 )
 
@@ -20,6 +23,20 @@ import (
 //     until it has a new hold, and has put the blocks of its unacknowledged references again.
 
 var errHoldLost = errors.New("the GC hold of unacknowledged direct writes has ended")
+
+// holdKeeper acquires, advances and releases the GC hold of a volume.
+type holdKeeper struct {
+	*writerCore
+	// These stages have the references that the hold protects.
+	stager    *stager
+	sequencer *sequencer
+	tail      *memoryTail
+	// updateNeeded wakes runHoldUpdater.
+	updateNeeded signal
+	// updateMutex serializes the changes of the hold. It precedes mutex.
+	updateMutex sync.Mutex
+	holdState
+}
 
 // holdState is what a writer knows about the GC hold of its volume.
 type holdState struct {
@@ -49,60 +66,68 @@ func (h *holdState) addReferences(generation id.Generation, last id.Sequence) {
 	h.spans[len(h.spans)-1].last, h.neededThrough = last, last
 }
 
-// inheritHold takes over the hold that covers the log of earlier epochs. It requires w.mutex.
-func (w *Writer) inheritHold(hold *catalog.GCHold) {
+// requireThrough keeps a hold until sequence is published. It requires the mutex.
+func (h *holdKeeper) requireThrough(sequence id.Sequence) {
+	h.neededThrough = sequence
+	if h.confirmed == 0 {
+		h.updateNeeded.notify()
+	}
+}
+
+// inheritHold takes over the hold that covers the log of earlier epochs. It requires the mutex.
+func (h *holdKeeper) inheritHold(hold *catalog.GCHold) {
 	if hold != nil {
-		w.hold = holdState{mayBeRecorded: true, recorded: hold.Generation, generation: hold.Generation}
-		w.hold.addReferences(hold.Generation, w.sequenced)
-		w.holdChanged.notify()
+		h.holdState = holdState{mayBeRecorded: true, recorded: hold.Generation, generation: hold.Generation}
+		h.addReferences(hold.Generation, h.sequencer.sequenced)
+		h.updateNeeded.notify()
 	}
 }
 
 // checkHold runs in the transaction that opens a log segment.
-func (w *Writer) checkHold(volume catalog.Volume) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if (volume.GCHold == nil || volume.GCHold.ID != w.hold.candidate) && !defect.IsEnabled(defect.ReopenWithoutHold) {
-		w.hold.candidate, w.hold.confirmed = 0, 0
+func (h *holdKeeper) checkHold(volume catalog.Volume) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if (volume.GCHold == nil || volume.GCHold.ID != h.candidate) && !defect.IsEnabled(defect.ReopenWithoutHold) {
+		h.candidate, h.confirmed = 0, 0
 	}
-	if w.hold.confirmed == 0 && slices.ContainsFunc(w.pending, func(pending request) bool { return pending.group != nil }) {
-		w.holdChanged.notify()
+	if h.confirmed == 0 && slices.ContainsFunc(h.sequencer.pending, func(pending request) bool { return pending.group != nil }) {
+		h.updateNeeded.notify()
 		return errHoldLost
 	}
 	return nil
 }
 
 // runHoldUpdater is independent of runPublisher, which may wait for a log that waits for a hold.
-func (w *Writer) runHoldUpdater() {
+func (h *holdKeeper) runHoldUpdater() {
 	for {
 		select {
-		case <-w.ctx.Done():
+		case <-h.ctx.Done():
 			return
-		case <-w.holdChanged:
-			w.retryUntilStopped("update GC hold", w.updateHold)
+		case <-h.updateNeeded:
+			h.retryUntilStopped("update GC hold", h.updateHold)
 		}
 	}
 }
 
 // updateHold acquires, advances or releases the hold, as the unpublished writes require.
-func (w *Writer) updateHold() error {
-	w.holdMutex.Lock()
-	defer w.holdMutex.Unlock()
-	w.mutex.Lock()
-	isNeeded := w.hold.neededThrough > w.published || len(w.direct.groups) > 0
+func (h *holdKeeper) updateHold() error {
+	h.updateMutex.Lock()
+	defer h.updateMutex.Unlock()
+	h.mutex.Lock()
+	isNeeded := h.neededThrough > h.tail.published || len(h.stager.groups) > 0
 	if !isNeeded {
-		w.hold.candidate, w.hold.confirmed = 0, 0
+		h.candidate, h.confirmed = 0, 0
 	}
-	required := w.computeRequiredGeneration()
-	state := w.hold
-	w.mutex.Unlock()
+	required := h.computeRequiredGeneration()
+	state := h.holdState
+	h.mutex.Unlock()
 	switch {
 	case isNeeded && state.confirmed == 0:
-		return w.acquireHold()
+		return h.acquireHold()
 	case !state.mayBeRecorded, isNeeded && required <= state.recorded:
 		return nil
 	}
-	return w.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
+	return h.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
 		if current == nil || !isNeeded {
 			return nil
 		}
@@ -111,29 +136,29 @@ func (w *Writer) updateHold() error {
 }
 
 // computeRequiredGeneration returns a lower bound of the stamps of all unpublished and future
-// references. It requires w.mutex.
-func (w *Writer) computeRequiredGeneration() id.Generation {
-	w.hold.spans = slices.DeleteFunc(w.hold.spans, func(span generationSpan) bool { return span.last <= w.published })
-	required := w.hold.generation
-	for _, span := range w.hold.spans {
+// references. It requires the mutex.
+func (h *holdKeeper) computeRequiredGeneration() id.Generation {
+	h.spans = slices.DeleteFunc(h.spans, func(span generationSpan) bool { return span.last <= h.tail.published })
+	required := h.generation
+	for _, span := range h.spans {
 		required = min(required, span.generation)
 	}
-	for _, group := range w.direct.groups {
+	for _, group := range h.stager.groups {
 		required = min(required, group.generation)
 	}
 	return required
 }
 
-func (w *Writer) acquireHold() error {
-	generation, err := w.config.Destage.RefreshGeneration(w.ctx)
+func (h *holdKeeper) acquireHold() error {
+	generation, err := h.config.Destage.RefreshGeneration(h.ctx)
 	if err != nil {
 		return err
 	}
 	holdID := id.NewRandom[id.GCHold]()
-	w.mutex.Lock()
-	w.hold.candidate, w.hold.mayBeRecorded, w.hold.generation = holdID, true, max(w.hold.generation, generation)
-	w.mutex.Unlock()
-	err = w.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
+	h.mutex.Lock()
+	h.candidate, h.mayBeRecorded, h.generation = holdID, true, max(h.generation, generation)
+	h.mutex.Unlock()
+	err = h.recordHold(func(current *catalog.GCHold) *catalog.GCHold {
 		if current != nil {
 			return &catalog.GCHold{ID: holdID, Generation: min(current.Generation, generation)}
 		}
@@ -142,72 +167,73 @@ func (w *Writer) acquireHold() error {
 	if err != nil {
 		return err
 	}
-	if err := w.putPendingReferences(); err != nil {
+	if err := h.putPendingReferences(); err != nil {
 		return err
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.hold.confirmed = w.hold.candidate
-	w.holdChanged.notify()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.confirmed = h.candidate
+	h.updateNeeded.notify()
 	return nil
 }
 
-func (w *Writer) recordHold(replace func(current *catalog.GCHold) *catalog.GCHold, options ...catalog.Option) error {
-	volume, err := w.config.Catalog.UpdateVolume(w.ctx, w.log.GetVolume(), func(volume *catalog.Volume) error {
+func (h *holdKeeper) recordHold(replace func(current *catalog.GCHold) *catalog.GCHold, options ...catalog.Option) error {
+	volume, err := h.config.Catalog.UpdateVolume(h.ctx, h.log.GetVolume(), func(volume *catalog.Volume) error {
 		volume.GCHold = replace(volume.GCHold)
-		return w.checkEpoch(*volume)
+		return h.checkEpoch(*volume)
 	}, options...)
 	if err != nil {
-		w.stopIfFenced(err)
+		h.stopIfFenced(err)
 		return err
 	}
-	w.log.NotePublished(volume)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.hold.mayBeRecorded = volume.GCHold != nil; w.hold.mayBeRecorded {
-		w.hold.recorded = volume.GCHold.Generation
+	h.log.NotePublished(volume)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.mayBeRecorded = volume.GCHold != nil
+	if h.mayBeRecorded {
+		h.recorded = volume.GCHold.Generation
 	}
 	return nil
 }
 
 // putPendingReferences puts the blocks of the unacknowledged references, which may have been collected.
-func (w *Writer) putPendingReferences() (err error) {
+func (h *holdKeeper) putPendingReferences() (err error) {
 	var payloads [][]byte
-	w.mutex.Lock()
-	for _, pending := range w.pending {
+	h.mutex.Lock()
+	for _, pending := range h.sequencer.pending {
 		for _, payload := range pending.dataPayloads {
 			payloads = append(payloads, bytes.Clone(payload)) // An acknowledgement recycles the original.
 		}
 	}
-	w.mutex.Unlock()
+	h.mutex.Unlock()
 	var blocks []block.Block
 	for _, payload := range payloads {
 		if _, blocks, err = record.EncodeReferences(payload, blocks); err != nil {
 			return err
 		}
 	}
-	_, err = w.config.Destage.PutLogged(w.ctx, blocks)
+	_, err = h.config.Destage.PutLogged(h.ctx, blocks)
 	return err
 }
 
 // renewReferences lets the hold advance without a publish, so that GC can make room for one.
-func (w *Writer) renewReferences() error {
-	w.mutex.Lock()
-	if !w.hold.mayBeRecorded {
-		w.mutex.Unlock()
+func (h *holdKeeper) renewReferences(withViewCheck func(context.Context, *timeindex.View) context.Context) error {
+	h.mutex.Lock()
+	if !h.mayBeRecorded {
+		h.mutex.Unlock()
 		return nil
 	}
-	image, through, held := w.image.Extend(w.active), w.acknowledged, w.computeRequiredGeneration()
-	w.mutex.Unlock()
-	renewed, err := w.config.Destage.RenewReferences(w.withViewCheck(w.ctx, image.View), image.Batches, held)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for index, span := range w.hold.spans {
+	image, through, held := h.tail.image.Extend(h.tail.active), h.tail.acknowledged, h.computeRequiredGeneration()
+	h.mutex.Unlock()
+	renewed, err := h.config.Destage.RenewReferences(withViewCheck(h.ctx, image.View), image.Batches, held)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for index, span := range h.spans {
 		if span.last <= through {
-			w.hold.spans[index].generation = max(span.generation, renewed)
+			h.spans[index].generation = max(span.generation, renewed)
 		}
 	}
-	w.hold.generation = max(w.hold.generation, renewed)
-	w.holdChanged.notify()
+	h.generation = max(h.generation, renewed)
+	h.updateNeeded.notify()
 	return err
 }

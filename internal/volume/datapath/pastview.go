@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -26,11 +27,20 @@ func (v *PastView) GetSize() uint64 { return v.image.View.SizeBytes() }
 // IsReadOnly reports true.
 func (v *PastView) IsReadOnly() bool { return true }
 
+// ReserveWrite fails with ErrReadOnly.
+func (v *PastView) ReserveWrite(*scheduling.Client, int) (release func(), err error) {
+	return nil, ErrReadOnly
+}
+
 // StartWrite fails with ErrReadOnly.
-func (v *PastView) StartWrite(_ block.Offset, _ []byte, done func(error)) { done(ErrReadOnly) }
+func (v *PastView) StartWrite(_ *scheduling.Client, _ block.Offset, _ []byte, done func(error)) {
+	done(ErrReadOnly)
+}
 
 // StartZero fails with ErrReadOnly.
-func (v *PastView) StartZero(_ block.Offset, _ uint64, done func(error)) { done(ErrReadOnly) }
+func (v *PastView) StartZero(_ *scheduling.Client, _ block.Offset, _ uint64, done func(error)) {
+	done(ErrReadOnly)
+}
 
 // Dispatch does nothing.
 func (v *PastView) Dispatch() {}

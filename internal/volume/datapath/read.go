@@ -5,8 +5,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -22,7 +20,7 @@ func (w *Writer) Read(ctx context.Context, offset block.Offset, buffer []byte) e
 	return w.readUnderLease(ctx, func() (tail.Image, error) {
 		read, image := w.startRead(offset, buffer)
 		w.readahead.observeRead(w.ctx, image, offset, len(buffer))
-		return image, read.Finish(w.withViewCheck(ctx, image.View), image)
+		return image, read.Finish(w.destager.withViewCheck(ctx, image.View), image)
 	})
 }
 
@@ -47,8 +45,8 @@ func (w *Writer) startRead(offset block.Offset, buffer []byte) (*tail.Read, tail
 	read := tail.NewRead(offset, buffer)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	read.AddBatch(w.active)
-	return read, w.image
+	read.AddBatch(w.tail.active)
+	return read, w.tail.image
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.
@@ -59,11 +57,11 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 	return visitExtents(offset, length, visit, func(offset, end block.Offset) (extents []extent, err error) {
 		err = w.readUnderLease(ctx, func() (image tail.Image, err error) {
 			w.mutex.Lock()
-			if image = w.image; w.active.OverlapsRange(offset.Index(), (end-1).Index()+1) {
-				image = image.Extend(w.active)
+			if image = w.tail.image; w.tail.active.OverlapsRange(offset.Index(), (end-1).Index()+1) {
+				image = image.Extend(w.tail.active)
 			}
 			w.mutex.Unlock()
-			extents, err = collectExtents(w.withViewCheck(ctx, image.View), image, offset, end)
+			extents, err = collectExtents(w.destager.withViewCheck(ctx, image.View), image, offset, end)
 			return image, err
 		})
 		return extents, err
@@ -78,27 +76,16 @@ func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, er
 		if err == nil {
 			return w.checkLease(ctx)
 		}
-		if w.getImage().View == image.View {
-			if err := w.reloadVolume(ctx); err != nil {
+		if w.tail.getImage().View == image.View {
+			if err := w.destager.reloadVolume(ctx); err != nil {
 				return err
 			}
 		}
-		if w.getImage().View == image.View || ctx.Err() != nil {
+		if w.tail.getImage().View == image.View || ctx.Err() != nil {
 			return err
 		}
 	}
 	return context.Cause(w.ctx)
-}
-
-// withViewCheck makes the get of a collected block fail once view is superseded, also while a holder is down.
-// runPublisher must not use the result.
-func (w *Writer) withViewCheck(ctx context.Context, view *timeindex.View) context.Context {
-	return pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
-		if w.getImage().View == view {
-			_ = w.reloadVolume(ctx) // The next check retries.
-		}
-		return w.getImage().View != view || w.ctx.Err() != nil
-	})
 }
 
 func (w *Writer) checkLease(ctx context.Context) error {

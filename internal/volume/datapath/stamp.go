@@ -59,47 +59,47 @@ func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
 	return []timeindex.Event{{Time: now, Kind: timeindex.EventClockBound, Detail: detail}}
 }
 
-// takeStamp requires w.mutex.
-func (w *Writer) takeStamp() clock.Timestamp {
-	w.noteSteps()
-	w.clock.lastWriteStamp = w.takeBarrierStamp()
-	return w.lastStamp
+// takeStamp requires the mutex.
+func (s *sequencer) takeStamp() clock.Timestamp {
+	s.noteSteps()
+	s.clock.lastWriteStamp = s.takeBarrierStamp()
+	return s.lastStamp
 }
 
-// takeBarrierStamp requires w.mutex. A stale barrier misorders no write.
-func (w *Writer) takeBarrierStamp() clock.Timestamp {
-	now := w.config.Clock.ReadInterval()
-	w.clock.widestBound = max(w.clock.widestBound, now.ErrorBound())
-	w.lastStamp = max(w.lastStamp+1, now.Latest)
-	return w.lastStamp
+// takeBarrierStamp requires the mutex. A stale barrier misorders no write.
+func (s *sequencer) takeBarrierStamp() clock.Timestamp {
+	now := s.config.Clock.ReadInterval()
+	s.clock.widestBound = max(s.clock.widestBound, now.ErrorBound())
+	s.lastStamp = max(s.lastStamp+1, now.Latest)
+	return s.lastStamp
 }
 
-// noteSteps requires w.mutex.
-func (w *Writer) noteSteps() {
-	for _, step := range w.config.Clock.ListSteps(w.clock.lastStep) {
-		if w.clock.lastStep = step.Number; w.clock.lastWriteStamp >= step.Window.Earliest {
-			w.clock.stale = append(w.clock.stale, clock.Interval{Earliest: step.Window.Earliest, Latest: w.clock.lastWriteStamp})
+// noteSteps requires the mutex.
+func (s *sequencer) noteSteps() {
+	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
+		if s.clock.lastStep = step.Number; s.clock.lastWriteStamp >= step.Window.Earliest {
+			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: step.Window.Earliest, Latest: s.clock.lastWriteStamp})
 		}
 	}
 }
 
 // confirmStamps must precede the publish of the stamps up to last. Only runPublisher calls it.
-func (w *Writer) confirmStamps(last clock.Timestamp) error {
-	if err := w.config.Clock.ConfirmThrough(w.ctx, last); err != nil {
+func (s *sequencer) confirmStamps(last clock.Timestamp) error {
+	if err := s.config.Clock.ConfirmThrough(s.ctx, last); err != nil {
 		return err
 	}
-	w.mutex.Lock()
-	w.noteSteps()
-	stale := w.clock.stale
-	w.mutex.Unlock()
+	s.mutex.Lock()
+	s.noteSteps()
+	stale := s.clock.stale
+	s.mutex.Unlock()
 	for _, stamps := range stale {
-		if err := w.config.Destage.MarkStaleStamps(w.ctx, w.volumeID, stamps.Earliest, stamps); err != nil {
+		if err := s.config.Destage.MarkStaleStamps(s.ctx, s.volumeID, stamps.Earliest, stamps); err != nil {
 			return err
 		}
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.clock.stale = w.clock.stale[len(stale):]
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clock.stale = s.clock.stale[len(stale):]
 	return nil
 }
 
@@ -116,53 +116,53 @@ func MarkAmbiguousTimes(volume *catalog.Volume, now clock.Interval, stamp clock.
 }
 
 // runCommitWaiter acknowledges the requests that became durable before their stamp had passed.
-func (w *Writer) runCommitWaiter() {
+func (s *sequencer) runCommitWaiter() {
 	for {
 		select {
-		case <-w.ctx.Done():
+		case <-s.ctx.Done():
 			return
-		case <-w.stampPending:
+		case <-s.stampPending:
 		}
-		w.mutex.Lock()
+		s.mutex.Lock()
 		var stamp clock.Timestamp
-		if len(w.pending) > 0 {
-			stamp = w.pending[0].stamp
+		if len(s.pending) > 0 {
+			stamp = s.pending[0].stamp
 		}
-		w.mutex.Unlock()
-		if err := w.waitForStamp(stamp); err != nil {
-			w.cancel(err)
+		s.mutex.Unlock()
+		if err := s.waitForStamp(stamp); err != nil {
+			s.cancel(err)
 			return
 		}
-		w.acknowledgeRequests(0)
+		s.acknowledgeRequests(0)
 	}
 }
 
 // waitForStamp may return early, in which case acknowledgeRequests asks for another wait.
-func (w *Writer) waitForStamp(stamp clock.Timestamp) error {
-	now := w.config.Clock.ReadInterval()
+func (s *sequencer) waitForStamp(stamp clock.Timestamp) error {
+	now := s.config.Clock.ReadInterval()
 	switch remaining := stamp.Sub(now.Earliest); {
 	case stamp.Sub(now.Latest) > maxCommitWait:
-		return w.recordBackwardStep(now, stamp)
+		return s.recordBackwardStep(now, stamp)
 	case remaining > maxThreadSleep:
-		return retry.Sleep(w.ctx, min(remaining-time.Millisecond, maxTimerSleep))
+		return retry.Sleep(s.ctx, min(remaining-time.Millisecond, maxTimerSleep))
 	case remaining >= 0:
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(remaining))), nil) // EINTR is an early return.
 	}
 	return nil
 }
 
-func (w *Writer) recordBackwardStep(now clock.Interval, stamp clock.Timestamp) error {
+func (s *sequencer) recordBackwardStep(now clock.Interval, stamp clock.Timestamp) error {
 	var marked clock.Interval
-	_, err := w.config.Catalog.UpdateVolume(w.ctx, catalog.Volume{ID: w.volumeID}, func(volume *catalog.Volume) error {
+	_, err := s.config.Catalog.UpdateVolume(s.ctx, catalog.Volume{ID: s.volumeID}, func(volume *catalog.Volume) error {
 		marked, _ = MarkAmbiguousTimes(volume, now, stamp)
-		return w.checkEpoch(*volume)
+		return s.checkEpoch(*volume)
 	})
 	if err != nil {
 		return err
 	}
-	w.logger.Warn("cluster time stepped back, so a range of instants is not restorable", "from", marked.Earliest, "to", marked.Latest)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.clock.ambiguous = marked
+	s.logger.Warn("cluster time stepped back, so a range of instants is not restorable", "from", marked.Earliest, "to", marked.Latest)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clock.ambiguous = marked
 	return nil
 }

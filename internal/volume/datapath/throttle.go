@@ -1,7 +1,6 @@
 package datapath
 
 import (
-	"context"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -39,33 +38,4 @@ func advanceDueTime(due, now time.Time, cost, limitPerSecond uint64) time.Time {
 		return due
 	}
 	return now.Add(max(due.Sub(now), -burstDuration) + time.Duration(cost*uint64(time.Second)/limitPerSecond))
-}
-
-// waitForWriteLimits also ends when a change of the limits admits the request.
-func (w *Writer) waitForWriteLimits(byteCount int) error {
-	for w.hasWriteLimits.Load() {
-		w.mutex.Lock()
-		limits, delay := w.throttle.limits, w.throttle.tryAdmit(time.Now(), byteCount)
-		w.mutex.Unlock()
-		if delay == 0 {
-			break
-		}
-		w.Dispatch()
-		start := time.Now()
-		ctx, cancel := context.WithTimeout(w.ctx, delay)
-		_ = w.waitUntil(ctx, func() bool { return w.throttle.limits != limits }) // The timeout is the usual result.
-		cancel()
-		w.config.Budget.throttledSeconds.Add(time.Since(start).Seconds())
-		if w.ctx.Err() != nil {
-			return context.Cause(w.ctx)
-		}
-	}
-	return nil
-}
-
-// installSettings requires w.mutex.
-func (w *Writer) installSettings(volume catalog.Volume) {
-	w.sizeBytes.Store(volume.SizeBytes)
-	w.throttle.setLimits(volume.WriteLimits)
-	w.hasWriteLimits.Store(volume.WriteLimits != catalog.WriteLimits{})
 }

@@ -79,10 +79,17 @@ func appendDataExtents(extents []Extent, payload []byte, offset block.Offset, le
 	return extents, nil
 }
 
+// bytesPerEntry is the memory of the index structures of one unpublished block.
+const bytesPerEntry = 256
+
+// EstimateWriteMemory bounds the sum of EstimateMemory over the records of a write of length bytes.
+func EstimateWriteMemory(length int) int64 {
+	return int64(computeMaxEncodedLength(length) + (length/block.Size+2)*bytesPerEntry + 2*block.Size)
+}
+
 // EstimateMemory returns the bytes that a valid record occupies until it is published:
 // its payload, the index structures of each block, and a whole block for each partial one.
 func EstimateMemory(payload []byte) int64 {
-	const bytesPerEntry = 256
 	offset := binary.LittleEndian.Uint64(payload[offsetField:])
 	length := binary.LittleEndian.Uint64(payload[lengthField:])
 	total := int64(len(payload)) + bytesPerEntry

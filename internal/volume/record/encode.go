@@ -10,18 +10,33 @@ import (
 )
 
 // EncodeWrite returns the records of one write, without a time. They do not alias data.
-func EncodeWrite(offset block.Offset, data []byte) [][]byte {
-	payloads, buffer := EncodePooledWrite(offset, data)
+func EncodeWrite(offset block.Offset, data []byte) (payloads [][]byte) {
+	buffer := bufferpool.Get(min(computeMaxEncodedLength(len(data)), MaxSize))
 	defer buffer.Release()
-	return ClonePayloads(payloads)
+	for len(data) > 0 {
+		length := computeFirstRecordLength(offset, len(data))
+		payloads = append(payloads, bytes.Clone(appendDataRecord(buffer.Bytes[:0], offset, data[:length])))
+		offset, data = offset+block.Offset(length), data[length:]
+	}
+	return payloads
+}
+
+// computeMaxEncodedLength bounds the total length of the records of a write.
+func computeMaxEncodedLength(length int) int {
+	blockCount := length/block.Size + 2
+	return length + blockCount*blockOverhead + (blockCount/maxBlockCount+1)*headerSize
+}
+
+// computeFirstRecordLength returns how many bytes of a write belong to its first record.
+func computeFirstRecordLength(offset block.Offset, length int) int {
+	return min(length, maxBlockCount*block.Size-int(offset%block.Size))
 }
 
 // EncodePooledWrite is EncodeWrite with records that are valid until the caller releases buffer.
 func EncodePooledWrite(offset block.Offset, data []byte) (payloads [][]byte, buffer *bufferpool.Buffer) {
-	blockCount := len(data)/block.Size + 2
-	buffer = bufferpool.Get(len(data) + blockCount*blockOverhead + (blockCount/maxBlockCount+1)*headerSize)
+	buffer = bufferpool.Get(computeMaxEncodedLength(len(data)))
 	for free := buffer.Bytes; len(data) > 0; {
-		length := min(len(data), maxBlockCount*block.Size-int(offset%block.Size))
+		length := computeFirstRecordLength(offset, len(data))
 		payload := appendDataRecord(free[:0], offset, data[:length])
 		payloads, free = append(payloads, payload), free[len(payload):]
 		offset, data = offset+block.Offset(length), data[length:]

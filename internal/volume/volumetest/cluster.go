@@ -19,6 +19,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -35,6 +36,8 @@ const (
 type Options struct {
 	NodeCount int
 	Limits    datapath.Limits
+	// Memory is shared by all nodes. By default, each has its own.
+	Memory *scheduling.MemoryBudget
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
 	// off. The node's error bound is just wide enough to cover that.
 	ClockErrors []time.Duration
@@ -91,7 +94,7 @@ func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
 	node.Manager = volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
-		Exporter: node.Exporter, Limits: c.options.Limits, MaintenanceInterval: maintenanceInterval,
+		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, MaintenanceInterval: maintenanceInterval,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name),
 	})
 	ctx, cancel := context.WithCancel(context.Background())

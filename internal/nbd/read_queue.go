@@ -1,0 +1,173 @@
+package nbd
+
+import (
+	"math"
+	"sync"
+
+	"github.com/varve-storage/varve/internal/bufferpool"
+)
+
+const (
+	maxReadWorkers = 128
+	// workerBytes is the typical stack of a goroutine that serves reads.
+	workerBytes = 8 << 10
+	// unlimitedWindowBytes leaves room for the growth of a window.
+	unlimitedWindowBytes = math.MaxInt64 / 2
+)
+
+// readQueue reserves the reply memory of a connection's reads and block status requests,
+// and passes them to workers. Only drainBacklog blocks.
+type readQueue struct {
+	connection *connection
+	reserved   chan *request
+
+	mutex sync.Mutex
+	// changed is signaled when hasWindow or isClosed may have become true.
+	changed sync.Cond
+	// backlog waits for memory or for the window. drainBacklog runs while it is not empty.
+	backlog                   []*request
+	runningCount, workerCount int
+	// windowBytes bounds reservedBytes. A stall resets it, and each sent reply extends it,
+	// so that a slow client causes at most as many repeated reads as it receives replies.
+	reservedBytes, windowBytes int64
+	isStalled, isClosed        bool
+}
+
+func newReadQueue(c *connection) *readQueue {
+	q := &readQueue{connection: c, reserved: make(chan *request, maxRequestsInFlight), windowBytes: unlimitedWindowBytes}
+	q.changed.L = &q.mutex
+	return q
+}
+
+// computeReplyMemory returns the bytes that a read or block status request reserves.
+func (r *request) computeReplyMemory() int64 {
+	return int64(bufferpool.ComputeCapacity(r.getReplyLength()) + workerBytes)
+}
+
+// hasWindow requires q.mutex.
+func (q *readQueue) hasWindow() bool { return !q.isStalled && q.reservedBytes <= q.windowBytes }
+
+// tryReserveMemory fails if r would have to wait. After success, releaseMemory must follow.
+func (q *readQueue) tryReserveMemory(r *request) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	byteCount := r.computeReplyMemory()
+	isReserved := len(q.backlog) == 0 && q.hasWindow() && q.connection.memory.selectReplyAccount(byteCount).TryReserve(byteCount)
+	if isReserved {
+		q.reservedBytes += byteCount
+	}
+	return isReserved
+}
+
+func (q *readQueue) releaseMemory(r *request, wasSent bool) {
+	byteCount := r.computeReplyMemory()
+	q.connection.memory.selectReplyAccount(byteCount).Release(byteCount)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.reservedBytes -= byteCount
+	if wasSent {
+		q.windowBytes += byteCount
+	}
+	q.changed.Signal()
+}
+
+// queueRequest discards r if the connection has ended.
+func (q *readQueue) queueRequest(r *request) {
+	isReserved := q.tryReserveMemory(r)
+	if isReserved {
+		q.startRequest(r)
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.backlog = append(q.backlog, r)
+	if len(q.backlog) == 1 {
+		go q.drainBacklog(r)
+	}
+}
+
+func (q *readQueue) drainBacklog(next *request) {
+	for next != nil {
+		r, byteCount := next, next.computeReplyMemory()
+		q.waitForWindow()
+		if q.connection.ctx.Err() != nil {
+			return
+		}
+		if err := q.connection.memory.selectReplyAccount(byteCount).Reserve(q.connection.ctx, byteCount); err != nil {
+			return
+		}
+		q.mutex.Lock()
+		q.reservedBytes += byteCount
+		q.backlog, next = q.backlog[1:], nil
+		if len(q.backlog) > 0 {
+			next = q.backlog[0]
+		}
+		q.mutex.Unlock()
+		q.startRequest(r)
+	}
+}
+
+func (q *readQueue) waitForWindow() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for !q.hasWindow() && !q.isClosed {
+		q.changed.Wait()
+	}
+}
+
+// startRequest takes a request whose memory is reserved.
+func (q *readQueue) startRequest(r *request) {
+	q.mutex.Lock()
+	isClosed, isStalled := q.isClosed, q.isStalled
+	if !isClosed && !isStalled {
+		q.assignWorker(r)
+	}
+	q.mutex.Unlock()
+	if isClosed || isStalled {
+		q.releaseMemory(r, false)
+	}
+	if isStalled && !isClosed {
+		q.queueRequest(r)
+	}
+}
+
+// assignWorker requires q.mutex.
+func (q *readQueue) assignWorker(r *request) {
+	if q.runningCount >= q.workerCount && q.workerCount < maxReadWorkers {
+		canStayIdle := q.connection.memory.buffers.TryReserve(workerBytes)
+		if !canStayIdle {
+			go r.serveQuery()
+			return
+		}
+		q.workerCount++
+		go q.runWorker()
+	}
+	q.runningCount++
+	q.reserved <- r
+}
+
+func (q *readQueue) runWorker() {
+	defer q.connection.memory.buffers.Release(workerBytes)
+	for r := range q.reserved {
+		r.serveQuery()
+		q.mutex.Lock()
+		q.runningCount--
+		q.mutex.Unlock()
+	}
+}
+
+// setStalled stops or resumes the start of requests.
+func (q *readQueue) setStalled(isStalled bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isStalled, q.windowBytes = isStalled, 0
+	q.changed.Signal()
+}
+
+func (q *readQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	close(q.reserved)
+	q.changed.Signal()
+}

@@ -1,0 +1,143 @@
+package datapath
+
+import (
+	"math"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/scheduling"
+)
+
+// gate is a reason for which a write can wait. A write passes each gate once, in this order.
+type gate uint8
+
+const (
+	// gateWriteLimit enforces the write limits of the volume.
+	gateWriteLimit gate = iota
+	// gatePoolSpace delays writes while the block pool is full, and then refuses them.
+	gatePoolSpace
+	// gateLogBudget keeps the tail within the volume's share of the log budget.
+	gateLogBudget
+	// gatePacing slows the writes to the rate of destage, from half of that share on.
+	gatePacing
+	// gatePayloadMemory and gateTailMemory reserve from the memory budget of the node.
+	gatePayloadMemory
+	gateTailMemory
+	// gateEarlierPayload keeps a write behind a delayed one whose payload is being received.
+	gateEarlierPayload
+	// gateStaging bounds the writes that wait for direct puts.
+	gateStaging
+	gateCount
+)
+
+// gateNames are the values of the label "reason".
+var gateNames = [gateCount]string{
+	gateWriteLimit: "write_limit", gatePoolSpace: "pool_space", gateLogBudget: "log_budget", gatePacing: "pacing",
+	gatePayloadMemory: "payload_memory", gateTailMemory: "tail_memory", gateEarlierPayload: "earlier_payload", gateStaging: "staging",
+}
+
+const (
+	// untilNotified is the delay at a gate that only a broadcastChange can open.
+	untilNotified        time.Duration = math.MaxInt64
+	fullPoolPollInterval               = 20 * time.Millisecond
+)
+
+// tryPassGate takes what t.nextGate grants, or returns a positive delay: the longest time until the next attempt.
+func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
+	switch t.nextGate {
+	case gateWriteLimit:
+		if q.throttle.limits != (catalog.WriteLimits{}) {
+			return q.throttle.tryAdmit(time.Now(), t.dataBytes), nil
+		}
+	case gatePoolSpace:
+		return q.checkPoolSpace(t)
+	case gateLogBudget:
+		return q.tryPassLogBudget(t)
+	case gatePacing:
+		if !t.pacedUntil.IsZero() {
+			return time.Until(t.pacedUntil), nil
+		}
+	case gatePayloadMemory:
+		return q.tryReserveMemory(t, q.payloads, t.payloadBytes)
+	case gateTailMemory:
+		if t.needsPoolSpace {
+			return q.tryReserveMemory(t, q.tail.account, t.tailBytes)
+		}
+		// A full block pool can pin all tails, and zeroing is how a volume releases space.
+		q.tail.account.AddUsage(t.tailBytes)
+	case gateEarlierPayload:
+		return q.computePayloadDelay(t), nil
+	case gateStaging:
+		if q.stager.isFull() {
+			q.tail.schedule.expeditePuts()
+			return untilNotified, nil
+		}
+	}
+	return 0, nil
+}
+
+func (q *admissionQueue) checkPoolSpace(t *ticket) (time.Duration, error) {
+	switch _, isFull := q.config.Destage.GetFullDuration(); {
+	case !isFull || !t.needsPoolSpace:
+		return 0, nil
+	case q.hasFullPoolTimedOut():
+		return 0, ErrNoSpace
+	default:
+		return fullPoolPollInterval, nil
+	}
+}
+
+func (q *admissionQueue) hasFullPoolTimedOut() bool {
+	duration, isFull := q.config.Destage.GetFullDuration()
+	return isFull && duration >= q.config.Budget.limits.FullPoolTimeout
+}
+
+func (q *admissionQueue) tryPassLogBudget(t *ticket) (time.Duration, error) {
+	usedBytes, share := q.tail.usedBytes, q.config.Budget.getShare()
+	if usedBytes <= share/2 {
+		return 0, nil
+	}
+	q.tail.schedule.expeditePuts()
+	if usedBytes < share {
+		now := time.Now()
+		t.pacedUntil = now.Add(q.pacer.reserveDelay(now, t.tailBytes, usedBytes, share))
+		return 0, nil
+	}
+	q.tail.freezeFullBatch() // The share may have shrunk below the size of the active batch.
+	if q.tail.refusedBatchCount > t.refusedBatchCount && q.hasFullPoolTimedOut() {
+		return 0, ErrNoSpace
+	}
+	return untilNotified, nil
+}
+
+func (q *admissionQueue) tryReserveMemory(t *ticket, account *scheduling.MemoryAccount, byteCount int64) (time.Duration, error) {
+	if t.reservation == nil {
+		isReserved := byteCount == 0 || account.TryReserve(byteCount)
+		if isReserved {
+			return 0, nil
+		}
+		t.reservation = account.StartReservation(byteCount)
+	}
+	if t.reservation.IsGranted() {
+		t.reservation = nil
+		return 0, nil
+	}
+	if q.hasFullPoolTimedOut() {
+		return 0, ErrNoSpace
+	}
+	if t.nextGate == gateTailMemory {
+		q.config.Budget.requestReclaim()
+	}
+	return reclaimInterval, nil
+}
+
+// computePayloadDelay returns the time until the last receiveDeadline of the tickets before t.
+func (q *admissionQueue) computePayloadDelay(t *ticket) (delay time.Duration) {
+	for _, earlier := range q.tickets {
+		if earlier == t {
+			break
+		}
+		delay = max(delay, time.Until(earlier.receiveDeadline))
+	}
+	return delay
+}

@@ -1,0 +1,127 @@
+package datapath
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+// request is a write that is started but not yet acknowledged.
+type request struct {
+	payloads     [][]byte
+	lastSequence id.Sequence
+	stamp        clock.Timestamp
+	done         func(error)
+	dataBytes    int
+	isBulk       bool
+	// reservedBytes is what the tail's account holds for the request until it is sequenced.
+	reservedBytes int64
+	// buffer holds the data records of a request that is staged for a direct put.
+	buffer *bufferpool.Buffer
+	// If payloads are references, dataPayloads are the data records, which group keeps valid.
+	dataPayloads [][]byte
+	group        *directGroup
+}
+
+func (r *request) estimateMemory() (byteCount int64) {
+	for _, payload := range r.payloads {
+		byteCount += record.EstimateMemory(payload)
+	}
+	return byteCount
+}
+
+// sequencer stamps the admitted writes, appends them to the log, and acknowledges them in that order.
+type sequencer struct {
+	*writerCore
+	tail *memoryTail
+	hold *holdKeeper
+	// stampPending wakes runCommitWaiter.
+	stampPending signal
+	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
+	queuedBytes atomic.Int64
+
+	// completionMutex serializes acknowledgements and guards completions. It precedes mutex.
+	completionMutex sync.Mutex
+	completions     []func(error)
+
+	lastStamp clock.Timestamp
+	clock     clockState
+	// The sequences satisfy tail.published <= tail.acknowledged <= durable <= sequenced.
+	sequenced, durable id.Sequence
+	pending            []request
+}
+
+// sequenceRequest requires the mutex.
+func (s *sequencer) sequenceRequest(added request) {
+	added.stamp = s.takeStamp()
+	for _, payload := range added.payloads {
+		record.SetTime(payload, added.stamp)
+	}
+	memoryBytes := added.estimateMemory()
+	if added.group != nil {
+		memoryBytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.
+	}
+	s.tail.addUsage(memoryBytes, added.reservedBytes)
+	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), 0
+	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
+	if added.isBulk {
+		s.hold.requireThrough(s.sequenced)
+	}
+}
+
+// acknowledgeRequests completes, in order, the requests that are durable and whose commit wait is over.
+func (s *sequencer) acknowledgeRequests(durable id.Sequence) {
+	s.completionMutex.Lock()
+	defer s.completionMutex.Unlock()
+	s.mutex.Lock()
+	s.durable = max(s.durable, durable)
+	earliest := s.config.Clock.ReadInterval().Earliest
+	for index := 0; index < len(s.pending) && s.pending[index].lastSequence <= s.durable && s.ctx.Err() == nil; index++ {
+		request := &s.pending[index]
+		if !s.clock.canAcknowledge(request.stamp, earliest) {
+			s.stampPending.notify()
+			break
+		}
+		if err := s.applyRequest(request); err != nil {
+			s.cancel(err)
+			break
+		}
+		s.completions = append(s.completions, request.done)
+	}
+	s.removePending(len(s.completions))
+	s.broadcastChange()
+	s.mutex.Unlock()
+
+	for _, done := range s.completions {
+		done(nil)
+	}
+	clear(s.completions)
+	s.completions = s.completions[:0]
+}
+
+// applyRequest makes a request visible to reads. It requires the mutex.
+func (s *sequencer) applyRequest(request *request) error {
+	if err := s.tail.appendRequest(request.payloads, request.lastSequence); err != nil {
+		return err
+	}
+	s.queuedBytes.Add(-int64(request.dataBytes))
+	if request.group != nil {
+		s.tail.removeUsage(int64(request.dataBytes))
+		request.group.releaseBuffers()
+	}
+	return nil
+}
+
+// removePending drops the oldest count requests. An emptied queue keeps its capacity. It requires the mutex.
+func (s *sequencer) removePending(count int) {
+	clear(s.pending[:count])
+	if count == len(s.pending) {
+		s.pending = s.pending[:0]
+	} else {
+		s.pending = s.pending[count:]
+	}
+}
