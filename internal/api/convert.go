@@ -43,7 +43,28 @@ func parseTimestamp(timestamp *timestamppb.Timestamp) clock.Timestamp {
 }
 
 func parseInstant(instant *varvev1.Instant) volume.Instant {
-	return volume.Instant{Time: parseTimestamp(instant.GetTime()), Snapshot: instant.GetSnapshot()}
+	if instant.GetTime() == nil {
+		return volume.Instant{Snapshot: instant.GetSnapshot()}
+	}
+	return volume.Instant{Time: parseTimestamp(instant.GetTime()), Age: instant.GetAge().AsDuration()}
+}
+
+func formatInstant(instant volume.Instant) *varvev1.Instant {
+	switch {
+	case instant.Snapshot != "":
+		return &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: instant.Snapshot}}
+	case instant.Time != 0:
+		return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: FormatTimestamp(instant.Time)}, Age: formatAge(instant.Age)}
+	default:
+		return nil
+	}
+}
+
+func formatAge(age time.Duration) *durationpb.Duration {
+	if age <= 0 {
+		return nil
+	}
+	return durationpb.New(age)
 }
 
 // parseRetention returns zero, which means the default, only for an unset field.
@@ -77,9 +98,10 @@ func formatVolume(info volume.Info) *varvev1.Volume {
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
 		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
 		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,
-		CreatedTime:  FormatTimestamp(info.CreatedAt),
-		EarliestTime: FormatTimestamp(info.EarliestTime),
-		DeletedTime:  FormatTimestamp(info.DeletedAt),
+		SourceInstant: formatInstant(info.SourceInstant),
+		CreatedTime:   FormatTimestamp(info.CreatedAt),
+		EarliestTime:  FormatTimestamp(info.EarliestTime),
+		DeletedTime:   FormatTimestamp(info.DeletedAt),
 	}
 }
 

@@ -32,12 +32,13 @@ var errorCodes = []struct {
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
-		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, catalog.ErrOwnershipUnconfirmed,
+		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
+	{codes.Unimplemented, []error{volume.ErrPlansUnsupported}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
 }
 

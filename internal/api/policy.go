@@ -60,6 +60,10 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true},
 
+	varvev1.RestorePlanService_ListRestorePlans_FullMethodName: {roles: observers},
+	varvev1.RestorePlanService_BeginRestorePlan_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.RestorePlanService_EndRestorePlan_FullMethodName:   {roles: provisioners, isAudited: true},
+
 	varvev1.SnapshotService_ListSnapshots_FullMethodName:    {roles: observers},
 	varvev1.SnapshotService_CreateSnapshot_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.SnapshotService_DeleteSnapshot_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},

@@ -28,10 +28,10 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers "
+	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans "
 	csiMethods      = readOnlyMethods +
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot " +
-		"BeginFormat FinishFormat RestoreVolume "
+		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub ListAuditRecords ListRevocations " +
 		"CheckPeer PrepareMove CommitMove AbortMove UndeleteSnapshot "

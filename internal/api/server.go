@@ -87,6 +87,7 @@ func NewServer(config Config) *Server {
 	)
 	varvev1.RegisterClusterServiceServer(s, config.Node)
 	varvev1.RegisterVolumeServiceServer(s, &volumeService{Config: config})
+	varvev1.RegisterRestorePlanServiceServer(s, &restorePlanService{Config: config})
 	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
 	varvev1.RegisterMoveServiceServer(s, &moveService{Config: config})
 	varvev1.RegisterBackupServiceServer(s, &backupService{Config: config})

@@ -100,6 +100,6 @@ func (s *snapshotService) authorizeDeletion(ctx context.Context, request *varvev
 func formatSnapshot(snapshot volume.Snapshot) *varvev1.Snapshot {
 	return &varvev1.Snapshot{
 		Volume: snapshot.Volume, Name: snapshot.Name, Time: FormatTimestamp(snapshot.Time), SizeBytes: snapshot.SizeBytes,
-		DeletedTime: FormatTimestamp(snapshot.DeletedAt),
+		DeletedTime: FormatTimestamp(snapshot.DeletedAt), RequestedAge: formatAge(snapshot.RequestedAge),
 	}
 }

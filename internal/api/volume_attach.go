@@ -20,6 +20,11 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 	if err != nil {
 		return nil, err
 	}
+	if request.At == nil && !request.Force {
+		if err := s.Volumes.CheckRestoreFinished(ctx, request.Name); err != nil {
+			return nil, err
+		}
+	}
 	var attachment volume.Attachment
 	if request.At != nil {
 		attachment, err = s.Volumes.AttachAt(ctx, volume.AttachAtRequest{

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
@@ -16,6 +17,8 @@ type Snapshot struct {
 	Time      clock.Timestamp
 	SizeBytes uint64
 	Imports   []id.Move `cbor:",omitempty"`
+	// RequestedAge is positive if a client computed Time from it.
+	RequestedAge time.Duration `cbor:",omitempty"`
 	// DeletedAt is set while the snapshot is deleted but recoverable. It remains a GC root.
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 }

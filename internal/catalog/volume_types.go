@@ -21,6 +21,8 @@ type Volume struct {
 	CreatedAt clock.Timestamp
 	// Origin describes the source of a clone, so that a repeated request recognizes its result.
 	Origin string `cbor:",omitempty"`
+	// OriginAge is positive if a client computed the time in Origin from it.
+	OriginAge time.Duration `cbor:",omitempty"`
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
 	// DeletedAt is non-zero while the volume is deleted but recoverable.

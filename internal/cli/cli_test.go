@@ -30,9 +30,14 @@ func startTestCluster(t *testing.T) testRunner {
 	return testRunner{t: t, configPath: nodetest.StartCluster(t, 5).ConfigPath}
 }
 
+func (r testRunner) splitArguments(line string) []string {
+	isSeparator := func(character rune) bool { return character == ' ' || character == '\n' }
+	return append([]string{"--config=" + r.configPath}, strings.FieldsFunc(line, isSeparator)...)
+}
+
 func (r testRunner) executeCommand(line string) (exitStatus int, stdout, stderr string) {
 	var output, diagnostics bytes.Buffer
-	exitStatus = Run(r.t.Context(), append([]string{"--config=" + r.configPath}, strings.Fields(line)...), &output, &diagnostics)
+	exitStatus = Run(r.t.Context(), r.splitArguments(line), &output, &diagnostics)
 	return exitStatus, output.String(), diagnostics.String()
 }
 

@@ -81,3 +81,13 @@ func acceptNames(count cobra.PositionalArgs) cobra.PositionalArgs {
 		return nil
 	}
 }
+
+// acceptNamesOrSelector accepts volume names if *selector is empty, and otherwise no argument.
+func acceptNamesOrSelector(selector *string) cobra.PositionalArgs {
+	return acceptNames(func(_ *cobra.Command, names []string) error {
+		if (len(names) == 0) == (*selector == "") {
+			return newUsageError("give either volume names or --selector")
+		}
+		return nil
+	})
+}

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 const timeHelp = `TIME is RFC 3339 with "T" or a space (local time if it has no zone), "@" and Unix
@@ -32,19 +34,23 @@ func resolveInstant(ctx context.Context, cluster *client.Client, instant units.I
 		if err != nil {
 			return nil, err
 		}
-		return newTimeInstant(timestamppb.New(now.AsTime().Add(-instant.Age))), nil
+		return newRelativeInstant(timestamppb.New(now.AsTime().Add(-instant.Age)), instant.Age), nil
 	default:
 		return nil, nil
 	}
 }
 
-// resolveAndReportInstant is resolveInstant for commands whose result does not state the instant.
+// resolveAndReportInstant is resolveInstant that also prints the instant.
 func (app *application) resolveAndReportInstant(ctx context.Context, cluster *client.Client, instant units.Instant) (*varvev1.Instant, error) {
 	resolved, err := resolveInstant(ctx, cluster, instant)
 	if resolved.GetTime() != nil {
-		fmt.Fprintln(app.stderr, "Using the instant", formatTime(resolved.GetTime()))
+		app.reportInstant(resolved.GetTime())
 	}
 	return resolved, err
+}
+
+func (app *application) reportInstant(instant *timestamppb.Timestamp) {
+	fmt.Fprintln(app.stderr, "Using the instant", formatTime(instant))
 }
 
 // resolveTime is resolveInstant with a snapshot of volume replaced by its time.
@@ -96,12 +102,33 @@ func readClusterTime(ctx context.Context, cluster *client.Client) (now *timestam
 	return now, err
 }
 
-// reportEarlierResult tells a copy of the present from the result of an earlier, identical command.
-func (app *application) reportEarlierResult(subject string, resultTime, startTime *timestamppb.Timestamp) {
-	const clockMargin = time.Second
-	if startTime.AsTime().Sub(resultTime.AsTime()) > clockMargin {
-		fmt.Fprintf(app.stderr, "The %s exists since %s and is unchanged; choose another name to copy the present.\n", subject, formatTime(resultTime))
+// resolveCopyInstant resolves and prints the instant of a clone or snapshot. existing is the instant of the
+// copy that already has the name, or nil. An age or the present means that instant only in a repetition.
+func (app *application) resolveCopyInstant(
+	ctx context.Context, cluster *client.Client, at units.Instant, subject string, existing *varvev1.Instant,
+) (*varvev1.Instant, error) {
+	isSameAge := at.Kind == units.InstantRelative && proto.Equal(existing, newRelativeInstant(existing.GetTime(), at.Age))
+	isPresent := at == units.Instant{}
+	if existing.GetTime() == nil || !isSameAge && !isPresent {
+		return app.resolveAndReportInstant(ctx, cluster, at)
 	}
+	now, err := readClusterTime(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	if now.AsTime().Sub(existing.GetTime().AsTime())-at.Age > volume.RepetitionWindow || isPresent && existing.Age != nil {
+		return nil, fmt.Errorf("%s already exists at %s; delete it, or choose another name", subject, formatTime(existing.GetTime()))
+	}
+	fmt.Fprintf(app.stderr, "Using the instant %s: %s exists and is unchanged; choose another name for a later instant\n", formatTime(existing.GetTime()), subject)
+	if isPresent {
+		return nil, nil
+	}
+	return existing, nil
+}
+
+// newRelativeInstant rounds an age of zero up, because zero means that time was not computed from an age.
+func newRelativeInstant(instant *timestamppb.Timestamp, age time.Duration) *varvev1.Instant {
+	return &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: instant}, Age: durationpb.New(max(age, 1))}
 }
 
 func newTimeInstant(time *timestamppb.Timestamp) *varvev1.Instant {

@@ -33,20 +33,24 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 	var at units.Instant
 	addInstantFlag(command, &at, "at", "instant to keep (default: the present)")
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
-		instant, err := resolveInstant(ctx, cluster, at)
+		snapshots, err := cluster.ListAllSnapshots(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
-		startTime, err := readClusterTime(ctx, cluster)
+		var existing *varvev1.Instant
+		for _, snapshot := range snapshots {
+			if snapshot.Name == arguments[1] {
+				existing = newTimeInstant(snapshot.Time)
+				existing.Age = snapshot.RequestedAge
+			}
+		}
+		instant, err := app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("snapshot %q", arguments[1]), existing)
 		if err != nil {
 			return err
 		}
 		snapshot, err := cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: arguments[0], Name: arguments[1], At: instant})
 		if err != nil {
 			return err
-		}
-		if instant == nil {
-			app.reportEarlierResult("snapshot "+snapshot.Name, snapshot.Time, startTime)
 		}
 		return app.printResult(snapshot, func(w io.Writer) { printSnapshots(w, snapshot) })
 	})

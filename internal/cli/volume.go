@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -179,18 +181,14 @@ func newVolumeCloneCommand(app *application) *cobra.Command {
 		if command.Flags().Changed("retention") {
 			request.Retention = durationpb.New(retention)
 		}
-		if request.At, err = app.resolveAndReportInstant(ctx, cluster, at); err != nil {
+		existing, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: request.Name})
+		if err != nil && status.Code(err) != codes.NotFound {
 			return nil, err
 		}
-		startTime, err := readClusterTime(ctx, cluster)
-		if err != nil {
+		if request.At, err = app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("clone %q", request.Name), existing.GetSourceInstant()); err != nil {
 			return nil, err
 		}
-		clone, err := cluster.CloneVolume(ctx, request)
-		if err == nil && request.At == nil {
-			app.reportEarlierResult("volume "+clone.Name, clone.CreatedTime, startTime)
-		}
-		return clone, err
+		return cluster.CloneVolume(ctx, request)
 	})
 	return command
 }

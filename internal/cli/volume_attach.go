@@ -38,7 +38,7 @@ that node. With --at, export a read-only view of the past beside the writer.
 		if request.ClientHost, err = os.Hostname(); err != nil {
 			return err
 		}
-		if request.At, err = resolveInstant(ctx, cluster, at); err != nil {
+		if request.At, err = app.resolveAndReportInstant(ctx, cluster, at); err != nil {
 			return err
 		}
 		attachment, err := cluster.AttachVolume(ctx, request)

@@ -10,10 +10,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/units"
 )
 
@@ -36,12 +39,7 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 		Example: `  varve volume move orders --to west
   varve volume move orders orders-wal --to west --warm 1m --wait
   varve volume move orders --abort`,
-		Args: acceptNames(func(_ *cobra.Command, names []string) error {
-			if (len(names) == 0) == (selector == "") {
-				return newUsageError("give either volume names or --selector")
-			}
-			return nil
-		}),
+		Args: acceptNamesOrSelector(&selector),
 	}
 	command.Flags().StringVar(&request.Peer, "to", "", "destination `CLUSTER`")
 	addDurationFlag(command, &warmTime, "warm", "20s", "longest time to copy hot blocks before the cut-over")
@@ -54,7 +52,7 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, names []string) (err error) {
 		isSingle := len(names) == 1
 		if selector != "" {
-			if names, err = selectVolumeNames(ctx, cluster, selector); err != nil {
+			if names, err = selectVolumesToMove(ctx, cluster, selector, request.Peer); err != nil {
 				return err
 			}
 		}
@@ -77,6 +75,43 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 		})
 	})
 	return command
+}
+
+// selectVolumesToMove includes the volumes that an interrupted command has already handed to peer.
+// It lists the closed moves, which asks the peer about each, only if selector matches nothing else.
+func selectVolumesToMove(ctx context.Context, cluster *client.Client, selector, peer string) (names []string, err error) {
+	parsed, err := labels.ParseSelector(selector)
+	if err != nil {
+		return nil, err
+	}
+	for _, includeClosed := range []bool{false, true} {
+		moved, listErr := listMovedVolumes(ctx, cluster, parsed, peer, includeClosed)
+		if listErr != nil {
+			return nil, listErr
+		}
+		if names, err = selectVolumeNames(ctx, cluster, selector, moved...); err == nil {
+			break
+		}
+	}
+	return names, err
+}
+
+// listMovedVolumes returns the volumes that have moved to peer and match selector there, unless their name is in use here again.
+func listMovedVolumes(ctx context.Context, cluster *client.Client, selector labels.Selector, peer string, includeClosed bool) (names []string, err error) {
+	moves, err := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{IncludeClosed: includeClosed})
+	for _, move := range moves {
+		moved := move.DestinationVolume
+		if move.Direction != "outgoing" || move.Peer != peer || moved == nil || moved.DeletedTime != nil || !selector.Matches(moved.Labels) {
+			continue
+		}
+		_, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: move.Volume})
+		if status.Code(err) == codes.NotFound {
+			names = append(names, move.Volume)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return names, err
 }
 
 func abortMoves(ctx context.Context, cluster *client.Client, names []string) (volumes []*varvev1.Volume, err error) {

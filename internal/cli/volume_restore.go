@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
@@ -26,14 +29,14 @@ const (
 	outcomeRestorable restoreOutcome = "restorable"
 	outcomeRestored   restoreOutcome = "restored"
 	outcomeFailed     restoreOutcome = "failed"
+	// outcomeSkipped means that --skip-newer left the volume out.
+	outcomeSkipped restoreOutcome = "skipped"
 )
 
 type restoreReport struct {
 	RestoredTo string           `json:"restored_to"`
 	DryRun     bool             `json:"dry_run"`
 	Volumes    []*volumeRestore `json:"volumes"`
-
-	countsChanges bool
 }
 
 type volumeRestore struct {
@@ -48,12 +51,14 @@ type volumeRestore struct {
 	to *varvev1.Instant
 }
 
+type restoreOptions struct {
+	to                              units.Instant
+	selector                        string
+	force, dryRun, skipNewer, abort bool
+}
+
 func newVolumeRestoreCommand(app *application) *cobra.Command {
-	var (
-		to            units.Instant
-		selector      string
-		force, dryRun bool
-	)
+	var options restoreOptions
 	command := &cobra.Command{
 		Use:   "restore NAME... --to TIME",
 		Short: "Roll volumes back in place, all to the same instant",
@@ -61,105 +66,163 @@ func newVolumeRestoreCommand(app *application) *cobra.Command {
 of them cannot be restored, none is changed. A restore is part of the history, so
 restoring to an instant before it undoes it.
 
+After an interruption, run the same command again, on any machine: it finishes at the
+same instant. Until then, or --abort, the remaining volumes cannot be attached.
+
 ` + timeHelp,
 		Example: `  varve volume restore orders --to "15m ago"
   varve volume restore orders orders-wal --to 2026-01-01T12:00:00Z --force
   varve volume restore --selector team=shop --to before-upgrade --force --dry-run`,
-		Args: acceptNames(func(_ *cobra.Command, names []string) error {
-			if (len(names) == 0) == (selector == "") {
-				return newUsageError("give either volume names or --selector")
-			}
-			return nil
-		}),
+		Args: acceptNamesOrSelector(&options.selector),
 	}
-	addInstantFlag(command, &to, "to", "instant to restore")
-	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
-	command.Flags().BoolVar(&force, "force", false, "fence the writers of attached volumes")
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "check every volume and change nothing")
-	requireFlags(command, "to")
+	addInstantFlag(command, &options.to, "to", "instant to restore")
+	flags := command.Flags()
+	flags.StringVarP(&options.selector, "selector", "l", "", selectorUsage)
+	flags.BoolVar(&options.force, "force", false, "fence the writers of attached volumes")
+	flags.BoolVar(&options.dryRun, "dry-run", false, "check every volume and change nothing")
+	flags.BoolVar(&options.skipNewer, "skip-newer", false, "leave out the volumes that did not exist at the instant")
+	flags.BoolVar(&options.abort, "abort", false, "end the interrupted restores of the volumes, and leave each volume as it is")
+	command.MarkFlagsOneRequired("to", "abort")
+	command.MarkFlagsMutuallyExclusive("abort", "to")
+	command.MarkFlagsMutuallyExclusive("abort", "dry-run")
 	app.setClientAction(command, "10m", func(ctx context.Context, cluster *client.Client, names []string) (err error) {
-		if selector != "" {
-			if names, err = selectVolumeNames(ctx, cluster, selector); err != nil {
+		if options.selector != "" {
+			if names, err = selectVolumeNames(ctx, cluster, options.selector); err != nil {
 				return err
 			}
 		}
-		report, err := planRestore(ctx, cluster, slices.Compact(slices.Sorted(slices.Values(names))), to)
-		if err != nil {
-			return err
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
+		if options.abort {
+			return app.abortRestores(ctx, cluster, names)
 		}
-		report.DryRun, report.countsChanges = true, dryRun
-		err = app.runRestorePass(ctx, cluster, report, force)
-		if err == nil && !dryRun {
-			report.DryRun = false
-			err = app.runRestorePass(ctx, cluster, report, force)
-		}
-		report.DryRun = dryRun
-		if err == nil || len(report.Volumes) > 1 {
-			if err := app.printResult(report, report.printText); err != nil {
-				return err
-			}
-		}
-		return err
+		return app.restoreVolumes(ctx, cluster, names, options)
 	})
 	return command
 }
 
-func selectVolumeNames(ctx context.Context, cluster *client.Client, selector string) ([]string, error) {
+// selectVolumeNames returns otherNames and the volumes that selector matches. It fails if there are none.
+func selectVolumeNames(ctx context.Context, cluster *client.Client, selector string, otherNames ...string) ([]string, error) {
 	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: selector})
-	if err == nil && len(volumes) == 0 {
-		err = fmt.Errorf("selector %q matches no volume; `varve volume list` shows the labels", selector)
-	}
-	var names []string
+	names := slices.Clone(otherNames)
 	for _, volume := range volumes {
 		names = append(names, volume.Name)
 	}
-	return names, err
+	if err == nil && len(names) == 0 {
+		err = fmt.Errorf("selector %q matches no volume; `varve volume list` shows the labels", selector)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
 }
 
-// planRestore gives all volumes one instant. Where to names a snapshot, the
-// volumes without that snapshot are restored to its time.
-func planRestore(ctx context.Context, cluster *client.Client, names []string, to units.Instant) (*restoreReport, error) {
-	instant, err := resolveInstant(ctx, cluster, to)
+func (app *application) restoreVolumes(ctx context.Context, cluster *client.Client, sortedNames []string, options restoreOptions) error {
+	instant, err := resolveInstant(ctx, cluster, options.to)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	commonTime, hasSnapshot := instant.GetTime(), map[string]bool{}
-	if to.Kind == units.InstantSnapshot {
-		if commonTime, hasSnapshot, err = findSnapshotTime(ctx, cluster, names, to.Snapshot); err != nil {
-			return nil, err
+	request := &varvev1.BeginRestorePlanRequest{Selector: options.selector, To: instant.GetTime(), Age: instant.Age}
+	var hasSnapshot map[string]bool
+	if options.to.Kind == units.InstantSnapshot {
+		if request.To, hasSnapshot, err = findSnapshotTime(ctx, cluster, sortedNames, options.to.Snapshot); err != nil {
+			return err
 		}
 	}
-	report := &restoreReport{RestoredTo: formatTime(commonTime)}
+	checkVolumes := func(to *timestamppb.Timestamp) (*restoreReport, error) {
+		report := newRestoreReport(sortedNames, to, instant, hasSnapshot)
+		report.DryRun = options.dryRun
+		if options.skipNewer {
+			if err := report.skipNewerVolumes(ctx, cluster, to); err != nil {
+				return nil, err
+			}
+		}
+		return report, app.runRestorePass(ctx, cluster, report, outcomeRestorable, options.force)
+	}
+	if options.dryRun {
+		app.reportInstant(request.To)
+		return app.printRestoreReport(checkVolumes(request.To))
+	}
+
+	if options.selector == "" {
+		request.Names = sortedNames
+	}
+	begun, err := app.beginRestorePlan(ctx, cluster, request)
+	if err != nil {
+		return err
+	}
+	isEnded := func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id && !begun.Resumed }
+	report, err := checkVolumes(begun.Plan.To)
+	if err == nil {
+		if err := app.runRestorePass(ctx, cluster, report, outcomeRestored, options.force); err != nil {
+			return app.printRestoreReport(report, err)
+		}
+		isEnded = func(plan *varvev1.RestorePlan) bool {
+			return plan.Id == begun.Plan.Id || countPlannedVolumes(plan, sortedNames) == len(plan.Names)
+		}
+	}
+	// The plan ends after the output, so a repetition selects a new instant only after a printed result.
+	err = app.printRestoreReport(report, err)
+	_, endErr := endRestorePlans(ctx, cluster, isEnded)
+	return cmp.Or(err, endErr)
+}
+
+// printRestoreReport returns restoreErr. It omits a report that would only repeat that error.
+func (app *application) printRestoreReport(report *restoreReport, restoreErr error) error {
+	if restoreErr != nil && (report == nil || len(report.Volumes) == 1) {
+		return restoreErr
+	}
+	return errors.Join(restoreErr, app.printResult(report, report.printText))
+}
+
+// newRestoreReport gives all volumes one instant: snapshot for those in hasSnapshot, and its time for the others.
+func newRestoreReport(names []string, to *timestamppb.Timestamp, snapshot *varvev1.Instant, hasSnapshot map[string]bool) *restoreReport {
+	report := &restoreReport{RestoredTo: formatTime(to)}
 	for _, name := range names {
-		volume := &volumeRestore{Name: name, to: newTimeInstant(commonTime)}
+		volume := &volumeRestore{Name: name, to: newTimeInstant(to)}
 		if hasSnapshot[name] {
-			volume.to = instant
+			volume.to = snapshot
 		}
 		report.Volumes = append(report.Volumes, volume)
 	}
-	return report, nil
+	return report
 }
 
-// runRestorePass checks or restores all volumes and records their outcomes in report.
-func (app *application) runRestorePass(ctx context.Context, cluster *client.Client, report *restoreReport, force bool) error {
-	success, verb := outcomeRestored, "Restoring"
-	if report.DryRun {
-		success, verb = outcomeRestorable, "Checking"
+func (r *restoreReport) skipNewerVolumes(ctx context.Context, cluster *client.Client, to *timestamppb.Timestamp) error {
+	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{})
+	isNewer := map[string]bool{}
+	for _, volume := range volumes {
+		isNewer[volume.Name] = volume.CreatedTime.AsTime().After(to.AsTime())
+	}
+	for _, volume := range r.Volumes {
+		if isNewer[volume.Name] {
+			volume.Outcome = outcomeSkipped
+		}
+	}
+	return err
+}
+
+// runRestorePass restores all volumes, or only checks them if success is outcomeRestorable. It records their outcomes in report.
+func (app *application) runRestorePass(ctx context.Context, cluster *client.Client, report *restoreReport, success restoreOutcome, force bool) error {
+	isCheck, verb := success == outcomeRestorable, "Restoring"
+	if isCheck {
+		verb = "Checking"
 	}
 	var finishedCount atomic.Int64
 	progress := rate.Sometimes{Interval: time.Second}
 	var group errgroup.Group
 	group.SetLimit(restoreConcurrency)
 	for _, volume := range report.Volumes {
+		if volume.Outcome == outcomeSkipped {
+			finishedCount.Add(1)
+			continue
+		}
 		group.Go(func() error {
 			request := &varvev1.RestoreVolumeRequest{
-				Name: volume.Name, To: volume.to, Force: force, DryRun: report.DryRun, CountChanges: report.countsChanges,
+				Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun,
 			}
 			response, err := cluster.RestoreVolume(ctx, request)
 			if response.GetUndoTime() != nil {
 				volume.UndoTime = formatTime(response.UndoTime)
 			}
-			if err == nil && report.countsChanges {
+			if err == nil && report.DryRun {
 				volume.ChangedBytes = &response.ChangedBytes
 			}
 			if volume.Outcome = success; err != nil {
@@ -175,7 +238,7 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 	switch {
 	case err == nil:
 		return nil
-	case report.DryRun:
+	case isCheck:
 		return fmt.Errorf("no volume was changed: %w", err)
 	default:
 		return fmt.Errorf("%w; to finish, repeat the command with --to %s", err, report.RestoredTo)
@@ -188,6 +251,8 @@ func (r *restoreReport) printText(w io.Writer) {
 		switch volume.Outcome {
 		case outcomeFailed:
 			fmt.Fprintf(w, "%s\tfailed: %s\n", volume.Name, volume.Error)
+		case outcomeSkipped:
+			fmt.Fprintf(w, "%s\tskipped: created after the instant\n", volume.Name)
 		case outcomeRestored:
 			fmt.Fprintf(w, "%s\trestored; undo with --to %s\n", volume.Name, volume.UndoTime)
 		case outcomeRestorable:

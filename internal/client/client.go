@@ -43,6 +43,7 @@ var connectParameters = grpc.ConnectParams{
 // Client implements grpc.ClientConnInterface, so any generated client works on it.
 type Client struct {
 	varvev1.VolumeServiceClient
+	varvev1.RestorePlanServiceClient
 	varvev1.SnapshotServiceClient
 	varvev1.BlockServiceClient
 	varvev1.ClusterServiceClient
@@ -84,6 +85,7 @@ func New(cluster config.Cluster) (*Client, error) {
 		c.endpoints = append(c.endpoints, endpoint)
 	}
 	c.VolumeServiceClient = varvev1.NewVolumeServiceClient(c)
+	c.RestorePlanServiceClient = varvev1.NewRestorePlanServiceClient(c)
 	c.SnapshotServiceClient = varvev1.NewSnapshotServiceClient(c)
 	c.BlockServiceClient = varvev1.NewBlockServiceClient(c)
 	c.ClusterServiceClient = varvev1.NewClusterServiceClient(c)

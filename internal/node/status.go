@@ -190,6 +190,9 @@ func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {
 	for _, problem := range o.volumes.Problems {
 		addFinding(&status.Problems, "volume %s: %s (%s)", problem.Volume, problem.Description, strings.Join(api.FormatNodes(problem.Nodes), ", "))
 	}
+	for _, unfinished := range o.volumes.UnfinishedRestores {
+		addFinding(&status.Warnings, "a %v", unfinished)
+	}
 	if o.volumes.ClusterHold {
 		addFinding(&status.Warnings, "the cluster is on hold, so no history expires; end that with `varve cluster hold --release`")
 	}

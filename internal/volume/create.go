@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // Create makes a thin volume that reads as zeros. If an identical request has made the
@@ -41,13 +46,34 @@ func (m *Manager) Clone(ctx context.Context, request CloneRequest) (info Info, e
 		volume := catalog.Volume{
 			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin:  fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot),
-			Imports: source.pin.Imports,
+			Imports: source.pin.Imports, OriginAge: m.getStoredAge(request.At),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
 		info, err = m.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID))
 		return err
 	})
 	return info, err
+}
+
+// getSourceInstant parses the Origin that Clone has stored.
+func getSourceInstant(volume catalog.Volume) Instant {
+	fields := strings.Split(volume.Origin, "/")
+	if len(fields) != 3 {
+		return Instant{}
+	}
+	if fields[2] != "" {
+		return Instant{Snapshot: fields[2]}
+	}
+	nanoseconds, _ := strconv.ParseInt(fields[1], 10, 64) // It is zero for a clone of the present.
+	return Instant{Time: cmp.Or(clock.Timestamp(nanoseconds), volume.CreatedAt), Age: volume.OriginAge}
+}
+
+// getStoredAge returns the age to record with a clone or snapshot of at.
+func (m *Manager) getStoredAge(at Instant) time.Duration {
+	if !m.hasClusterVersion(version.Cluster2) {
+		return 0
+	}
+	return at.Age
 }
 
 // createVolume stores volume with the content of source, or with zeros if source is nil.

@@ -17,6 +17,8 @@ type Health struct {
 	ClusterHold  bool
 	// Problems is empty if every log record has three copies.
 	Problems []Problem
+	// UnfinishedRestores describes each restore that has left its volumes at two instants.
+	UnfinishedRestores []error
 }
 
 // Problem is a reason why the log of a volume is not healthy.
@@ -33,9 +35,13 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	if err != nil {
 		return Health{}, err
 	}
+	plans, err := m.ListRestorePlans(ctx)
+	if err != nil {
+		return Health{}, err
+	}
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
-	health := Health{ClusterHold: state.Hold}
+	health := Health{ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
 	for _, volume := range volumes {
 		if volume.DeletedAt == 0 {
 			health.VolumeCount++

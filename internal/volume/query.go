@@ -19,7 +19,7 @@ func NewInfo(volume catalog.Volume) Info {
 	info := Info{
 		ID: volume.ID, Name: volume.Name, SizeBytes: volume.SizeBytes, Retention: volume.Retention, Labels: volume.Labels,
 		Hold: volume.Hold, CreatedAt: volume.CreatedAt, EarliestTime: volume.EarliestTime, DeletedAt: volume.DeletedAt,
-		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits,
+		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits, SourceInstant: getSourceInstant(volume),
 	}
 	if volume.Attachment != nil {
 		info.AttachedNode = volume.Attachment.Node

@@ -22,6 +22,7 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 	}
 	err = m.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
+		snapshot.RequestedAge = m.getStoredAge(at)
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := m.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
@@ -90,5 +91,8 @@ func (m *Manager) getSnapshot(ctx context.Context, volume catalog.Volume, name s
 }
 
 func newSnapshot(volumeName string, record catalog.Snapshot) Snapshot {
-	return Snapshot{Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes, DeletedAt: record.DeletedAt}
+	return Snapshot{
+		Volume: volumeName, Name: record.Name, Time: record.Time, SizeBytes: record.SizeBytes,
+		RequestedAge: record.RequestedAge, DeletedAt: record.DeletedAt,
+	}
 }

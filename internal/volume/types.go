@@ -79,12 +79,16 @@ type Info struct {
 	LogNodes []id.Node
 	// Hydrated is false while blocks may still be in another cluster only.
 	Hydrated bool
+	// SourceInstant is the instant that a clone has copied, and zero for any other volume.
+	SourceInstant Instant
 }
 
-// Instant selects a state of a volume. At most one field is set; the zero value is the present.
+// Instant selects a state of a volume. At most one of Time and Snapshot is set; the zero value is the present.
 type Instant struct {
 	Time     clock.Timestamp
 	Snapshot string
+	// Age is positive if a client computed Time from it.
+	Age time.Duration
 }
 
 // Precondition makes a delayed duplicate of a request harmless. The request fails with
@@ -204,6 +208,8 @@ type Snapshot struct {
 	Name      string
 	Time      clock.Timestamp
 	SizeBytes uint64
+	// RequestedAge is the Instant.Age of the request that created the snapshot.
+	RequestedAge time.Duration
 	// DeletedAt is set while the snapshot is deleted but recoverable.
 	DeletedAt clock.Timestamp
 }

@@ -9,6 +9,7 @@ package varvev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
@@ -30,7 +31,9 @@ type Snapshot struct {
 	Time      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	SizeBytes uint64                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// Set while the snapshot is deleted but recoverable.
-	DeletedTime   *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deleted_time,json=deletedTime,proto3" json:"deleted_time,omitempty"`
+	DeletedTime *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deleted_time,json=deletedTime,proto3" json:"deleted_time,omitempty"`
+	// The Instant.age of the request that created the snapshot.
+	RequestedAge  *durationpb.Duration `protobuf:"bytes,6,opt,name=requested_age,json=requestedAge,proto3,oneof" json:"requested_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +99,13 @@ func (x *Snapshot) GetSizeBytes() uint64 {
 func (x *Snapshot) GetDeletedTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.DeletedTime
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRequestedAge() *durationpb.Duration {
+	if x != nil {
+		return x.RequestedAge
 	}
 	return nil
 }
@@ -392,14 +402,16 @@ var File_varve_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\xc4\x01\n" +
+	"\x17varve/v1/snapshot.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15varve/v1/volume.proto\"\x9b\x02\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12=\n" +
-	"\fdeleted_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\"f\n" +
+	"\fdeleted_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\x12C\n" +
+	"\rrequested_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationH\x00R\frequestedAge\x88\x01\x01B\x10\n" +
+	"\x0e_requested_age\"f\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -447,27 +459,29 @@ var file_varve_v1_snapshot_proto_goTypes = []any{
 	(*DeleteSnapshotRequest)(nil),   // 4: varve.v1.DeleteSnapshotRequest
 	(*UndeleteSnapshotRequest)(nil), // 5: varve.v1.UndeleteSnapshotRequest
 	(*timestamppb.Timestamp)(nil),   // 6: google.protobuf.Timestamp
-	(*Instant)(nil),                 // 7: varve.v1.Instant
-	(*emptypb.Empty)(nil),           // 8: google.protobuf.Empty
+	(*durationpb.Duration)(nil),     // 7: google.protobuf.Duration
+	(*Instant)(nil),                 // 8: varve.v1.Instant
+	(*emptypb.Empty)(nil),           // 9: google.protobuf.Empty
 }
 var file_varve_v1_snapshot_proto_depIdxs = []int32{
 	6, // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
 	6, // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
-	7, // 2: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
-	0, // 3: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	1, // 4: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	2, // 5: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	4, // 6: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	5, // 7: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
-	0, // 8: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
-	3, // 9: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	8, // 10: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
-	0, // 11: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
-	8, // [8:12] is the sub-list for method output_type
-	4, // [4:8] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 2: varve.v1.Snapshot.requested_age:type_name -> google.protobuf.Duration
+	8, // 3: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
+	0, // 4: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	1, // 5: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	2, // 6: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	4, // 7: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	5, // 8: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
+	0, // 9: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
+	3, // 10: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	9, // 11: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
+	0, // 12: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
+	9, // [9:13] is the sub-list for method output_type
+	5, // [5:9] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_snapshot_proto_init() }
@@ -476,6 +490,7 @@ func file_varve_v1_snapshot_proto_init() {
 		return
 	}
 	file_varve_v1_volume_proto_init()
+	file_varve_v1_snapshot_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

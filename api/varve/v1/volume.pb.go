@@ -49,8 +49,10 @@ type Volume struct {
 	// Zero means no limit.
 	MaxWritesPerSecond     uint64 `protobuf:"varint,14,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
 	MaxWriteBytesPerSecond uint64 `protobuf:"varint,15,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The instant that a clone has copied.
+	SourceInstant *Instant `protobuf:"bytes,16,opt,name=source_instant,json=sourceInstant,proto3,oneof" json:"source_instant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -188,6 +190,13 @@ func (x *Volume) GetMaxWriteBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Volume) GetSourceInstant() *Instant {
+	if x != nil {
+		return x.SourceInstant
+	}
+	return nil
+}
+
 // Instant is a point in a volume's history. An unset Instant is the present.
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +204,10 @@ type Instant struct {
 	//
 	//	*Instant_Time
 	//	*Instant_Snapshot
-	Kind          isInstant_Kind `protobuf_oneof:"kind"`
+	Kind isInstant_Kind `protobuf_oneof:"kind"`
+	// The positive age from which the client computed time, if any. A clone or snapshot
+	// records it, so that a repeated command can recognize its result.
+	Age           *durationpb.Duration `protobuf:"bytes,3,opt,name=age,proto3,oneof" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +265,13 @@ func (x *Instant) GetSnapshot() string {
 		}
 	}
 	return ""
+}
+
+func (x *Instant) GetAge() *durationpb.Duration {
+	if x != nil {
+		return x.Age
+	}
+	return nil
 }
 
 type isInstant_Kind interface {
@@ -2422,7 +2441,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xab\x05\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x05\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2440,14 +2459,18 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04hold\x18\f \x01(\bR\x04hold\x12\x1a\n" +
 	"\bhydrated\x18\r \x01(\bR\bhydrated\x121\n" +
 	"\x15max_writes_per_second\x18\x0e \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
-	"\x1amax_write_bytes_per_second\x18\x0f \x01(\x04R\x16maxWriteBytesPerSecond\x1a9\n" +
+	"\x1amax_write_bytes_per_second\x18\x0f \x01(\x04R\x16maxWriteBytesPerSecond\x12=\n" +
+	"\x0esource_instant\x18\x10 \x01(\v2\x11.varve.v1.InstantH\x00R\rsourceInstant\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
+	"\x0f_source_instant\"\x9b\x01\n" +
 	"\aInstant\x120\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12\x1c\n" +
-	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshotB\x06\n" +
-	"\x04kind\"A\n" +
+	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x120\n" +
+	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationH\x01R\x03age\x88\x01\x01B\x06\n" +
+	"\x04kindB\x06\n" +
+	"\x04_age\"A\n" +
 	"\fPrecondition\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xee\x02\n" +
@@ -2708,91 +2731,93 @@ var file_varve_v1_volume_proto_depIdxs = []int32{
 	41, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
 	41, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
 	41, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	41, // 5: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	40, // 6: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	37, // 7: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
-	0,  // 8: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
-	1,  // 9: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
-	2,  // 10: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	40, // 11: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	41, // 12: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
-	2,  // 13: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	40, // 14: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	1,  // 15: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
-	2,  // 16: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	41, // 17: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	41, // 18: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
-	1,  // 19: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	38, // 20: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	40, // 21: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
-	2,  // 22: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	20, // 23: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
-	40, // 24: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	39, // 25: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 26: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	41, // 27: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	41, // 28: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	41, // 29: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	40, // 30: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	41, // 31: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	41, // 32: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	40, // 33: varve.v1.History.step:type_name -> google.protobuf.Duration
-	31, // 34: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	32, // 35: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	41, // 36: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	41, // 37: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 38: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 39: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	35, // 40: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 41: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 42: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 43: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 44: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 45: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 46: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
-	10, // 47: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
-	12, // 48: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	14, // 49: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	15, // 50: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	16, // 51: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	17, // 52: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	18, // 53: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	21, // 54: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
-	22, // 55: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	23, // 56: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
-	24, // 57: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	25, // 58: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	26, // 59: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	27, // 60: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	29, // 61: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	33, // 62: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 63: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 64: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 65: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 66: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 67: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 68: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	42, // 69: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	13, // 70: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 71: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 72: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 73: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 74: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	19, // 75: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
-	0,  // 76: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 77: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 78: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
-	0,  // 79: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	42, // 80: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 81: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	28, // 82: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	30, // 83: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	34, // 84: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	63, // [63:85] is the sub-list for method output_type
-	41, // [41:63] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	1,  // 5: varve.v1.Volume.source_instant:type_name -> varve.v1.Instant
+	41, // 6: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	40, // 7: varve.v1.Instant.age:type_name -> google.protobuf.Duration
+	40, // 8: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	37, // 9: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	0,  // 10: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
+	1,  // 11: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
+	2,  // 12: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	40, // 13: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	41, // 14: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	2,  // 15: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	40, // 16: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	1,  // 17: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
+	2,  // 18: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	41, // 19: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	41, // 20: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	1,  // 21: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
+	38, // 22: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	40, // 23: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	2,  // 24: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	20, // 25: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
+	40, // 26: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	39, // 27: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	1,  // 28: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	41, // 29: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	41, // 30: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	41, // 31: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	40, // 32: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	41, // 33: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	41, // 34: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	40, // 35: varve.v1.History.step:type_name -> google.protobuf.Duration
+	31, // 36: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	32, // 37: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	41, // 38: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	41, // 39: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	1,  // 40: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	1,  // 41: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	35, // 42: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	3,  // 43: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	4,  // 44: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	5,  // 45: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	7,  // 46: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	9,  // 47: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	10, // 48: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	10, // 49: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	12, // 50: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	14, // 51: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	15, // 52: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	16, // 53: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	17, // 54: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	18, // 55: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	21, // 56: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	22, // 57: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	23, // 58: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	24, // 59: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	25, // 60: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	26, // 61: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	27, // 62: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	29, // 63: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	33, // 64: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 65: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 66: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 67: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 68: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 69: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 70: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	42, // 71: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	13, // 72: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 73: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 74: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 75: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 76: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	19, // 77: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
+	0,  // 78: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 79: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 80: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 81: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	42, // 82: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 83: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	28, // 84: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	30, // 85: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	34, // 86: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	65, // [65:87] is the sub-list for method output_type
+	43, // [43:65] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -2800,6 +2825,7 @@ func file_varve_v1_volume_proto_init() {
 	if File_varve_v1_volume_proto != nil {
 		return
 	}
+	file_varve_v1_volume_proto_msgTypes[0].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[1].OneofWrappers = []any{
 		(*Instant_Time)(nil),
 		(*Instant_Snapshot)(nil),

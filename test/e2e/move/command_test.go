@@ -71,8 +71,9 @@ func TestPairingAndRefusals(t *testing.T) {
 		interruptWarmUp()
 		east.Run(t, "cluster", "pair", "--peer-config", west.ConfigPath, "--wan-rate", "1Gbit")
 		east.Run(t, "cluster", "hold")
-		for range 2 {
-			require.Contains(t, east.Run(t, "volume", "move", "small", "--to", "west", "--wait"), "on hold")
+		east.Run(t, "volume", "label", "small", "team=shop")
+		for _, selection := range []string{"small", "small", "--selector=team=shop"} {
+			require.Contains(t, east.Run(t, "volume", "move", selection, "--to", "west", "--wait"), "on hold")
 		}
 		require.Len(t, listMoves(t, east, "--all"), 2)
 		west.AttachVolume(t, "small").RequireContent(t, 0, content)

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/volume"
+)
+
+type restorePlanService struct {
+	varvev1.UnimplementedRestorePlanServiceServer
+	Config
+}
+
+func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
+	plan, isResumed, err := s.Volumes.BeginRestorePlan(ctx, volume.RestorePlan{
+		Names: request.Names, Selector: request.Selector, To: parseTimestamp(request.To), Age: request.Age.AsDuration(),
+	})
+	return &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed}, err
+}
+
+func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {
+	plans, err := s.Volumes.ListRestorePlans(ctx)
+	response := &varvev1.ListRestorePlansResponse{}
+	for _, plan := range plans {
+		response.Plans = append(response.Plans, formatRestorePlan(plan))
+	}
+	return response, err
+}
+
+func (s *restorePlanService) EndRestorePlan(ctx context.Context, request *varvev1.EndRestorePlanRequest) (*emptypb.Empty, error) {
+	return &emptypb.Empty{}, s.Volumes.EndRestorePlan(ctx, request.Id)
+}
+
+func formatRestorePlan(plan volume.RestorePlan) *varvev1.RestorePlan {
+	return &varvev1.RestorePlan{Id: plan.ID, Names: plan.Names, To: FormatTimestamp(plan.To), StartedTime: FormatTimestamp(plan.StartedAt)}
+}

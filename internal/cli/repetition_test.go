@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// presentAge is a relative time with a no-break space, so that it stays one argument.
+const presentAge = "0s\u00a0ago"
+
+// interruptingWriter cancels a command once its output contains trigger.
+type interruptingWriter struct {
+	output  bytes.Buffer
+	trigger string
+	cancel  context.CancelFunc
+}
+
+func (w *interruptingWriter) Write(data []byte) (int, error) {
+	if bytes.Contains(data, []byte(w.trigger)) {
+		w.cancel()
+	}
+	return w.output.Write(data)
+}
+
+// interruptCommand returns the instant that the command printed before trigger.
+func (r testRunner) interruptCommand(line, trigger string) string {
+	r.t.Helper()
+	ctx, cancel := context.WithCancel(r.t.Context())
+	defer cancel()
+	stderr := &interruptingWriter{trigger: trigger, cancel: cancel}
+	require.Equal(r.t, ExitFailure, Run(ctx, r.splitArguments(line), io.Discard, stderr))
+	return findReportedInstant(r.t, stderr.output.String())
+}
+
+func findReportedInstant(t *testing.T, stderr string) string {
+	t.Helper()
+	match := regexp.MustCompile(`^Using the instant (\S+Z)`).FindStringSubmatch(stderr)
+	require.NotNil(t, match, stderr)
+	return match[1]
+}
+
+func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
+	const volumeCount, restoreLine = restoreConcurrency + 2, "volume restore -l team=shop --to " + presentAge
+	runner, last := startTestCluster(t), fmt.Sprint("data-", volumeCount-1)
+	for index := range volumeCount {
+		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+	}
+	writeText := func(text string) {
+		require.NoError(t, runner.attachVolume(last).Write(t.Context(), 0, []byte(text)))
+		runner.requireSuccess("volume detach " + last)
+	}
+	writeText("old")
+	instant := runner.interruptCommand(restoreLine, "Checking")
+	writeText("new")
+	require.Equal(t, instant, runner.interruptCommand(restoreLine, "Restoring"))
+	runner.requireFailure(ExitFailure, "volume attach "+last, "--to "+instant)
+	require.Contains(t, fmt.Sprint(runner.requireObject("cluster status")["warnings"]), "--to "+instant)
+
+	runner.requireSuccess("volume create added --size 1Mi --label team=shop")
+	runner.requireFailure(ExitFailure, restoreLine, "before the retention window")
+	report := runner.requireObject(restoreLine + " --skip-newer")
+	require.Equal(t, instant, report["restored_to"])
+	require.Equal(t, jsonObject{"name": "added", "outcome": "skipped"}, report["volumes"].([]any)[0])
+	require.NotContains(t, runner.requireSuccess("cluster status"), "restore")
+	require.Equal(t, "old", readText(t, runner.attachVolume(last), 0))
+
+	t.Log("a finished or rejected command leaves no instant behind")
+	runner.requireFailure(ExitFailure, restoreLine, "no volume was changed")
+	writeText("end")
+	require.Greater(t, runner.requireObject(restoreLine)["restored_to"], instant)
+	require.Equal(t, "end", readText(t, runner.attachVolume(last), 0))
+	runner.requireSuccess("volume detach " + last)
+
+	runner.interruptCommand(restoreLine, "Restoring")
+	require.Contains(t, runner.requireSuccess("volume restore --abort "+last), "Ended the restore")
+	runner.attachVolume(last)
+}
+
+func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
+	runner := startTestCluster(t)
+	runner.requireSuccess("volume create data --size 1Mi")
+	runner.requireSuccess("volume create other --size 1Mi")
+	for _, line := range []string{"snapshot create data past", "volume clone data past"} {
+		var instants [2]string
+		for index := range instants {
+			exitStatus, _, stderr := runner.executeCommand(line + " --at " + presentAge)
+			require.Equal(t, ExitSuccess, exitStatus, stderr)
+			instants[index] = findReportedInstant(t, stderr)
+		}
+		require.Equal(t, instants[0], instants[1])
+		runner.requireSuccess(line + " --at " + instants[0])
+		runner.requireFailure(ExitFailure, line+" --at 1us\u00a0ago", "already exists")
+		runner.requireFailure(ExitFailure, line, "already exists")
+	}
+	runner.requireFailure(ExitFailure, "volume clone other past --at "+presentAge, "already exists")
+}

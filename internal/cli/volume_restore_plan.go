@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+)
+
+// beginRestorePlan returns a plan without an ID if the cluster's version cannot record one.
+func (app *application) beginRestorePlan(ctx context.Context, cluster *client.Client, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
+	response, err := cluster.BeginRestorePlan(ctx, request)
+	switch {
+	case status.Code(err) == codes.Unimplemented:
+		fmt.Fprintf(app.stderr, "Using the instant %s; after an interruption, repeat the command with --to %[1]s\n", formatTime(request.To))
+		return &varvev1.BeginRestorePlanResponse{Plan: &varvev1.RestorePlan{To: request.To}}, nil
+	case err != nil:
+		return nil, err
+	case response.Resumed:
+		fmt.Fprintf(app.stderr, "Using the instant %s of the unfinished restore of these volumes; --abort discards it\n", formatTime(response.Plan.To))
+	default:
+		app.reportInstant(response.Plan.To)
+	}
+	return response, nil
+}
+
+// endRestorePlans ends and returns the plans that isSelected accepts.
+func endRestorePlans(ctx context.Context, cluster *client.Client, isSelected func(*varvev1.RestorePlan) bool) ([]*varvev1.RestorePlan, error) {
+	response, err := cluster.ListRestorePlans(ctx, &varvev1.ListRestorePlansRequest{})
+	if status.Code(err) == codes.Unimplemented {
+		return nil, nil
+	}
+	plans := slices.DeleteFunc(response.GetPlans(), func(plan *varvev1.RestorePlan) bool { return !isSelected(plan) })
+	for _, plan := range plans {
+		if _, err := cluster.EndRestorePlan(ctx, &varvev1.EndRestorePlanRequest{Id: plan.Id}); err != nil {
+			return nil, err
+		}
+	}
+	return plans, err
+}
+
+func countPlannedVolumes(plan *varvev1.RestorePlan, sortedNames []string) (count int) {
+	for _, name := range plan.Names {
+		if _, isFound := slices.BinarySearch(sortedNames, name); isFound {
+			count++
+		}
+	}
+	return count
+}
+
+// abortRestores ends the unfinished restores that include any of sortedNames.
+func (app *application) abortRestores(ctx context.Context, cluster *client.Client, sortedNames []string) error {
+	plans, err := endRestorePlans(ctx, cluster, func(plan *varvev1.RestorePlan) bool { return countPlannedVolumes(plan, sortedNames) > 0 })
+	if err != nil {
+		return err
+	}
+	return app.printResult(convertMessages(plans), func(w io.Writer) {
+		for _, plan := range plans {
+			fmt.Fprintf(w, "Ended the restore of %d volumes to %s. Those that it has restored stay restored.\n", len(plan.Names), formatTime(plan.To))
+		}
+		if len(plans) == 0 {
+			fmt.Fprintln(w, "No restore of these volumes is unfinished.")
+		}
+	})
+}
