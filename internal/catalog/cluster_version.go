@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/varve-storage/varve/internal/version"
 )
 
@@ -74,13 +76,13 @@ func (tx *Transaction) putFencedEntry(entry Entry) {
 }
 
 // SaveClusterVersion durably records in directory that a node has seen clusterVersion.
-func SaveClusterVersion(directory string, clusterVersion version.Cluster) error {
-	return SaveCacheFile(filepath.Join(directory, clusterVersionFileName), clusterVersionRecord{ClusterVersion: clusterVersion})
+func SaveClusterVersion(fileSystem vfs.FS, directory string, clusterVersion version.Cluster) error {
+	return CacheFile{fileSystem, filepath.Join(directory, clusterVersionFileName)}.Save(clusterVersionRecord{ClusterVersion: clusterVersion})
 }
 
 // LoadClusterVersion returns the version that SaveClusterVersion recorded, or else version.Cluster1.
-func LoadClusterVersion(directory string, logger *slog.Logger) (version.Cluster, error) {
+func LoadClusterVersion(fileSystem vfs.FS, directory string, logger *slog.Logger) (version.Cluster, error) {
 	record := clusterVersionRecord{ClusterVersion: version.Cluster1}
-	err := LoadCacheFile(filepath.Join(directory, clusterVersionFileName), &record, logger)
+	err := CacheFile{fileSystem, filepath.Join(directory, clusterVersionFileName)}.Load(&record, logger)
 	return record.ClusterVersion, err
 }

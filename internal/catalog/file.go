@@ -5,33 +5,48 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
-	"github.com/varve-storage/varve/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
-// SaveCacheFile atomically and durably replaces a node's local copy of catalog state.
-func SaveCacheFile(path string, value any) error {
-	encoded, err := encodeValue(filepath.Base(path), nonce{}, value)
+// CacheFile is a node's local copy of catalog state. One goroutine at a time may save it.
+type CacheFile struct {
+	FS   vfs.FS
+	Path string
+}
+
+// SaveCacheFile is CacheFile.Save on the operating system's files.
+func SaveCacheFile(path string, value any) error { return CacheFile{vfs.Default, path}.Save(value) }
+
+// LoadCacheFile is CacheFile.Load on the operating system's files.
+func LoadCacheFile(path string, target any, logger *slog.Logger) error {
+	return CacheFile{vfs.Default, path}.Load(target, logger)
+}
+
+// Save atomically and durably replaces the file.
+func (f CacheFile) Save(value any) error {
+	encoded, err := encodeValue(filepath.Base(f.Path), nonce{}, value)
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(path, encoded)
+	return fileio.ReplaceFile(f.FS, f.Path, encoded)
 }
 
-// LoadCacheFile decodes a file that SaveCacheFile wrote. An absent or corrupt file
+// Load decodes a file that Save wrote. An absent or corrupt file
 // leaves target unchanged, as an empty disk would.
-func LoadCacheFile(path string, target any, logger *slog.Logger) error {
-	encoded, err := os.ReadFile(path)
+func (f CacheFile) Load(target any, logger *slog.Logger) error {
+	encoded, err := fileio.ReadFile(f.FS, f.Path)
 	if err == nil {
-		err = decodeValue(Entry{Key: filepath.Base(path), Value: encoded}, target)
+		err = decodeValue(Entry{Key: filepath.Base(f.Path), Value: encoded}, target)
 	}
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		logger.Warn("ignoring corrupt file", "path", path)
+		logger.Warn("ignoring corrupt file", "path", f.Path)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("load %s: %w", path, err)
+		return fmt.Errorf("load %s: %w", f.Path, err)
 	}
 	return nil
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 const (
@@ -60,7 +61,10 @@ type Client struct {
 }
 
 // New returns a client of cluster. It connects on first use.
-func New(cluster config.Cluster) (*Client, error) {
+func New(cluster config.Cluster) (*Client, error) { return NewWithDialer(cluster, transport.DialTCP) }
+
+// NewWithDialer is New on another network.
+func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, error) {
 	tlsConfig, err := cluster.Credential.NewClientConfig(pki.ServiceAPI)
 	if err != nil {
 		return nil, err
@@ -76,7 +80,7 @@ func New(cluster config.Cluster) (*Client, error) {
 		endpoint, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithAuthority(tlsConfig.ServerName),
-			grpc.WithNoProxy(),
+			grpc.WithContextDialer(dial),
 			grpc.WithConnectParams(connectParameters),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
 		if err != nil {

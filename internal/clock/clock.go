@@ -19,8 +19,15 @@ type Monotonic int64
 
 // Local is one machine's clocks.
 type Local interface {
+	Sleeper
 	ReadMonotonic() Monotonic
 	ReadWall() Timestamp
+}
+
+// Sleeper waits for less than the resolution of Go's timers, which is 1 ms.
+type Sleeper interface {
+	// SleepBriefly may block its thread, and may return early.
+	SleepBriefly(duration time.Duration)
 }
 
 // Cluster is a node's estimate of cluster time.

@@ -24,3 +24,8 @@ func (System) ReadMonotonic() Monotonic {
 
 // ReadWall reads CLOCK_REALTIME.
 func (System) ReadWall() Timestamp { return FromTime(time.Now()).Add(defect.GetWallOffset()) }
+
+// SleepBriefly implements Sleeper.
+func (System) SleepBriefly(duration time.Duration) {
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil) // EINTR is an early return.
+}

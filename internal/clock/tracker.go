@@ -10,6 +10,7 @@ import (
 // Until then its readings are stale: they are wrong by the size of the step.
 type Tracker interface {
 	Cluster
+	Sleeper
 	// ConfirmThrough returns once ListSteps has every step that made a reading up to stamp stale.
 	// It waits while a majority of the voters is unreachable.
 	ConfirmThrough(ctx context.Context, stamp Timestamp) error

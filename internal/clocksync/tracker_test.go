@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/clock/clocktest"
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/transport"
@@ -17,13 +18,10 @@ import (
 
 // simulatedClock follows the time of the synctest bubble, with an error in its wall clock.
 type simulatedClock struct {
+	clocktest.Virtual
 	wallError atomic.Int64
 	// slew, if set, returns a further error at a true time.
 	slew atomic.Pointer[func(time.Time) time.Duration]
-}
-
-func (*simulatedClock) ReadMonotonic() clock.Monotonic {
-	return clock.Monotonic(time.Now().UnixNano()).Add(-1000 * time.Hour)
 }
 
 func (c *simulatedClock) ReadWall() clock.Timestamp {

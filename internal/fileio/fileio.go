@@ -8,6 +8,7 @@ package fileio
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"unsafe"
 
@@ -42,6 +43,16 @@ func SyncDirectory(fileSystem vfs.FS, directory string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// ReadFile returns the content of path.
+func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
 }
 
 // ReplaceFile atomically and durably sets the content of path. It may modify content.

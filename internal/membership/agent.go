@@ -6,16 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
@@ -48,6 +49,8 @@ type AgentConfig struct {
 	// MaxClusterVersion defaults to version.MaxCluster.
 	Self    Node
 	Catalog *catalog.Catalog
+	// FS defaults to vfs.Default.
+	FS vfs.FS
 	// Directory holds the last known membership.
 	Directory string
 	// CatalogID is the catalog that the node's data belongs to. It defaults to LoadCatalogID.
@@ -78,24 +81,29 @@ type cacheFile struct {
 	Nodes     []Node
 }
 
-func loadCache(directory string, logger *slog.Logger) (cache cacheFile, err error) {
-	err = catalog.LoadCacheFile(filepath.Join(directory, cacheFileName), &cache, logger)
+func getCacheFile(fileSystem vfs.FS, directory string) catalog.CacheFile {
+	return catalog.CacheFile{FS: fileSystem, Path: filepath.Join(directory, cacheFileName)}
+}
+
+func loadCache(fileSystem vfs.FS, directory string, logger *slog.Logger) (cache cacheFile, err error) {
+	err = getCacheFile(fileSystem, directory).Load(&cache, logger)
 	return cache, err
 }
 
 // LoadCatalogID returns the catalog of the membership that is cached in directory, if any. Release 0.1.0 stores it nowhere else.
-func LoadCatalogID(directory string, logger *slog.Logger) (id.Catalog, error) {
-	cache, err := loadCache(directory, logger)
+func LoadCatalogID(fileSystem vfs.FS, directory string, logger *slog.Logger) (id.Catalog, error) {
+	cache, err := loadCache(fileSystem, directory, logger)
 	return cache.CatalogID, err
 }
 
 // NewAgent returns an agent whose view has the last known nodes, all of them down.
 func NewAgent(config AgentConfig) (*Agent, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	if err := fileio.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, err
 	}
-	cache, err := loadCache(config.Directory, config.Logger)
+	cache, err := loadCache(config.FS, config.Directory, config.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +112,7 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		cache.Nodes[index].MaxClusterVersion = max(cache.Nodes[index].MaxClusterVersion, version.Cluster1)
 	}
 	config.Self.MaxClusterVersion = cmp.Or(config.Self.MaxClusterVersion, version.MaxCluster)
-	clusterVersion, err := catalog.LoadClusterVersion(config.Directory, config.Logger)
+	clusterVersion, err := catalog.LoadClusterVersion(config.FS, config.Directory, config.Logger)
 	if err := cmp.Or(err, checkVersionSupport(config.Self, clusterVersion)); err != nil {
 		return nil, err
 	}
@@ -246,5 +254,5 @@ func (a *Agent) saveChanges(ctx context.Context) error {
 }
 
 func (a *Agent) saveCache() error {
-	return catalog.SaveCacheFile(filepath.Join(a.config.Directory, cacheFileName), cacheFile{CatalogID: a.catalogID, Nodes: a.GetSnapshot().nodes})
+	return getCacheFile(a.config.FS, a.config.Directory).Save(cacheFile{CatalogID: a.catalogID, Nodes: a.GetSnapshot().nodes})
 }

@@ -143,7 +143,7 @@ func (a *Agent) adoptClusterVersion(ctx context.Context, snapshot *Snapshot) (*S
 			return nil, err
 		}
 		a.config.Logger.Info("cluster version is in effect", "cluster_version", snapshot.clusterVersion)
-		if err := catalog.SaveClusterVersion(a.config.Directory, snapshot.clusterVersion); err != nil {
+		if err := catalog.SaveClusterVersion(a.config.FS, a.config.Directory, snapshot.clusterVersion); err != nil {
 			// A full disk must not stop the node. The catalog and the other nodes have the version.
 			a.config.Logger.Warn("cannot save the cluster version", "error", err)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/migration/link"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
 )
 
@@ -36,7 +37,7 @@ func newServicePair(t *testing.T, destinationOffset time.Duration) (source, dest
 		})
 		require.NoError(t, err)
 		services[index] = NewService(Config{
-			Cluster: name, Catalog: metadata, Registry: moves, Link: link.New(moves, func() bool { return true }, nil), Clock: offsetClock(time.Duration(index) * destinationOffset),
+			Cluster: name, Catalog: metadata, Registry: moves, Link: link.New(moves, transport.DialTCP, func() bool { return true }, nil), Clock: offsetClock(time.Duration(index) * destinationOffset),
 		})
 		listener := ports[index].Mux.Listen(pki.ServiceMove, pki.RolePeer)
 		go func() { _ = services[index].Link.Serve(t.Context(), listener) }()

@@ -75,10 +75,11 @@ func Dial(ctx context.Context, uri string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to NBD export: %w", err)
 	}
-	return newClient(ctx, socket, exportName)
+	return NewClient(ctx, socket, exportName)
 }
 
-func newClient(ctx context.Context, socket net.Conn, exportName string) (*Client, error) {
+// NewClient negotiates an export on socket, which it then owns. ctx limits only the negotiation.
+func NewClient(ctx context.Context, socket net.Conn, exportName string) (*Client, error) {
 	socket = wrapSocket(socket)
 	c := &Client{
 		socket:      socket,

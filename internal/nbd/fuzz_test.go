@@ -73,7 +73,7 @@ func FuzzClientReplies(f *testing.F) {
 
 	f.Fuzz(func(t *testing.T, replies []byte) {
 		reader, writer := io.Pipe()
-		client, err := newClient(t.Context(), replaySocket{input: io.MultiReader(bytes.NewReader(serverHandshake.Bytes()), reader)}, "")
+		client, err := NewClient(t.Context(), replaySocket{input: io.MultiReader(bytes.NewReader(serverHandshake.Bytes()), reader)}, "")
 		require.NoError(t, err)
 		var completions atomic.Int32
 		completed := make(chan struct{}, 4)

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
@@ -17,7 +16,7 @@ import (
 )
 
 func (p *process) openCatalog() (err error) {
-	p.voters, err = voter.Open(voter.Config{
+	p.voters, err = p.environment.OpenVoters(voter.Config{
 		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath(catalogDirectoryName), Credential: p.join.Credential,
 		PeerListener:   p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
 		ClientListener: p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
@@ -26,7 +25,7 @@ func (p *process) openCatalog() (err error) {
 	if err != nil {
 		return err
 	}
-	client := catalog.Connect(catalog.ClientConfig{
+	client := p.environment.ConnectCatalog(catalog.ClientConfig{
 		ListVoters: p.voters.ListAddresses,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return p.dialService(ctx, address, pki.ServiceCatalogClient)
@@ -40,17 +39,18 @@ func (p *process) openCatalog() (err error) {
 		return err
 	}}
 
-	clocksync.RegisterServer(p.endpoint, clock.System{})
+	clocksync.RegisterServer(p.endpoint, p.environment.Clock)
 	p.clock = clocksync.NewTracker(clocksync.Config{
-		Endpoint: p.endpoint, Local: clock.System{}, Logger: p.logger,
+		Endpoint: p.endpoint, Local: p.environment.Clock, Logger: p.logger,
 		ListVoters: func() []id.Node { return p.members.GetSnapshot().ListVoters() },
 	})
-	if p.revocations, err = revocation.Open(p.catalog, p.getDataPath("revocations"), p.logger); err != nil {
+	if p.revocations, err = revocation.Open(p.catalog, catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath("revocations")}, p.logger); err != nil {
 		return err
 	}
 	p.members, err = membership.NewAgent(membership.AgentConfig{
-		Self: p.self, Catalog: p.catalog, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
-		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Locks: p.listLockIDs(), Endpoint: p.endpoint,
+		Self: p.self, Catalog: p.catalog, FS: p.environment.FS, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
+		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Endpoint: p.endpoint,
+		Locks: p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
 	})
 	return err
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/device/kernel"
@@ -29,7 +31,7 @@ func RemoveDevices(joinPath string, name id.Node) error {
 
 // RemoveDevicesOfDirectory is RemoveDevices for the node that owns dataDirectory. It fails if that node is running.
 func RemoveDevicesOfDirectory(dataDirectory, holderSocket string, logger *slog.Logger) error {
-	stored, err := loadIdentities(dataDirectory, logger)
+	stored, err := loadIdentities(vfs.Default, dataDirectory, logger)
 	if err != nil {
 		return err
 	}
@@ -49,11 +51,15 @@ func getDeviceOwner(issuer string, name id.Node) string {
 	return issuer + "/" + string(name)
 }
 
-func (p *process) newDeviceSet(metrics *nbd.Metrics) *device.Set {
+func newSystemDeviceSet(config device.Config) DeviceSet {
 	if err := kernel.DeclareIOFlusher(); err != nil {
-		p.logger.Debug("memory reclaim in this process may wait for its own block devices", "error", err)
+		config.Logger.Debug("memory reclaim in this process may wait for its own block devices", "error", err)
 	}
-	return device.NewSet(device.Config{
+	return device.NewSet(config)
+}
+
+func (p *process) newDeviceSet(metrics *nbd.Metrics) DeviceSet {
+	return p.environment.NewDeviceSet(device.Config{
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Logger: p.logger,
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -46,7 +47,7 @@ func (p *process) claimDirectories() (err error) {
 	if set.data, err = p.claimDirectory(p.options.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data directory %s: %w", p.options.DataDirectory, err)
 	}
-	cachedCatalogID, err := membership.LoadCatalogID(p.getDataPath(membershipDirectoryName), p.logger)
+	cachedCatalogID, err := membership.LoadCatalogID(p.environment.FS, p.getDataPath(membershipDirectoryName), p.logger)
 	if err != nil {
 		return err
 	}
@@ -67,16 +68,16 @@ func (p *process) claimDirectories() (err error) {
 }
 
 func (p *process) claimDirectory(path string, expected directoryIdentity) (*ownedDirectory, error) {
-	lock, err := lockDirectory(path)
+	lock, err := p.environment.LockDirectory(path)
 	if err != nil {
 		return nil, err
 	}
 	p.addCleanup(lock.Close)
-	return verifyOwner(path, expected, p.logger)
+	return verifyOwner(p.environment.FS, path, expected, p.logger)
 }
 
 // lockDirectory creates path if necessary, and locks it until the result is closed.
-func lockDirectory(path string) (*os.File, error) {
+func lockDirectory(path string) (io.Closer, error) {
 	if err := fileio.CreateDirectory(vfs.Default, path); err != nil {
 		return nil, err
 	}

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -42,10 +43,11 @@ type directoryIdentity struct {
 }
 
 // loadIdentities returns the intact copies of the identity of the directory path.
-func loadIdentities(path string, logger *slog.Logger) (copies []directoryIdentity, err error) {
+func loadIdentities(fileSystem vfs.FS, path string, logger *slog.Logger) (copies []directoryIdentity, err error) {
 	for _, name := range identityFileNames {
 		var stored directoryIdentity
-		if err := catalog.LoadCacheFile(filepath.Join(path, name), &stored, logger); err != nil {
+		file := catalog.CacheFile{FS: fileSystem, Path: filepath.Join(path, name)}
+		if err := file.Load(&stored, logger); err != nil {
 			return nil, err
 		}
 		if stored != (directoryIdentity{}) {
@@ -57,38 +59,39 @@ func loadIdentities(path string, logger *slog.Logger) (copies []directoryIdentit
 
 // ownedDirectory is a directory that holds no data of another node.
 type ownedDirectory struct {
-	path     string
-	identity directoryIdentity
+	fileSystem vfs.FS
+	path       string
+	identity   directoryIdentity
 	// stored has the intact copies of the identity.
 	stored []directoryIdentity
 }
 
 // verifyOwner returns an error unless path is unused or belongs to expected. It writes nothing.
-func verifyOwner(path string, expected directoryIdentity, logger *slog.Logger) (*ownedDirectory, error) {
-	copies, err := loadIdentities(path, logger)
+func verifyOwner(fileSystem vfs.FS, path string, expected directoryIdentity, logger *slog.Logger) (*ownedDirectory, error) {
+	copies, err := loadIdentities(fileSystem, path, logger)
 	if err == nil && len(copies) == 0 {
-		err = checkAdoptable(path, expected.Node)
+		err = checkAdoptable(fileSystem, path, expected.Node)
 	}
 	for _, stored := range copies {
 		err = cmp.Or(err, compareIdentities(stored, expected))
 		expected.Catalog, expected.Directory = cmp.Or(expected.Catalog, stored.Catalog), cmp.Or(expected.Directory, stored.Directory)
 	}
 	expected.Directory = cmp.Or(expected.Directory, id.NewRandom[id.Directory]())
-	return &ownedDirectory{path: path, identity: expected, stored: copies}, err
+	return &ownedDirectory{fileSystem: fileSystem, path: path, identity: expected, stored: copies}, err
 }
 
 // checkAdoptable returns an error if a directory without an identity has data that is not assigned to node.
-func checkAdoptable(path string, node id.Node) error {
+func checkAdoptable(fileSystem vfs.FS, path string, node id.Node) error {
 	adoptionPath := filepath.Join(path, adoptionFilePrefix+string(node))
-	if _, err := os.Stat(adoptionPath); err == nil {
+	if _, err := fileSystem.Stat(adoptionPath); err == nil {
 		return nil
 	}
 	for _, name := range dataPaths {
-		entries, err := os.ReadDir(filepath.Join(path, name))
+		entries, err := fileSystem.List(filepath.Join(path, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }) {
+		if slices.ContainsFunc(entries, func(entry string) bool { return entry != "lost+found" }) {
 			return fmt.Errorf("it has data in %s/, but its identity files are missing or corrupt; "+
 				"if it belongs to node %s of this cluster, create the empty file %s; otherwise use an empty directory", name, node, adoptionPath)
 		}
@@ -120,11 +123,12 @@ func (d *ownedDirectory) saveIdentity(catalogID id.Catalog) error {
 		return nil
 	}
 	for _, name := range identityFileNames {
-		if err := catalog.SaveCacheFile(filepath.Join(d.path, name), d.identity); err != nil {
+		file := catalog.CacheFile{FS: d.fileSystem, Path: filepath.Join(d.path, name)}
+		if err := file.Save(d.identity); err != nil {
 			return err
 		}
 	}
 	d.stored = copies
-	_ = os.Remove(filepath.Join(d.path, adoptionFilePrefix+string(d.identity.Node))) // It has no effect beside an identity.
+	_ = d.fileSystem.Remove(filepath.Join(d.path, adoptionFilePrefix+string(d.identity.Node))) // It has no effect beside an identity.
 	return nil
 }

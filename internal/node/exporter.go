@@ -1,32 +1,20 @@
 package node
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"os"
-	"path/filepath"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
-// maxSocketPathLength is the size of sockaddr_un.sun_path without its terminator.
-const maxSocketPathLength = 107
-
 // exporter serves each attachment over NBD on a Unix socket of its own, whose
 // path is the same after a restart, and as a block device on request. It implements volume.Exporter.
 type exporter struct {
-	directory string
-	devices   *device.Set
+	directory SocketDirectory
+	devices   DeviceSet
 	metrics   *nbd.Metrics
 	logger    *slog.Logger
 
@@ -41,33 +29,7 @@ type export struct {
 	serving sync.WaitGroup
 }
 
-// createSocketDirectory returns an empty, private subdirectory of
-// runtimeDirectory. The lock on dataDirectory also guards it.
-func createSocketDirectory(runtimeDirectory, dataDirectory string) (string, error) {
-	parent, parentErr := filepath.Abs(cmp.Or(runtimeDirectory, fmt.Sprintf("/tmp/varve-%d", os.Geteuid())))
-	dataPath, dataErr := filepath.Abs(dataDirectory)
-	if err := errors.Join(parentErr, dataErr); err != nil {
-		return "", err
-	}
-	directory := filepath.Join(parent, fmt.Sprintf("%.6x", sha256.Sum256([]byte(dataPath))))
-	if excess := len(getSocketPath(directory, 0)) - maxSocketPathLength; excess > 0 {
-		return "", fmt.Errorf("runtime directory %s is %d bytes too long for Unix sockets; pass a shorter --runtime-dir", parent, excess)
-	}
-	var attributes unix.Stat_t
-	if err := cmp.Or(os.MkdirAll(parent, 0o700), unix.Lstat(parent, &attributes)); err != nil {
-		return "", fmt.Errorf("runtime directory %s: %w", parent, err)
-	}
-	if int(attributes.Uid) != os.Geteuid() || attributes.Mode&0o022 != 0 {
-		return "", fmt.Errorf("runtime directory %s is a symbolic link or writable by other users; pass a private --runtime-dir", parent)
-	}
-	return directory, cmp.Or(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
-}
-
-func getSocketPath(directory string, attachment id.Attachment) string {
-	return filepath.Join(directory, attachment.String()+".sock")
-}
-
-func newExporter(directory string, devices *device.Set, metrics *nbd.Metrics, logger *slog.Logger) *exporter {
+func newExporter(directory SocketDirectory, devices DeviceSet, metrics *nbd.Metrics, logger *slog.Logger) *exporter {
 	return &exporter{directory: directory, devices: devices, metrics: metrics, logger: logger, exports: map[id.Attachment]*export{}}
 }
 
@@ -90,13 +52,13 @@ func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (
 	if e.exports == nil {
 		return volume.ExportInfo{}, fmt.Errorf("%w: it is stopping", volume.ErrNodeUnavailable)
 	}
-	path := getSocketPath(e.directory, request.Attachment)
+	path := e.directory.GetPath(request.Attachment)
 	info := volume.ExportInfo{URI: nbd.FormatURI(path, request.Name)}
 	if existing := e.exports[request.Attachment]; existing != nil && existing.backend == backend {
 		return info, nil
 	}
 	e.removeExport(request.Attachment)
-	listener, err := listenPrivately(path)
+	listener, err := e.directory.Listen(request.Attachment)
 	if err != nil {
 		return volume.ExportInfo{}, err
 	}
@@ -109,21 +71,6 @@ func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (
 	})
 	e.exports[request.Attachment] = added
 	return info, nil
-}
-
-func listenPrivately(path string) (net.Listener, error) {
-	// A cleaner of /tmp may have removed the directory while it was empty.
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("unix", path)
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Chmod(path, 0o600); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return listener, nil
 }
 
 // Unexport closes the socket and the connections of an attachment, and suspends its device.
@@ -155,5 +102,5 @@ func (e *exporter) Close() error {
 		e.removeExport(attachment)
 	}
 	e.exports = nil
-	return os.RemoveAll(e.directory)
+	return e.directory.Remove()
 }

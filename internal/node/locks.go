@@ -18,10 +18,9 @@ const (
 // listLockIDs identifies the locked data directory and the listening port, which this process must
 // hold by now. The first survives a new container, and the second an emptied directory.
 // A lock that cannot be identified is omitted, which can only delay the registration.
-func (p *process) listLockIDs() (locks []membership.LockID) {
+func listLockIDs(dataDirectory, listenAddress string) (locks []membership.LockID) {
 	kernelBootID, err := os.ReadFile(kernelBootIDPath)
 	if err != nil {
-		p.logger.Debug("cannot read the kernel's boot ID", "error", err)
 		return nil
 	}
 	addLock := func(path, qualifier string) {
@@ -30,7 +29,7 @@ func (p *process) listLockIDs() (locks []membership.LockID) {
 			locks = append(locks, membership.LockID(xxhash.Sum64(fmt.Appendf(nil, "%s %d %d %s", kernelBootID, status.Dev, status.Ino, qualifier))))
 		}
 	}
-	addLock(p.options.DataDirectory, "")
-	addLock(networkNamespacePath, p.options.ListenAddress)
+	addLock(dataDirectory, "")
+	addLock(networkNamespacePath, listenAddress)
 	return locks
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -20,11 +19,13 @@ import (
 const httpHeaderTimeout = 10 * time.Second
 
 func (p *process) openMonitoring() error {
-	p.startPauseMonitor()
+	if !p.environment.IsProcessShared {
+		p.startPauseMonitor()
+	}
 	if p.options.MetricsAddress == "" {
 		return nil
 	}
-	listener, err := net.Listen("tcp", p.options.MetricsAddress)
+	listener, err := p.environment.Listen(p.options.MetricsAddress)
 	if err != nil {
 		return fmt.Errorf("%w; change --metrics-address", err)
 	}

@@ -17,7 +17,7 @@ import (
 
 func (p *process) openMoves() error {
 	moves := registry.New(p.catalog)
-	peerLink := link.New(moves, p.readiness.isReady, p.logger)
+	peerLink := link.New(moves, p.environment.Dial, p.readiness.isReady, p.logger)
 	pulls := gateway.New(gateway.Config{
 		Endpoint: p.endpoint, Members: p.members, Registry: moves, Link: peerLink, Pool: p.pool, Index: p.index,
 		Disabled: p.options.DisabledMoveOptimizations, Registerer: p.registry,

@@ -43,7 +43,7 @@ func (p *process) openNetwork() error {
 	serverConfig.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return &p.credential.Load().clientConfig.Certificates[0], nil
 	}
-	listener, err := net.Listen("tcp", p.options.ListenAddress)
+	listener, err := p.environment.Listen(p.options.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("%w; free that port, or change --advertise or --listen", err)
 	}
@@ -73,7 +73,7 @@ func (p *process) dialNode(ctx context.Context, name id.Node) (net.Conn, error) 
 func (p *process) dialService(ctx context.Context, address string, service pki.Service) (net.Conn, error) {
 	clientConfig := p.credential.Load().clientConfig.Clone()
 	clientConfig.ServerName = string(service)
-	return transport.DialTLS(ctx, address, clientConfig)
+	return p.environment.Dial.DialTLS(ctx, address, clientConfig)
 }
 
 func (p *process) serveReloads(ctx context.Context) error {

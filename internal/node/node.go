@@ -37,7 +37,6 @@ import (
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
-	"github.com/varve-storage/varve/internal/voter"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
@@ -77,17 +76,20 @@ type Options struct {
 	// Reload makes the node read its credential from JoinPath again.
 	Reload <-chan os.Signal
 	Logger *slog.Logger
+	// Environment defaults to the operating system and the embedded etcd.
+	Environment *Environment
 }
 
 // process is one run of a node.
 type process struct {
 	lifecycle
-	options   Options
-	join      config.Join
-	self      membership.Node
-	logger    *slog.Logger
-	registry  *prometheus.Registry
-	isStarted atomic.Bool
+	options     Options
+	environment *Environment
+	join        config.Join
+	self        membership.Node
+	logger      *slog.Logger
+	registry    *prometheus.Registry
+	isStarted   atomic.Bool
 
 	directories *directorySet
 
@@ -95,7 +97,7 @@ type process struct {
 	mux        *transport.Mux
 	endpoint   *transport.Endpoint
 
-	voters      *voter.Service
+	voters      Voters
 	catalog     *catalog.Catalog
 	readiness   *readinessProbe
 	members     *membership.Agent
@@ -155,12 +157,14 @@ func newProcess(options Options) (*process, error) {
 		return nil, err
 	}
 	p := &process{
-		options:  options,
-		join:     join,
-		self:     membership.Node{Name: options.Name, Address: options.AdvertiseAddress, Zone: options.Zone, Boot: id.NewRandom[id.Boot]()},
-		logger:   cmp.Or(options.Logger, slog.Default()).With("node", options.Name),
-		registry: prometheus.NewRegistry(),
+		options:     options,
+		environment: cmp.Or(options.Environment, newSystemEnvironment()),
+		join:        join,
+		self:        membership.Node{Name: options.Name, Address: options.AdvertiseAddress, Zone: options.Zone, Boot: id.NewRandom[id.Boot]()},
+		logger:      cmp.Or(options.Logger, slog.Default()).With("node", options.Name),
+		registry:    prometheus.NewRegistry(),
 	}
+	p.self.MaxClusterVersion = cmp.Or(p.environment.MaxClusterVersion, version.MaxCluster)
 	return p, p.installCredential(join.Credential)
 }
 

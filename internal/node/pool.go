@@ -25,6 +25,7 @@ func (p *process) openBlockStore() (err error) {
 		directories = append(directories, filepath.Join(disk.path, poolDirectoryName))
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
+		FS: p.environment.FS, PackBytes: p.environment.PackBytes,
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, OnLoss: p.reportLoss,
 		CountNodeRequests: scheduling.CountRequests, Logger: p.logger, Registerer: p.registry,
 	})
@@ -32,15 +33,15 @@ func (p *process) openBlockStore() (err error) {
 		return err
 	}
 	p.addCleanup(p.blocks.Close)
-	p.self.CapacityBytes = measurePlacementCapacity(directories, p.options.CapacityBytes)
+	p.self.CapacityBytes = measurePlacementCapacity(p.environment.FS, directories, p.options.CapacityBytes)
 	return nil
 }
 
 // measurePlacementCapacity uses the sizes of the file systems. Their free space
 // changes with other programs' files, which would move partitions at each restart.
-func measurePlacementCapacity(directories []string, limitBytes uint64) (totalBytes uint64) {
+func measurePlacementCapacity(fileSystem vfs.FS, directories []string, limitBytes uint64) (totalBytes uint64) {
 	for _, directory := range directories {
-		usage, err := vfs.Default.GetDiskUsage(directory)
+		usage, err := fileSystem.GetDiskUsage(directory)
 		if err == nil { // The block store reports a failed disk.
 			totalBytes += usage.TotalBytes
 		}
@@ -56,7 +57,7 @@ func (p *process) openPool() error {
 	p.addInfallibleCleanup(p.poolServer.Close)
 	p.pool = pool.NewClient(pool.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,
-		Logger: p.logger, Registerer: p.registry,
+		CacheBytes: p.environment.CacheBytes, Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -19,7 +19,7 @@ const finalDestageTimeout = 3 * time.Second
 func (p *process) openWriteLog() error {
 	store, err := logstore.Open(logstore.Config{
 		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes,
-		Logger: p.logger, Registerer: p.registry,
+		FS: p.environment.FS, MaxFileSize: p.environment.LogFileBytes, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
@@ -30,20 +30,20 @@ func (p *process) openWriteLog() error {
 	})
 	p.log = writelog.NewClient(writelog.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Policy: p.options.LogSendPolicy,
-		Logger: p.logger, Registerer: p.registry,
+		Clock: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }
 
 func (p *process) openVolumes() error {
-	socketDirectory, err := createSocketDirectory(p.options.RuntimeDirectory, p.options.DataDirectory)
+	socketDirectory, err := p.environment.OpenSocketDirectory(p.options.RuntimeDirectory, p.options.DataDirectory)
 	if err != nil {
 		return err
 	}
 	metrics := nbd.NewMetrics(p.registry)
 	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.logger)
 	p.addCleanup(p.exporter.Close)
-	p.index = timeindex.NewStore(timeindex.Config{Logger: p.logger, Registerer: p.registry})
+	p.index = timeindex.NewStore(timeindex.Config{CacheBytes: p.environment.CacheBytes, Logger: p.logger, Registerer: p.registry})
 	limits := datapath.DefaultLimits
 	if queueBytes := p.options.DirectQueueBytes; queueBytes != nil {
 		limits.DirectQueueBytes = int64(min(*queueBytes, uint64(limits.NodeBytes)))
@@ -52,7 +52,7 @@ func (p *process) openVolumes() error {
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
-		Logger:           p.logger, Registerer: p.registry,
+		Local:            p.environment.Clock, Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -26,20 +26,20 @@ type Record struct {
 
 // List is one node's view of the revoked certificates.
 type List struct {
-	records   *catalog.Collection[Record]
-	cachePath string
-	logger    *slog.Logger
+	records *catalog.Collection[Record]
+	cache   catalog.CacheFile
+	logger  *slog.Logger
 	// known is keyed by serial number.
 	known atomic.Pointer[map[string]Record]
 }
 
-// Open returns the list that was last saved at cachePath.
-func Open(metadata *catalog.Catalog, cachePath string, logger *slog.Logger) (*List, error) {
+// Open returns the list that was last saved in cache.
+func Open(metadata *catalog.Catalog, cache catalog.CacheFile, logger *slog.Logger) (*List, error) {
 	known := map[string]Record{}
-	if err := catalog.LoadCacheFile(cachePath, &known, logger); err != nil {
+	if err := cache.Load(&known, logger); err != nil {
 		return nil, err
 	}
-	list := &List{records: catalog.NewCollection[Record](metadata, "revocation"), cachePath: cachePath, logger: logger}
+	list := &List{records: catalog.NewCollection[Record](metadata, "revocation"), cache: cache, logger: logger}
 	list.known.Store(&known)
 	return list, nil
 }
@@ -58,7 +58,7 @@ func (l *List) Run(ctx context.Context, onUpdate func()) error {
 			known[serial] = record.Value
 		}
 		if previous := l.known.Swap(&known); len(*previous) != len(known) {
-			if err := catalog.SaveCacheFile(l.cachePath, known); err != nil {
+			if err := l.cache.Save(known); err != nil {
 				l.logger.Warn("cannot save the revocation cache", "error", err)
 			}
 		}

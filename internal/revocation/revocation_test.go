@@ -6,8 +6,10 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/pki"
 )
@@ -19,7 +21,7 @@ func loadOnce(t *testing.T, list *List) {
 
 func TestRevocationSurvivesRestartAndOlderCatalog(t *testing.T) {
 	cachePath := filepath.Join(t.TempDir(), "cache")
-	list, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	list, err := Open(catalogtest.New(t), catalog.CacheFile{FS: vfs.Default, Path: cachePath}, slog.Default())
 	require.NoError(t, err)
 	for _, requester := range []string{"alice", "bob"} {
 		record, err := list.AddRecord(t.Context(), Record{Serial: "abc", RevokedBy: requester})
@@ -28,7 +30,7 @@ func TestRevocationSurvivesRestartAndOlderCatalog(t *testing.T) {
 	}
 	loadOnce(t, list)
 
-	restarted, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	restarted, err := Open(catalogtest.New(t), catalog.CacheFile{FS: vfs.Default, Path: cachePath}, slog.Default())
 	require.NoError(t, err)
 	require.True(t, restarted.IsRevoked(pki.Identity{Serial: "abc"}))
 	loadOnce(t, restarted)
@@ -38,7 +40,7 @@ func TestRevocationSurvivesRestartAndOlderCatalog(t *testing.T) {
 
 func TestEmptyNodeLearnsRevocationThatRestoredCatalogLacked(t *testing.T) {
 	cachePath, expected := filepath.Join(t.TempDir(), "cache"), Record{Serial: "abc", Time: 1, RevokedBy: "alice"}
-	list, err := Open(catalogtest.New(t), cachePath, slog.Default())
+	list, err := Open(catalogtest.New(t), catalog.CacheFile{FS: vfs.Default, Path: cachePath}, slog.Default())
 	require.NoError(t, err)
 	_, err = list.AddRecord(t.Context(), expected)
 	require.NoError(t, err)
@@ -46,7 +48,7 @@ func TestEmptyNodeLearnsRevocationThatRestoredCatalogLacked(t *testing.T) {
 
 	restored := catalogtest.New(t)
 	for _, path := range []string{cachePath, filepath.Join(t.TempDir(), "cache")} {
-		list, err = Open(restored, path, slog.Default())
+		list, err = Open(restored, catalog.CacheFile{FS: vfs.Default, Path: path}, slog.Default())
 		require.NoError(t, err)
 		loadOnce(t, list)
 		require.True(t, list.IsRevoked(pki.Identity{Serial: "abc"}))

@@ -34,10 +34,24 @@ func wrapSocket(conn net.Conn) net.Conn {
 	return conn
 }
 
-// DialTLS connects to address and completes the TLS handshake.
+// Dialer opens a byte stream to a host and port. ctx limits only the connection setup.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// DialTCP is the Dialer of the operating system.
+func DialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
+// DialTLS is Dialer.DialTLS over TCP.
 func DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+	return Dialer(DialTCP).DialTLS(ctx, address, config)
+}
+
+// DialTLS connects to address and completes the TLS handshake.
+func (dial Dialer) DialTLS(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	conn, err := dial(connectContext, address)
 	if err != nil {
 		return nil, err
 	}

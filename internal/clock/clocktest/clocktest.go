@@ -55,6 +55,9 @@ func (m *Manual) ListSteps(after clock.StepNumber) clock.StepList {
 // ConfirmThrough implements clock.Tracker. The clock follows its steps at once.
 func (*Manual) ConfirmThrough(context.Context, clock.Timestamp) error { return nil }
 
+// SleepBriefly implements clock.Sleeper in real time.
+func (*Manual) SleepBriefly(duration time.Duration) { clock.System{}.SleepBriefly(duration) }
+
 // ReadMonotonic implements clock.Local.
 func (m *Manual) ReadMonotonic() clock.Monotonic { return clock.Monotonic(m.monotonic.Load()) }
 
@@ -85,3 +88,15 @@ func (s *Shifted) ReadWall() clock.Timestamp { return clock.System{}.ReadWall() 
 
 // ReadInterval implements clock.Cluster.
 func (s *Shifted) ReadInterval() clock.Interval { return readExactInterval(s) }
+
+// Virtual is a clock.Local that follows package time, and thus the virtual time of testing/synctest.
+type Virtual struct{}
+
+// ReadMonotonic implements clock.Local.
+func (Virtual) ReadMonotonic() clock.Monotonic { return clock.Monotonic(time.Now().UnixNano()) }
+
+// ReadWall implements clock.Local.
+func (Virtual) ReadWall() clock.Timestamp { return clock.FromTime(time.Now()) }
+
+// SleepBriefly implements clock.Sleeper. Like a real sleep, it takes longer than duration.
+func (Virtual) SleepBriefly(duration time.Duration) { time.Sleep(duration + time.Microsecond) }

@@ -43,7 +43,7 @@ func newTestCluster(t *testing.T, name string) *testCluster {
 	c.pool = pooltest.NewCluster(t, pooltest.ClusterOptions{CacheBytes: pool.DefaultCacheBytes, OnStart: func(node *pooltest.Node) {
 		moves, port := registry.New(node.Catalog), transporttest.NewPort(t)
 		g := New(Config{
-			Endpoint: node.Endpoint, Members: node.Members, Registry: moves, Link: link.New(moves, func() bool { return true }, nil),
+			Endpoint: node.Endpoint, Members: node.Members, Registry: moves, Link: link.New(moves, transport.DialTCP, func() bool { return true }, nil),
 			Pool: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
 		})
 		if c.Gateway == nil {

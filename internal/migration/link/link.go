@@ -45,6 +45,7 @@ type Route struct {
 // Link is one node's side of the links to all peers.
 type Link struct {
 	registry      *registry.Registry
+	dialer        transport.Dialer
 	endpoint      *transport.Endpoint
 	failover      Failover[string]
 	logger        *slog.Logger
@@ -55,8 +56,8 @@ type Link struct {
 }
 
 // New returns a Link that connects on first use. isReady reports whether this node reaches its own cluster.
-func New(peers *registry.Registry, isReady func() bool, logger *slog.Logger) *Link {
-	l := &Link{registry: peers, isReady: isReady, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
+func New(peers *registry.Registry, dialer transport.Dialer, isReady func() bool, logger *slog.Logger) *Link {
+	l := &Link{registry: peers, dialer: dialer, isReady: isReady, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
 	l.endpoint = transport.NewEndpoint(transport.Config{
 		Dial: l.dialPeer, VerifyServer: l.verifyPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, Logger: logger,
 	})
@@ -112,7 +113,7 @@ func (l *Link) dialPeer(ctx context.Context, target id.Node) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.DialTLS(ctx, fields[1], config)
+	return l.dialer.DialTLS(ctx, fields[1], config)
 }
 
 // Call makes one attempt. After transport.ErrUnreachable, the next one uses another address.

@@ -41,7 +41,7 @@ func startClusters(t *testing.T, name string, catalogIDs ...id.Catalog) (cluster
 		require.NoError(t, err)
 		mux := transport.NewMux(port, config, nil)
 		t.Cleanup(func() { _ = mux.Close() })
-		cluster := &testCluster{New(registry.New(metadata), func() bool { return true }, nil), name, port.Addr().String(), authority}
+		cluster := &testCluster{New(registry.New(metadata), transport.DialTCP, func() bool { return true }, nil), name, port.Addr().String(), authority}
 		Handle(cluster.Link, catalogMethod, func(context.Context, string, int) (id.Catalog, error) { return catalogID, nil })
 		listener := mux.Listen(pki.ServiceMove, pki.RolePeer)
 		go func() { _ = cluster.Serve(t.Context(), listener) }()

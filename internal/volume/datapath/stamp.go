@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/retry"
@@ -146,7 +144,7 @@ func (s *sequencer) waitForStamp(stamp clock.Timestamp) error {
 	case remaining > maxThreadSleep:
 		return retry.Sleep(s.ctx, min(remaining-time.Millisecond, maxTimerSleep))
 	case remaining >= 0:
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(remaining))), nil) // EINTR is an early return.
+		s.config.Clock.SleepBriefly(remaining)
 	}
 	return nil
 }

@@ -90,3 +90,6 @@ func (c *NodeClock) ListSteps(after clock.StepNumber) clock.StepList {
 	}
 	return c.steps.GetSuffix(after)
 }
+
+// SleepBriefly implements clock.Tracker.
+func (c *NodeClock) SleepBriefly(duration time.Duration) { c.exact.SleepBriefly(duration) }

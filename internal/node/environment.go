@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/device"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/voter"
+)
+
+// Environment is everything outside the process that a node uses, except its join file.
+// A simulation replaces it, to run many nodes in one process and in virtual time.
+type Environment struct {
+	FS vfs.FS
+	// LockDirectory creates a directory of FS if necessary, and locks it until the result is closed.
+	LockDirectory func(path string) (io.Closer, error)
+	Clock         clock.Local
+	Listen        func(address string) (net.Listener, error)
+	Dial          transport.Dialer
+	// ListLockIDs identifies the directory lock and the port, as membership.AgentConfig.Locks requires.
+	ListLockIDs func(dataDirectory, listenAddress string) []membership.LockID
+	// OpenVoters and ConnectCatalog provide the two ends of the catalog.
+	OpenVoters     func(voter.Config) (Voters, error)
+	ConnectCatalog func(catalog.ClientConfig) CatalogClient
+	// OpenSocketDirectory and NewDeviceSet provide the two ways to export a volume.
+	OpenSocketDirectory func(runtimeDirectory, dataDirectory string) (SocketDirectory, error)
+	NewDeviceSet        func(device.Config) DeviceSet
+
+	// IsProcessShared means that other nodes run in this process, so its pauses are not this node's.
+	IsProcessShared bool
+	// MaxClusterVersion, unless zero, limits the node to the formats of an earlier release.
+	MaxClusterVersion version.Cluster
+	// PackBytes, LogFileBytes and CacheBytes, unless zero, replace the default sizes of pack files,
+	// of log files, and of the block and index caches.
+	PackBytes    uint64
+	LogFileBytes int64
+	CacheBytes   int
+}
+
+// Voters is the part of voter.Service that a node uses.
+type Voters interface {
+	Run(ctx context.Context, metadata *catalog.Catalog, members membership.View) error
+	Ready() <-chan struct{}
+	ListAddresses() []string
+	GetStatus(ctx context.Context) voter.Status
+	DeclareDestroyed(ctx context.Context, name id.Node, nodes *membership.Snapshot) error
+	SetCredential(credential pki.Credential) error
+}
+
+// CatalogClient is the part of catalog.Client that a node uses.
+type CatalogClient interface {
+	catalog.Store
+	ExtendTimeout(timeout time.Duration) time.Duration
+	Close()
+}
+
+// SocketDirectory holds the NBD sockets of one node.
+type SocketDirectory interface {
+	// GetPath returns the same path after a restart.
+	GetPath(attachment id.Attachment) string
+	Listen(attachment id.Attachment) (net.Listener, error)
+	Remove() error
+}
+
+// DeviceSet is the part of device.Set that a node uses.
+type DeviceSet interface {
+	Attach(key device.Key, backend nbd.Backend) (path string, err error)
+	Suspend(key device.Key)
+	FindUser(ctx context.Context, key device.Key) (string, error)
+	Prune(hasEnded func(device.Key) (bool, error)) error
+	Close()
+}
+
+func newSystemEnvironment() *Environment {
+	return &Environment{
+		FS: vfs.Default, LockDirectory: lockDirectory, ListLockIDs: listLockIDs, Clock: clock.System{},
+		Listen: func(address string) (net.Listener, error) { return net.Listen("tcp", address) }, Dial: transport.DialTCP,
+		OpenVoters:          func(config voter.Config) (Voters, error) { return voter.Open(config) },
+		ConnectCatalog:      func(config catalog.ClientConfig) CatalogClient { return catalog.Connect(config) },
+		OpenSocketDirectory: createSocketDirectory, NewDeviceSet: newSystemDeviceSet,
+	}
+}
