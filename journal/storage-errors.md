@@ -24,6 +24,25 @@ repair, so that three of them, months apart, and one power loss gave an error wi
 - A flipped bit that a read found erased the boot history for the life of the process. It returns once the damaged segments are dropped.
 - A truncated file of more than 1 MiB was recycled at its wrong size, and counted as corrupt at every start. It is deleted.
 
+## Errors that pass
+
+An audit after release 0.1.0 asked of each error path whether it destroys or disowns data. One event can cause the same errors on three machines,
+such as a pause of a shared storage network.
+
+| Path | Release 0.1.0 | Now |
+| --- | --- | --- |
+| Two `EIO` in a row on a copy | Its entry was deleted, and the get answered "absent". | The get fails, and the entry stays for 10 minutes of errors. |
+| `EIO` during a compaction | The sector read as zeros, and the pack was removed. | The pack stays while the index references it. |
+| `EIO` during a replay | The records were never indexed. | The range is replayed when it is readable. |
+| `EIO` on one of several disks, or `EMFILE` at a sync | The disk was excluded until a restart, and its blocks were "absent". | They are unknown for 10 minutes, and the disk can return. |
+| One `EIO` in the hash index | The index was deleted and rebuilt. | It is read in full, and rebuilt after 10 s of errors. |
+| A failed removal of a pack | The file was forgotten until a restart. | The next compaction repeats it. |
+| One `EIO` on a log file or `boots` at a start | All earlier segments counted as lost. | The read is repeated for 30 s. |
+| A log file that became readable again | It was reused as `*.unreadable`, so its next error counted as no loss. | It gets its name back. |
+
+Never giving up was rejected: a bad sector under the last copy would block reads, scrubs and the repair of its neighbors for good. A comparison of
+summaries cannot see a copy that keeps its entry, so repair asks the store for the unreadable ones. `hashindex` itself needed no change.
+
 ## Accepting a loss
 
 `volume salvage` keeps the longest prefix of whole requests that the remaining members have. A flag on `restore` was rejected, because

@@ -13,7 +13,8 @@ import (
 
 // Write durably and atomically replaces the file at path, with mode 0600.
 func Write(path string, content []byte) error {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	removeLeftovers(path)
+	file, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*")
 	if err != nil {
 		return err
 	}

@@ -160,7 +160,7 @@ func (e *engine) freezeIndex() error {
 	}
 	e.packsMutex.RLock()
 	for _, p := range e.packs {
-		if e.isReplayed {
+		if e.isReplayed && e.skippedSectors[p] == 0 {
 			p.state.indexedSize = max(p.state.indexedSize, p.size.Load())
 		}
 		metadata.Packs = append(metadata.Packs, indexedPack{

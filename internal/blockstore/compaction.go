@@ -45,8 +45,16 @@ func (s *Store) Compact(ctx context.Context) error {
 // succeeded, no file of the store has the content of a block that was deleted before the call.
 func (s *Store) EraseGarbage(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		e.checkpointBarrier.Lock()
+		usages := e.listPackUsage()
+		e.checkpointBarrier.Unlock()
 		if err := e.compactPacks(task, 0, func() bool { return true }); err != nil {
 			return err
+		}
+		for _, usage := range usages {
+			if usage.garbageBytes > 0 && e.getPack(usage.pack.id) != nil {
+				return fmt.Errorf("%w: %s was not rewritten", errCopyUnreadable, usage.pack.getPath())
+			}
 		}
 		for _, d := range s.disks {
 			if !slices.Contains(e.disks, d) {
@@ -132,9 +140,11 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 			damaged = append(damaged, p)
 		}
 	}
-	if err := e.discardReferences(task, damaged); err != nil {
+	if err := e.discardCorruptReferences(task, damaged, new(ScrubResult)); err != nil {
 		return err
 	}
+	// The remaining copies gave an I/O error. A later compaction relocates them, unless repair has replaced them.
+	damaged = slices.DeleteFunc(damaged, func(p *pack) bool { return e.getLiveTotals(p).BlockCount > 0 })
 	return e.removePacks(task, append(emptied, damaged...))
 }
 
@@ -165,7 +175,7 @@ func (e *engine) selectPacks(toleratedGarbageBytes uint64) (selected []*pack) {
 			selected = append(selected, p)
 		}
 	}
-	return selected
+	return slices.DeleteFunc(selected, func(p *pack) bool { return e.skippedSectors[p] != 0 && e.checkAbsence() != nil })
 }
 
 func (e *engine) getLiveTotals(p *pack) Totals {
@@ -208,23 +218,6 @@ func (e *engine) visitReferences(task *backgroundTask, packs []*pack, visit func
 	})
 }
 
-// discardReferences discards the blocks that remain in packs after every intact record was relocated.
-func (e *engine) discardReferences(task *backgroundTask, packs []*pack) error {
-	return e.visitReferences(task, packs, func(found []indexEntry) error {
-		hashes := collectHashes(found, func(entry *indexEntry) block.Hash { return entry.Hash })
-		return e.updateEntries(hashes, func(current []indexEntry) error {
-			var lost []indexEntry
-			for i, entry := range current {
-				if entry.location == found[i].location {
-					lost = append(lost, entry)
-				}
-			}
-			e.discardEntries(lost)
-			return nil
-		})
-	})
-}
-
 // removePacks deletes sealed packs that the index no longer references.
 func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 	if len(packs) == 0 {
@@ -257,11 +250,13 @@ func (e *engine) removePackGradually(task *backgroundTask, p *pack) error {
 }
 
 // removePackFile keeps the pack in checkpoints until its removal is durable, because recovery replays an unknown pack.
+// If the file remains, so does the pack, and the next compaction repeats its removal.
 func (e *engine) removePackFile(p *pack) (err error) {
 	if p.disk != nil {
-		if err = p.disk.fs.Remove(p.getPath()); err == nil || errors.Is(err, fs.ErrNotExist) {
-			err = fileio.SyncDirectory(p.disk.fs, p.disk.directory)
+		if err := p.disk.fs.Remove(p.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
+		err = fileio.SyncDirectory(p.disk.fs, p.disk.directory)
 	}
 	e.packsMutex.Lock()
 	delete(e.packs, p.id)

@@ -34,9 +34,11 @@ type disk struct {
 	corruptCount atomic.Uint64
 	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
 	reservedBytes uint64
+	// readmissionCount belongs to Store.rereadSkippedData.
+	readmissionCount int
 
 	mutex sync.Mutex
-	// readFailure excludes the disk until the next Open, or until no disk is left.
+	// readFailure excludes the disk until it is readmitted, no disk is left, or the next Open.
 	readFailure error
 	// writeFailure makes the appender prefer other disks. Reads continue.
 	writeFailure     error
@@ -47,7 +49,7 @@ func (d *disk) getPath(name string) string { return d.fs.PathJoin(d.directory, n
 
 // isDiskFault reports whether err can be blamed on the disk rather than on the process or the operator.
 func isDiskFault(err error) bool {
-	for _, other := range []error{unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOSPC, unix.EDQUOT,
+	for _, other := range []error{unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOSPC, unix.EDQUOT, unix.EINTR, unix.EAGAIN, unix.ENOBUFS,
 		fs.ErrPermission, ErrUnknownVersion, errDirectoryInUse} {
 		if errors.Is(err, other) {
 			return false
@@ -87,8 +89,10 @@ func (d *disk) readHeaderFile(name string) (fileHeader, error) {
 	return header, errors.Join(err, file.Close())
 }
 
-func (d *disk) writeLabel(header fileHeader) error {
-	return fileio.ReplaceFile(d.fs, d.getPath(labelName), appendFileHeader(nil, header))
+func (d *disk) writeLabel(header fileHeader) error { return d.writeHeaderFile(labelName, header) }
+
+func (d *disk) writeHeaderFile(name string, header fileHeader) error {
+	return fileio.ReplaceFile(d.fs, d.getPath(name), appendFileHeader(nil, header))
 }
 
 func readFileHeader(file vfs.File) (fileHeader, error) {
@@ -106,8 +110,11 @@ func (d *disk) setReadFailure(err error) {
 	d.readFailure = err
 }
 
-// markUnreadable excludes the disk and returns the cause with which to stop the engine.
+// markUnreadable excludes the disk if err is its fault, and returns the cause with which to stop the engine.
 func (d *disk) markUnreadable(err error) error {
+	if !isDiskFault(err) {
+		return fmt.Errorf("%s: %w", d.directory, err)
+	}
 	d.setReadFailure(err)
 	return fmt.Errorf("%w: %s: %w", errDiskUnreadable, d.directory, err)
 }

@@ -36,6 +36,11 @@ type engine struct {
 	// truncatedSizes has the size of each pack that recovery found shorter than
 	// the index expects, or missing. It is constant after recovery.
 	truncatedSizes map[packID]uint32
+	// skippedSectors has the first offset of each pack that recovery could not read. Until skippedDataDeadline,
+	// such sectors and the excluded disks may have blocks that the index lacks. Both are constant after recovery.
+	skippedSectors      map[*pack]uint32
+	skippedDataDeadline time.Time
+	unreadable          *unreadableCopies
 	// isReplayed is set when the index has all records and minimumStamp is final.
 	isReplayed, recoveredWithLoss bool
 
@@ -84,6 +89,8 @@ func newEngine(s *Store) *engine {
 		disks:            s.disks,
 		discardLog:       rate.Sometimes{First: 10, Interval: time.Second},
 		truncatedSizes:   map[packID]uint32{},
+		skippedSectors:   map[*pack]uint32{},
+		unreadable:       &s.unreadable,
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},
@@ -110,7 +117,7 @@ func (e *engine) failIndex(err error) {
 	if _, probeError := e.indexDisk.readLabel(); probeError != nil && isDiskFault(probeError) {
 		err = e.indexDisk.markUnreadable(probeError)
 	} else if errors.Is(err, unix.EIO) {
-		err = fmt.Errorf("%w: %w", hashindex.ErrCorrupt, err)
+		err = fmt.Errorf("%w: %w", errIndexFault, err)
 	}
 	e.fail(err)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -219,39 +220,41 @@ func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
 
 func TestOneFailedDiskOfSeveral(t *testing.T) {
 	for failedIndex, name := range []string{"disk with the index", "other disk"} {
-		t.Run(name, func(t *testing.T) {
-			var injector faultInjector
-			var lossCount atomic.Int32
-			config := makeConfig(injector.wrapFS(vfs.NewMem()), "/disk1", "/disk2")
-			config.OnLoss = func(HashRange) { lossCount.Add(1) }
-			store, blocks := openStore(t, config), makeBlocks(0, 400)
-			putBlocks(t, store, blocks[:300], 1)
-			require.NoError(t, store.engine.writeCheckpoint(t.Context().Err))
-			putBlocks(t, store, blocks, 2)
-			injector.setFunction(func(operation errorfs.Op) error {
-				if strings.HasPrefix(operation.Path, config.Directories[failedIndex]) {
-					return unix.EIO
-				}
-				return nil
-			})
-			missing := listMissing(t, store, blocks, 2)
-			require.InDelta(t, len(blocks)/3, len(missing), 80)
-			for i, status := range store.GetUsage().Disks {
-				require.Equal(t, i == failedIndex, status.Failure != "", status)
-			}
-			repaired := slices.Concat(missing[:20], makeBlocks(1000, 100))
-			putBlocks(t, store, repaired, 2)
-			require.NoError(t, store.Compact(t.Context()))
-			requireConsistentCounters(t, store)
-			require.NoError(t, store.Close())
-			require.Positive(t, lossCount.Load())
-
-			injector.setFunction(nil)
-			store = openStore(t, config)
-			require.NoError(t, checkBlocks(store, append(repaired, blocks...), 2), "a disk that returns brings its blocks back")
-			requireConsistentCounters(t, store)
-		})
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { checkOneFailedDisk(t, failedIndex) }) })
 	}
+}
+
+func checkOneFailedDisk(t *testing.T, failedIndex int) {
+	var injector faultInjector
+	var lossCount atomic.Int32
+	config := makeConfig(injector.wrapFS(vfs.NewMem()), "/disk1", "/disk2")
+	config.OnLoss = func(HashRange) { lossCount.Add(1) }
+	store, blocks := openStore(t, config), makeBlocks(0, 400)
+	putBlocks(t, store, blocks[:300], 1)
+	require.NoError(t, store.engine.writeCheckpoint(t.Context().Err))
+	putBlocks(t, store, blocks, 2)
+	injector.setFunction(func(operation errorfs.Op) error {
+		if strings.HasPrefix(operation.Path, config.Directories[failedIndex]) {
+			return unix.EIO
+		}
+		return nil
+	})
+	missing := listMissing(t, store, blocks, 2)
+	require.InDelta(t, len(blocks)/3, len(missing), 80)
+	for i, status := range store.GetUsage().Disks {
+		require.Equal(t, i == failedIndex, status.Failure != "", status)
+	}
+	repaired := slices.Concat(missing[:20], makeBlocks(1000, 100))
+	putBlocks(t, store, repaired, 2)
+	require.NoError(t, store.Compact(t.Context()))
+	requireConsistentCounters(t, store)
+	require.NoError(t, store.Close())
+	require.Positive(t, lossCount.Load())
+
+	injector.setFunction(nil)
+	store = openStore(t, config)
+	require.NoError(t, checkBlocks(store, append(repaired, blocks...), 2), "a disk that returns brings its blocks back")
+	requireConsistentCounters(t, store)
 }
 
 func TestScrubNamesFailedAndCorruptDisks(t *testing.T) {
@@ -300,18 +303,20 @@ func TestOnlyDiskFailsAndReturns(t *testing.T) {
 }
 
 func TestUnreadableSectorLosesOnlyItsRecords(t *testing.T) {
-	var injector faultInjector
-	fs := vfs.NewMem()
-	store, blocks := openStore(t, makeConfig(injector.wrapFS(fs))), makeBlocks(0, 40)
-	putBlocks(t, store, blocks, 1)
-	injector.setFunction(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".pack") && operation.Offset < sectorSize {
-			return unix.EIO
-		}
-		return nil
+	synctest.Test(t, func(t *testing.T) {
+		var injector faultInjector
+		fs := vfs.NewMem()
+		store, blocks := openStore(t, makeConfig(injector.wrapFS(fs))), makeBlocks(0, 40)
+		putBlocks(t, store, blocks, 1)
+		injector.setFunction(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".pack") && operation.Offset < sectorSize {
+				return unix.EIO
+			}
+			return nil
+		})
+		rebuildIndex(t, store)
+		require.InDelta(t, 2.5, len(listMissing(t, store, blocks, 1)), 1.5)
 	})
-	rebuildIndex(t, store)
-	require.InDelta(t, 2.5, len(listMissing(t, store, blocks, 1)), 1.5)
 }
 
 func TestIndexOutOfSpaceKeepsReadsWorking(t *testing.T) {

@@ -117,8 +117,8 @@ func checkBlocks(store *Store, blocks []block.Block, minimumStamp id.Generation)
 func listMissing(t testingT, store *Store, blocks []block.Block, minimumStamp id.Generation) (missing []block.Block) {
 	for _, b := range blocks {
 		err := checkBlocks(store, []block.Block{b}, minimumStamp)
-		for deadline := time.Now().Add(testTimeout); errors.Is(err, ErrUnavailable) && time.Now().Before(deadline); {
-			time.Sleep(pollInterval)
+		for delay := pollInterval; errors.Is(err, ErrUnavailable) && delay < unreadableTimeout; delay *= 2 {
+			time.Sleep(delay)
 			err = checkBlocks(store, []block.Block{b}, minimumStamp)
 		}
 		if err != nil {

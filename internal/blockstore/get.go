@@ -16,7 +16,10 @@ func (s *Store) Verify(hash block.Hash) error {
 		return err
 	}
 	defer e.release()
-	return e.verifyBlock(hash)
+	if err = e.verifyBlock(hash); err == nil || errors.Is(err, ErrNotFound) {
+		e.unreadable.removeCopy(hash)
+	}
+	return err
 }
 
 // GetEntry reads only the index.
@@ -90,7 +93,7 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 			return err
 		}
 		if err = p.readAt(data, offset); err != nil && !errors.Is(err, errPackRemoved) && isDiskFault(err) {
-			return fmt.Errorf("%w: read %s at offset %d: %w", block.ErrCorrupt, p.getPath(), offset, err)
+			return e.recordFailedRead(p, entry, err)
 		}
 	}
 	if err != nil {
@@ -129,7 +132,10 @@ func (e *engine) discardEntries(entries []indexEntry) {
 	e.metrics.lostBlocks.Add(float64(len(entries)))
 	// One range for all entries would make repair compare every partition between them.
 	for _, entry := range entries {
-		prefix := GetPrefix(entry.Hash)
-		e.config.OnLoss(HashRange{prefix, prefix})
+		e.reportLoss(entry.Hash)
 	}
+}
+
+func (e *engine) reportLoss(hash block.Hash) {
+	e.config.OnLoss(HashRange{GetPrefix(hash), GetPrefix(hash)})
 }

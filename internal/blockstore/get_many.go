@@ -40,20 +40,26 @@ func (e *engine) readBlocks(hashes []block.Hash, visit func(block.Encoded)) erro
 		return err
 	}
 	return e.visitPayloads(entries, func(i int, data block.Encoded) error {
-		if data != nil || !e.isPresent(&entries[i]) {
+		if data != nil {
 			visit(data)
 			return nil
 		}
-		// readBlock handles a relocated record, a corrupt one and a failed disk.
-		err := e.readBlock(hashes[i], func(payload block.Encoded) error {
-			visit(payload)
-			return nil
-		})
-		if errors.Is(err, ErrNotFound) {
-			visit(nil)
-			return nil
+		err := ErrNotFound
+		if e.isPresent(&entries[i]) {
+			// readBlock handles a relocated record, a corrupt one and a failed disk.
+			err = e.readBlock(hashes[i], func(payload block.Encoded) error {
+				visit(payload)
+				return nil
+			})
 		}
-		return err
+		if !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		if err := e.checkAbsence(); err != nil {
+			return err
+		}
+		visit(nil)
+		return nil
 	})
 }
 

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -19,6 +20,8 @@ type packScanner struct {
 	offset, end uint32
 	// skippedBytes counts the bytes that belong to no intact header. A truncated last record is not counted.
 	skippedBytes uint64
+	// unreadableOffset is that of the first sector that gave an I/O error, or zero.
+	unreadableOffset uint32
 
 	buffer  []byte
 	records []scannedRecord
@@ -94,6 +97,7 @@ func (s *packScanner) readSectors(data []byte) error {
 			if badSectorCount++; badSectorCount > maxBadSectorCount || !isDiskFault(err) {
 				return err
 			}
+			s.unreadableOffset = cmp.Or(s.unreadableOffset, offset)
 		}
 		data = data[len(sector):]
 		offset += uint32(len(sector))

@@ -117,7 +117,7 @@ func mergeDuplicates(items []putItem) []putItem {
 
 // putBatch writes what current lacks. The caller holds the hash locks.
 func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOptions) (missing []block.Hash, err error) {
-	isIntact, err := e.checkCopies(items, current)
+	states, err := e.checkCopies(items, current)
 	if err != nil {
 		return nil, err
 	}
@@ -127,8 +127,8 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 	for i, item := range items {
 		before, stamp := current[i], max(item.Stamp, current[i].Stamp)
 		switch {
-		case isIntact[i] && (stamp == before.Stamp || defect.IsEnabled(defect.SkipStampRaise)):
-		case isIntact[i]:
+		case states[i] == copyIntact && (stamp == before.Stamp || defect.IsEnabled(defect.SkipStampRaise)):
+		case states[i] == copyIntact:
 			after := before
 			after.Stamp = stamp
 			records, changes = append(records, newRecord(item.Hash, stamp, nil)), append(changes, indexChange{before, after})
@@ -139,7 +139,7 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 			storedCount++
 		default:
 			missing = append(missing, item.Hash)
-			if before.exists() {
+			if states[i] == copyCorrupt {
 				corrupt = append(corrupt, before)
 			}
 		}
@@ -157,14 +157,23 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 	return missing, nil
 }
 
-// checkCopies reports for each item whether its stored copy exists and is intact.
-func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]bool, error) {
-	isIntact := make([]bool, len(items))
+type copyState uint8
+
+const (
+	copyAbsent copyState = iota
+	copyIntact
+	copyCorrupt
+	copyUnreadable
+)
+
+// checkCopies returns the state of each item's stored copy.
+func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]copyState, error) {
+	states := make([]copyState, len(items))
 	for first := 0; first < len(items); first += maxReadCount {
 		err := e.visitPayloads(current[first:min(first+maxReadCount, len(items))], func(index int, payload block.Encoded) (err error) {
 			index += first
 			if current[index].exists() {
-				isIntact[index], err = e.checkCopy(&items[index], &current[index], payload)
+				states[index], err = e.checkCopy(&items[index], &current[index], payload)
 			}
 			return err
 		})
@@ -172,11 +181,11 @@ func (e *engine) checkCopies(items []putItem, current []indexEntry) ([]bool, err
 			return nil, err
 		}
 	}
-	return isIntact, nil
+	return states, nil
 }
 
 // checkCopy repeats the read if payload is nil, to distinguish a corrupt record from a failed disk.
-func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encoded) (isIntact bool, err error) {
+func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encoded) (_ copyState, err error) {
 	verify := func(stored block.Encoded) error {
 		if bytes.Equal(stored, item.payload) {
 			return nil
@@ -188,8 +197,13 @@ func (e *engine) checkCopy(item *putItem, entry *indexEntry, payload block.Encod
 	} else {
 		err = e.readPayload(entry, verify)
 	}
-	if errors.Is(err, block.ErrCorrupt) {
-		return defect.IsEnabled(defect.TrustStoredCopy), nil
+	switch {
+	case err == nil, errors.Is(err, block.ErrCorrupt) && defect.IsEnabled(defect.TrustStoredCopy):
+		return copyIntact, nil
+	case errors.Is(err, block.ErrCorrupt):
+		return copyCorrupt, nil
+	case errors.Is(err, errCopyUnreadable):
+		return copyUnreadable, nil
 	}
-	return err == nil, err
+	return copyUnreadable, err
 }

@@ -64,6 +64,15 @@ func (e *engine) recoverState(discardIndex bool) error {
 	return err
 }
 
+// verifyIndex reads every page of the index.
+func (e *engine) verifyIndex() error {
+	cursor, err := e.openCursor(AllHashes)
+	if err != nil {
+		return err
+	}
+	return e.consumeCursor(cursor, func(indexEntry) bool { return e.lifetime.Err() == nil })
+}
+
 // repairLabels writes the labels that are missing, corrupt or outdated. It follows the
 // checkpoint, because a missing label is the only evidence of an emptied disk.
 func (e *engine) repairLabels(found map[*disk]fileHeader) {
@@ -201,7 +210,7 @@ func (e *engine) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata
 	case isDiskFault(err) && discard:
 		err = e.indexDisk.markUnreadable(err)
 	case isDiskFault(err) && !errors.Is(err, hashindex.ErrCorrupt):
-		err = fmt.Errorf("%w: %w", hashindex.ErrCorrupt, err)
+		err = fmt.Errorf("%w: %w", errIndexFault, err)
 	}
 	return checkpointMetadata{}, fmt.Errorf("open %s: %w", path, err)
 }
@@ -279,6 +288,10 @@ func (e *engine) replayPack(p *pack) error {
 	if scanner.skippedBytes > 0 {
 		e.config.Logger.Warn("skipped torn or corrupt records", "pack", p.getPath(), "bytes", scanner.skippedBytes)
 		e.recoveredWithLoss = true
+	}
+	if scanner.unreadableOffset != 0 {
+		e.skippedSectors[p], e.recoveredWithLoss = scanner.unreadableOffset, true
+		return nil // The next recovery replays the same range.
 	}
 	p.state.indexedSize = p.size.Load() // An interrupted rebuild continues after this pack.
 	return nil

@@ -77,7 +77,7 @@ func (e *engine) visitPages(task *backgroundTask, hashRange HashRange, visit fun
 	return nil
 }
 
-// visitRecords scans a pack as background work, and reports whether it skipped corrupt headers.
+// visitRecords scans a pack as background work, and reports whether it skipped corrupt headers or unreadable sectors.
 func (e *engine) visitRecords(task *backgroundTask, p *pack, visit func([]scannedRecord) error) (hasSkipped bool, err error) {
 	scanner := newPackScanner(p, 0)
 	for !scanner.isDone() {
@@ -93,5 +93,5 @@ func (e *engine) visitRecords(task *backgroundTask, p *pack, visit func([]scanne
 			return false, err
 		}
 	}
-	return scanner.skippedBytes > 0, nil
+	return scanner.skippedBytes > 0 || scanner.unreadableOffset != 0, nil
 }

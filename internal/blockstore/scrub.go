@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -22,6 +23,8 @@ func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
 		e.checkpointBarrier.Lock()
 		packs := e.listPacks()
 		e.checkpointBarrier.Unlock()
+		// In a fixed order, a node that restarts often would never reach the last packs.
+		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
 		var damaged []*pack
 		for _, p := range packs {
 			isDamaged, err := e.scrubPack(task, p, &result)
@@ -32,11 +35,16 @@ func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
 				damaged = append(damaged, p)
 			}
 		}
-		return e.visitReferences(task, damaged, func(entries []indexEntry) error {
-			return e.discardCorruptCopies(collectHashes(entries, func(entry *indexEntry) block.Hash { return entry.Hash }), &result)
-		})
+		return e.discardCorruptReferences(task, damaged, &result)
 	})
 	return result, err
+}
+
+// discardCorruptReferences verifies every copy that the index has in packs.
+func (e *engine) discardCorruptReferences(task *backgroundTask, packs []*pack, result *ScrubResult) error {
+	return e.visitReferences(task, packs, func(entries []indexEntry) error {
+		return e.discardCorruptCopies(collectHashes(entries, func(entry *indexEntry) block.Hash { return entry.Hash }), result)
+	})
 }
 
 // scrubPack reports whether p has bytes that it cannot attribute to a hash.
@@ -83,13 +91,13 @@ func (e *engine) discardCorruptCopies(hashes []block.Hash, result *ScrubResult) 
 		items[i].Hash = hash
 	}
 	return e.updateEntries(hashes, func(current []indexEntry) error {
-		isIntact, err := e.checkCopies(items, current)
+		states, err := e.checkCopies(items, current)
 		if err != nil {
 			return err
 		}
 		var corrupt []indexEntry
 		for i, entry := range current {
-			if entry.exists() && !isIntact[i] {
+			if states[i] == copyCorrupt {
 				corrupt = append(corrupt, entry)
 			}
 		}

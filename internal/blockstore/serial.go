@@ -3,8 +3,6 @@ package blockstore
 import (
 	"errors"
 	"io/fs"
-
-	"github.com/varve-storage/varve/internal/fileio"
 )
 
 const serialName = "SERIAL"
@@ -13,16 +11,16 @@ const serialName = "SERIAL"
 // that keeps a rising serial elsewhere too can then recognize an older image of a disk.
 // Calls must not overlap.
 func (s *Store) WriteSerial(serial uint64) error {
-	return s.replaceFileOnDisks(serialName, appendFileHeader(nil, fileHeader{checkpointNumber: serial}))
+	return s.replaceFileOnDisks(serialName, fileHeader{checkpointNumber: serial})
 }
 
 // replaceFileOnDisks fails only if no readable disk accepts the file.
-func (s *Store) replaceFileOnDisks(name string, content []byte) error {
+func (s *Store) replaceFileOnDisks(name string, header fileHeader) error {
 	var failures []error
 	for _, d := range s.disks {
 		err := d.getReadFailure()
 		if err == nil {
-			err = fileio.ReplaceFile(d.fs, d.getPath(name), content)
+			err = d.writeHeaderFile(name, header)
 		}
 		if err != nil {
 			failures = append(failures, err)

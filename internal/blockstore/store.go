@@ -14,6 +14,8 @@
 //   - A pack is removed only after an index without references to it is durable.
 //   - A block's stamp records and replacements follow its record in the order of replay.
 //   - A pack is never written or synced again after a failed write or sync.
+//   - An I/O error is neither corruption nor absence, and removes no file, until it has lasted
+//     for a timeout. Other errors, such as EMFILE, never are.
 //
 // Deletes are not logged. A crash or a rebuild may bring deleted blocks back,
 // and the next sweep deletes them again.
@@ -30,12 +32,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-// reopenInterval separates attempts to recover from a disk or index failure.
-const reopenInterval = time.Second
+const (
+	// reopenInterval separates attempts to recover from a disk or index failure.
+	reopenInterval = time.Second
+	// indexErrorTimeout is how long the index must give I/O errors before it is rebuilt. The store is unavailable meanwhile.
+	indexErrorTimeout = 10 * time.Second
+)
+
+var errIndexFault = errors.New("I/O error in the hash index")
 
 // Store is safe for concurrent use. It replaces its engine after a disk or
 // index failure, so recovery at run time is the same code as recovery at start.
@@ -48,6 +57,11 @@ type Store struct {
 	stop       context.CancelCauseFunc
 	stopped    chan struct{}
 	closeError error // written before stopped is closed
+
+	unreadable unreadableCopies
+	// Only startEngine uses these fields.
+	skippedDataDeadline time.Time
+	readableDiskCount   int
 
 	hasWriteFailure chan struct{}
 	probes          sync.WaitGroup
@@ -83,12 +97,13 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{config: config, stopped: make(chan struct{}), availabilityChanged: make(chan struct{}), failure: ErrUnavailable}
 	s.hasWriteFailure = make(chan struct{}, 1)
+	s.unreadable.failureTimes = map[block.Hash]time.Time{}
 	for _, directory := range config.Directories {
 		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory})
 	}
 	s.metrics = newMetrics(config.Registerer, s.GetUsage)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
-	opened, err := s.startEngine(false)
+	opened, err := s.startEngine(nil)
 	if err != nil {
 		s.stop(ErrClosed)
 		return nil, errors.Join(fmt.Errorf("open block store: %w", err), s.unlockDisks())
@@ -136,11 +151,19 @@ func (s *Store) GetAvailability() (isAvailable bool, changed <-chan struct{}) {
 	return s.engine != nil && !s.isUnwritable, s.availabilityChanged
 }
 
-func (s *Store) startEngine(discardIndex bool) (*engine, error) {
+// startEngine recovers from cause, which has stopped the previous engine, if there was one.
+func (s *Store) startEngine(cause error) (*engine, error) {
+	discardIndex := errors.Is(cause, hashindex.ErrCorrupt)
+	var indexFaultTime time.Time
 	for {
 		e := newEngine(s)
 		err := e.recoverState(discardIndex)
+		if err == nil && !discardIndex && errors.Is(cause, errIndexFault) {
+			err = e.verifyIndex()
+		}
 		if err == nil {
+			e.skippedDataDeadline = s.findSkippedDataDeadline(e)
+			e.users.Go(func() { s.rereadSkippedData(e) })
 			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
 			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
 			e.users.Go(func() { e.runOnSignal(e.reserveSignal, "reserve allocation", e.resizeReserveFiles) })
@@ -153,8 +176,16 @@ func (s *Store) startEngine(discardIndex bool) (*engine, error) {
 		}
 		e.fail(err)
 		_ = e.close() // err is the cause of any error in close.
+		isIndexFault := errors.Is(err, errIndexFault) && !discardIndex
+		if isIndexFault && indexFaultTime.IsZero() {
+			indexFaultTime = time.Now()
+		}
 		switch {
-		case errors.Is(err, hashindex.ErrCorrupt) && !discardIndex:
+		case isIndexFault && time.Since(indexFaultTime) < indexErrorTimeout:
+			if err := retry.Sleep(s.lifetime, reopenInterval); err != nil {
+				return nil, err
+			}
+		case isIndexFault, errors.Is(err, hashindex.ErrCorrupt) && !discardIndex:
 			s.config.Logger.Error("rebuilding the hash index from the packs", "error", err)
 			discardIndex = true
 		case errors.Is(err, errDiskUnreadable): // The next attempt has one disk fewer.
@@ -178,7 +209,7 @@ func (s *Store) superviseEngine(e *engine) {
 		}
 		s.config.Logger.Error("reopening the block store", "error", cause, "close_error", err)
 		s.metrics.recoveries.Inc()
-		e = s.restartEngine(errors.Is(cause, hashindex.ErrCorrupt))
+		e = s.restartEngine(cause)
 	}
 	s.setEngine(nil, ErrClosed)
 	s.probes.Wait()
@@ -186,9 +217,9 @@ func (s *Store) superviseEngine(e *engine) {
 }
 
 // restartEngine retries startEngine. It returns nil when the store is closed.
-func (s *Store) restartEngine(discardIndex bool) *engine {
+func (s *Store) restartEngine(cause error) *engine {
 	for {
-		e, err := s.startEngine(discardIndex)
+		e, err := s.startEngine(cause)
 		if err == nil {
 			return e
 		}

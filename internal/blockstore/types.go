@@ -42,7 +42,7 @@ type Config struct {
 	CheckpointChangeCount int
 	// CountNodeRequests, if set, counts the node's foreground requests. Background work slows down while it rises.
 	CountNodeRequests func() uint64
-	// OnLoss is called after the store discarded corrupt or unreadable copies, with a range that
+	// OnLoss is called after the store discarded copies or found them unreadable, with a range that
 	// contains their hashes. It must not block.
 	OnLoss     func(HashRange)
 	Logger     *slog.Logger

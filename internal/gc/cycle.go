@@ -188,9 +188,16 @@ func (c *cycle) markShard(ctx context.Context, worker id.Node, shard []root) err
 
 func (c *cycle) sweepNodes(ctx context.Context) error {
 	defer c.endSessions(ctx)
-	return callNodes(ctx, c, func(node id.Node, session sessionID) (Census, error) {
+	sweepNode := func(node id.Node, session sessionID) (Census, error) {
 		return callWhileUp[Census](ctx, c.config, node, sweepMethod, session)
-	}, func(_ id.Node, census Census) { c.report.add(census) })
+	}
+	// Repair can copy a block back from a node that has not swept yet, so an erasure sweeps twice.
+	if len(c.erasure.requests) > 0 {
+		if err := callNodes(ctx, c, sweepNode, func(_ id.Node, census Census) { c.report.Deleted.Add(census.Deleted) }); err != nil {
+			return err
+		}
+	}
+	return callNodes(ctx, c, sweepNode, func(_ id.Node, census Census) { c.report.add(census) })
 }
 
 // endSessions frees the marks on all nodes, excluded ones too.

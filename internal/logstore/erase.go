@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -45,7 +46,11 @@ func (s *Store) EraseDiscarded(ctx context.Context) error {
 			return fmt.Errorf("erase %s: %w", file.path, err)
 		}
 	}
-	return nil
+	names, err := s.config.FS.List(s.config.Directory)
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, unreadableSuffix) }); index >= 0 {
+		return fmt.Errorf("%s in %s was not erased; delete it once the cluster is healthy", names[index], s.config.Directory)
+	}
+	return err
 }
 
 // listFilesLocked puts the files with live batches last, because those are usually trimmed before their turn.

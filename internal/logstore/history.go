@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -37,7 +36,11 @@ func (h bootHistory) getIntegrity(memberBoot id.Boot) Integrity {
 // readHistory returns an empty history if the file is missing or corrupt.
 func (s *Store) readHistory() (bootHistory, error) {
 	path := s.config.FS.PathJoin(s.config.Directory, historyFileName)
-	content, err := s.readHistoryContent(path)
+	var content []byte
+	err := s.retryMediaErrors(path, func() (err error) {
+		content, err = s.readHistoryContent(path)
+		return err
+	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -130,18 +133,5 @@ func (s *Store) writeHistory(history bootHistory) error {
 	for _, boot := range history[max(0, len(history)-maxHistoryLength):] {
 		content = byteOrder.AppendUint64(content, uint64(boot))
 	}
-	fileSystem := s.config.FS
-	path := fileSystem.PathJoin(s.config.Directory, historyFileName)
-	file, err := fileSystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encodeEnvelope(historyMagic, content))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(path+temporarySuffix, path); err != nil {
-		return err
-	}
-	return fileio.SyncDirectory(fileSystem, s.config.Directory)
+	return fileio.ReplaceFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, historyFileName), encodeEnvelope(historyMagic, content))
 }

@@ -7,11 +7,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
+)
+
+const (
+	// mediaErrorTimeout is how long a start repeats the reads that give I/O errors, before their files count as lost.
+	mediaErrorTimeout       = 30 * time.Second
+	mediaErrorRetryInterval = 250 * time.Millisecond
 )
 
 // loadDirectory rebuilds the index from the files. It runs before any other goroutine uses the store.
@@ -43,7 +50,8 @@ func (s *Store) loadDirectory() error {
 			continue
 		}
 		s.lastFileNumber = max(s.lastFileNumber, number)
-		switch err := s.loadFile(path); {
+		err = s.retryMediaErrors(path, func() error { return s.loadFile(path) })
+		switch {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
 			history = nil
@@ -56,12 +64,48 @@ func (s *Store) loadDirectory() error {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
+		return err
+	}
 	if err := s.recordBoot(history); err != nil {
 		return err
 	}
 	for _, path := range unreadablePaths {
 		if err := fileSystem.Rename(path, path+unreadableSuffix); err != nil {
 			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
+		}
+	}
+	return nil
+}
+
+// retryMediaErrors repeats read while it gives an I/O error. All reads of a start share one
+// timeout, and a file that an earlier start has counted as lost gets none.
+func (s *Store) retryMediaErrors(path string, read func() error) error {
+	for {
+		err := read()
+		if !isMediaError(err) || strings.HasSuffix(path, unreadableSuffix) {
+			return err
+		}
+		if s.firstMediaErrorTime.IsZero() {
+			s.firstMediaErrorTime = time.Now()
+			s.config.Logger.Warn("cannot read the log; retrying", "file", path, "error", err)
+		}
+		if time.Since(s.firstMediaErrorTime) >= mediaErrorTimeout {
+			return err
+		}
+		time.Sleep(mediaErrorRetryInterval)
+	}
+}
+
+// renameRecoveredFiles removes unreadableSuffix from the loaded files. Otherwise they would
+// be reused under that name, and a later I/O error would not count as a loss.
+func (s *Store) renameRecoveredFiles() error {
+	for _, file := range s.retiredFiles {
+		if path, hasSuffix := strings.CutSuffix(file.path, unreadableSuffix); hasSuffix {
+			if err := s.config.FS.Rename(file.path, path); err != nil {
+				return err
+			}
+			file.path = path
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -48,6 +49,42 @@ func TestUnreadableFileCountsAsOneLoss(t *testing.T) {
 		require.NoError(t, store.Close())
 
 		require.Equal(t, []Run{{1, 3, 3}}, openStore(t, disk, firstBoot+3).sealAndVerify(testSegment).Runs)
+	})
+}
+
+func TestPassingErrorAtAnyStepOfAStartLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, cause := range []error{unix.EIO, unix.ENOSPC, unix.EMFILE, unix.ENOMEM, unix.EACCES} {
+			for first, isReached := int64(1), true; isReached; first++ {
+				var operationCount atomic.Int64
+				disk := createUsedDisk(t)
+				failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+					if index := operationCount.Add(1); index >= first && index < first+3 {
+						return cause
+					}
+					return nil
+				}))
+				if store, err := Open(Config{FS: failing, Directory: testDirectory, Boot: firstBoot + 1}); err == nil {
+					time.Sleep(time.Minute)
+					require.NoError(t, store.Close())
+				}
+				store := openStore(t, disk, firstBoot+2)
+				require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}, store.sealAndVerify(testSegment), "%v at %d", cause, first)
+				require.NoError(t, store.Close())
+				require.NoError(t, disk.RemoveAll(testDirectory))
+				isReached = operationCount.Load() >= first
+			}
+		}
+	})
+}
+
+func TestFileThatFailsAgainAfterItWasReadableCountsAsAnotherLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		require.NoError(t, openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+1).Close())
+		require.NoError(t, openStore(t, disk, firstBoot+2).Close())
+		store := openStore(t, failFirstFileReads(disk, unix.EIO), firstBoot+3)
+		require.Equal(t, IntegrityLost, store.history.getIntegrity(firstBoot+2))
 	})
 }
 

@@ -79,6 +79,8 @@ type Store struct {
 	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
 	historyMutex    sync.Mutex
 	isHistoryErased bool
+	// firstMediaErrorTime belongs to Open.
+	firstMediaErrorTime time.Time
 	// minFileBytes is Config.PreallocatedBytes after its limit.
 	minFileBytes int64
 	// lastFileNumber belongs to the allocator goroutine.

@@ -24,7 +24,7 @@ const (
 	resolveDelayPerNode = 100 * time.Millisecond
 )
 
-// diskLosses is the set, kept in the catalog, of the nodes that lost a disk or were
+// diskLosses is the set, kept in the catalog, of the nodes that lost a disk or a copy, or were
 // delisted while unreachable since the pool was last repaired. Three of them may have
 // had all copies of a block, which no comparison can show.
 type diskLosses struct {

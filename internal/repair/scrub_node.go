@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -13,7 +14,8 @@ const (
 	// comparisonInterval is the mean time between comparisons that no event calls
 	// for. They complete the puts that a failed client left on one or two owners.
 	comparisonInterval  = 6 * time.Hour
-	sweepPollInterval   = time.Minute
+	sweepPollInterval   = 100 * time.Millisecond
+	lossScrubInterval   = time.Minute
 	backlogPollInterval = 20 * time.Millisecond
 )
 
@@ -24,7 +26,13 @@ type nodeScrubResult struct {
 // handleScrubNode verifies this node's packs, and then attempts the repair of each of its partitions.
 func (s *Service) handleScrubNode(ctx context.Context, _ id.Node, _ struct{}) (nodeScrubResult, error) {
 	copiedBefore := s.copiedBlockCount.Load()
-	scrubbed, err := s.config.Store.Scrub(ctx)
+	scrubbed, err := s.scrubStore(ctx)
+	if err == nil {
+		err = s.replaceListedCopies(ctx)
+	}
+	if err == nil {
+		err = s.waitForSweeps(ctx)
+	}
 	s.backlog.requestAll()
 	for err == nil && s.backlog.hasAwaitedWork() {
 		err = retry.Sleep(ctx, backlogPollInterval)
@@ -32,26 +40,59 @@ func (s *Service) handleScrubNode(ctx context.Context, _ id.Node, _ struct{}) (n
 	return nodeScrubResult{CorruptCopyCount: scrubbed.CorruptCount, CopiedBlockCount: s.copiedBlockCount.Load() - copiedBefore}, err
 }
 
-// scrubPeriodically finds corrupt copies that nobody reads. The store reports them through ReportLoss.
-func (s *Service) scrubPeriodically(ctx context.Context) error {
-	return runPeriodically(ctx, s.config.ScrubInterval, func() {
-		if result, err := s.config.Store.Scrub(ctx); err == nil {
+// scrubStore finds corrupt copies that nobody reads. The store reports them through ReportLoss.
+func (s *Service) scrubStore(ctx context.Context) (blockstore.ScrubResult, error) {
+	s.runningScrubCount.Add(1)
+	defer s.runningScrubCount.Add(-1)
+	result, err := s.config.Store.Scrub(ctx)
+	if err == nil {
+		s.hasUnscrubbedLoss.Store(false)
+	}
+	return result, err
+}
+
+// scrubUntilComplete repeats a scrub that a recovery of the store has interrupted.
+func (s *Service) scrubUntilComplete(ctx context.Context) {
+	for {
+		result, err := s.scrubStore(ctx)
+		if err == nil {
 			s.config.Logger.Info("scrubbed the block store", "verified_count", result.VerifiedCount, "corrupt_count", result.CorruptCount)
-		} else if ctx.Err() == nil {
-			s.config.Logger.Warn("scrub of the block store failed", "error", err)
+			return
+		}
+		if retry.Sleep(ctx, lossScrubInterval) != nil {
+			return
+		}
+		s.config.Logger.Warn("scrub of the block store failed; retrying", "error", err)
+	}
+}
+
+func (s *Service) scrubPeriodically(ctx context.Context) error {
+	return runPeriodically(ctx, s.config.ScrubInterval, func() { s.scrubUntilComplete(ctx) })
+}
+
+// scrubAfterLosses does not wait for the periodic scrub, because a disk with one bad copy usually has more.
+func (s *Service) scrubAfterLosses(ctx context.Context) error {
+	return runPeriodically(ctx, lossScrubInterval, func() {
+		if s.hasUnscrubbedLoss.Load() && s.runningScrubCount.Load() == 0 {
+			s.scrubUntilComplete(ctx)
 		}
 	})
 }
 
 func (s *Service) comparePeriodically(ctx context.Context) error {
 	return runPeriodically(ctx, comparisonInterval, func() {
-		for s.config.IsSweeping != nil && s.config.IsSweeping() { // A comparison would copy the garbage back.
-			if retry.Sleep(ctx, sweepPollInterval) != nil {
-				return
-			}
+		if s.waitForSweeps(ctx) == nil {
+			s.backlog.requestAll()
 		}
-		s.backlog.requestAll()
 	})
+}
+
+// waitForSweeps postpones a comparison that would copy garbage back.
+func (s *Service) waitForSweeps(ctx context.Context) (err error) {
+	for err == nil && s.config.IsSweeping != nil && s.config.IsSweeping() {
+		err = retry.Sleep(ctx, sweepPollInterval)
+	}
+	return err
 }
 
 // runPeriodically starts at a random phase, so that the nodes do not run together

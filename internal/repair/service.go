@@ -16,7 +16,7 @@
 //     holders are unreachable or all unreachable ones are destroyed.
 //   - A partition is degraded from any event that may have cost a copy until
 //     a comparison that started after that event has completed.
-//   - After three nodes have lost disks before a repair was complete, the pool is
+//   - After three nodes have lost disks or copies before a repair was complete, the pool is
 //     unhealthy until a walk of all roots has found every retained block.
 package repair
 
@@ -37,6 +37,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -96,6 +97,11 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
+	// hasUnreadableCopy wakes replaceUnreadableCopies.
+	hasUnreadableCopy chan struct{}
+	// hasUnscrubbedLoss is set from a bad copy until the end of a scrub of this node's disks.
+	hasUnscrubbedLoss atomic.Bool
+	runningScrubCount atomic.Int32
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
 	lossTokens sync.Map
 
@@ -114,6 +120,7 @@ func NewService(config Config) *Service {
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.hasUnreadableCopy = make(chan struct{}, 1)
 	s.extraCopySlots = semaphore.NewWeighted(extraCopySlotCount)
 	for index := range s.copyLocks {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
@@ -134,6 +141,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.stop()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, run := range []func(context.Context) error{
+		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
 	} {
@@ -145,10 +153,12 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// ReportLoss schedules the repair of copies that the store has discarded. It does not block.
+// ReportLoss schedules the repair of copies that the store has discarded or cannot read. It does not block.
 func (s *Service) ReportLoss(loss blockstore.HashRange) {
-	if loss == blockstore.AllHashes {
-		s.diskLosses.addLocalLoss()
-	}
 	s.backlog.addLoss(loss)
+	s.diskLosses.addLocalLoss()
+	if loss != blockstore.AllHashes {
+		s.hasUnscrubbedLoss.Store(true)
+		notify.Send(s.hasUnreadableCopy)
+	}
 }

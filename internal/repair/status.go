@@ -52,6 +52,8 @@ type nodeReport struct {
 	DiskLosses []id.Node
 	// Damage is read after DiskLosses, so the node that resolves a loss reports one of them.
 	Damage damageRecord
+	// UnreadableCount counts the copies that give I/O errors and are not replaced yet.
+	UnreadableCount int `cbor:",omitempty"`
 }
 
 // GetClusterStatus asks every node of the table. It does not need the catalog, and
@@ -95,6 +97,7 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: s.config.Store.GetUsage().Failure == "",
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
+		UnreadableCount: len(s.config.Store.ListUnreadable()),
 	}
 	current := s.backlog.getView()
 	if current == nil || !report.IsStoreAvailable {
@@ -177,6 +180,8 @@ func (c *ClusterStatus) addNodeFindings(node holder, report *nodeReport) {
 		c.addProblem("node %s holds blocks and does not answer", node.name)
 	case !report.IsStoreAvailable:
 		c.addProblem("the copies on node %s are unavailable until its block store recovers", node.name)
+	case report.UnreadableCount > 0:
+		c.addProblem("%d copies on node %s give I/O errors and are not replaced yet", report.UnreadableCount, node.name)
 	case report.Progress.Failure != "":
 		c.Warnings = append(c.Warnings, fmt.Sprintf("repair on node %s is retrying: %s", node.name, report.Progress.Failure))
 	}
