@@ -26,7 +26,13 @@ type snapshotService struct {
 }
 
 func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.CreateSnapshotRequest) (*varvev1.Snapshot, error) {
-	snapshot, err := s.Volumes.CreateSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
+	var snapshot volume.Snapshot
+	var err error
+	if request.Exclusive {
+		snapshot, err = s.Volumes.CreateExclusiveSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
+	} else {
+		snapshot, err = s.Volumes.CreateSnapshot(ctx, request.Volume, request.Name, parseInstant(request.At))
+	}
 	if err != nil {
 		return nil, err
 	}

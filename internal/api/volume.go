@@ -29,7 +29,7 @@ func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.Creat
 		return nil, err
 	}
 	return formatVolumeResult(s.Volumes.Create(ctx, volume.CreateRequest{
-		Name: request.Name, SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels,
+		Name: request.Name, SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels, IsExclusive: request.Exclusive,
 		WriteLimits: catalog.WriteLimits{WritesPerSecond: request.MaxWritesPerSecond, BytesPerSecond: request.MaxWriteBytesPerSecond},
 	}))
 }
@@ -44,7 +44,7 @@ func (s *volumeService) ListVolumes(ctx context.Context, request *varvev1.ListVo
 		return nil, err
 	}
 	page, nextToken, err := s.pager.GetPage(request.PageToken, pageSize, func(info volume.Info) string { return info.Name }, func() ([]volume.Info, error) {
-		volumes, err := s.Volumes.List(ctx, volume.ListRequest{IncludeDeleted: request.IncludeDeleted})
+		volumes, err := s.Volumes.List(ctx, volume.ListRequest{IncludeDeleted: request.IncludeDeleted, NamePrefix: request.NamePrefix})
 		return slices.DeleteFunc(volumes, func(info volume.Info) bool { return !selector.Matches(info.Labels) }), err
 	})
 	if err != nil {
@@ -82,7 +82,7 @@ func (s *volumeService) CloneVolume(ctx context.Context, request *varvev1.CloneV
 	}
 	return formatVolumeResult(s.Volumes.Clone(ctx, volume.CloneRequest{
 		Source: request.Source, Name: request.Name, At: parseInstant(request.At),
-		SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels,
+		SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels, IsExclusive: request.Exclusive,
 	}))
 }
 

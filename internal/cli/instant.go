@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -30,7 +28,7 @@ func resolveInstant(ctx context.Context, cluster *client.Client, instant units.I
 	case units.InstantAbsolute:
 		return newTimeInstant(timestamppb.New(instant.Time)), nil
 	case units.InstantRelative:
-		now, err := readClusterTime(ctx, cluster)
+		now, err := cluster.ReadClusterTime(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -91,17 +89,6 @@ func findSnapshotTime(ctx context.Context, cluster *client.Client, volumes []str
 	return first.Time, owners, nil
 }
 
-func readClusterTime(ctx context.Context, cluster *client.Client) (now *timestamppb.Timestamp, err error) {
-	err = retry.UntilSuccess(ctx, func() error {
-		response, err := cluster.Ping(ctx, &varvev1.PingRequest{})
-		if now = response.GetTime(); err == nil && now == nil {
-			return errors.New("cluster time is unknown until a majority of the voters runs; see `varve cluster status`")
-		}
-		return retry.Permanent(err)
-	})
-	return now, err
-}
-
 // resolveCopyInstant resolves and prints the instant of a clone or snapshot. existing is the instant of the
 // copy that already has the name, or nil. An age or the present means that instant only in a repetition.
 func (app *application) resolveCopyInstant(
@@ -112,7 +99,7 @@ func (app *application) resolveCopyInstant(
 	if existing.GetTime() == nil || !isSameAge && !isPresent {
 		return app.resolveAndReportInstant(ctx, cluster, at)
 	}
-	now, err := readClusterTime(ctx, cluster)
+	now, err := cluster.ReadClusterTime(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package csi
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,6 +33,13 @@ func (s *controllerService) adoptVolume(ctx context.Context, request provisionRe
 	}
 	volume, err := s.growVolume(ctx, candidates[0], request.capacity)
 	if err != nil {
+		return nil, err
+	}
+	// The history passes only from a claim of the same namespace that was bound until the volume moved here.
+	previous := volume.Labels[tenantLabel]
+	if previous == request.tenant || strings.HasPrefix(previous, request.namespace+"/") && volume.Labels[clusterLabel] != "" {
+		request.labels[tenantSinceLabel] = volume.Labels[tenantSinceLabel]
+	} else if request.labels[tenantSinceLabel], err = s.readTenantSince(ctx); err != nil {
 		return nil, err
 	}
 	return s.Cluster.UpdateLabels(ctx, &varvev1.UpdateLabelsRequest{Name: volume.Name, Set: request.labels})

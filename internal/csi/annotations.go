@@ -1,6 +1,7 @@
 package csi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/units"
 )
 
@@ -28,13 +30,19 @@ const (
 	rollbackStatusAnnotation = "varve.io/rollback-status"
 	rolledBackAnnotation     = "varve.io/rolled-back-to"
 	undoTimeAnnotation       = "varve.io/undo-time"
+	// rollbackDeadlineAnnotation is the time by which a running rollback has ended, unless its controller has died.
+	rollbackDeadlineAnnotation = "varve.io/rollback-deadline"
 )
 
-// claimOptions are the annotations that affect provisioning.
+// claimOptions are the properties of a claim that affect provisioning.
 type claimOptions struct {
 	// sourceTime is nil for the present.
 	sourceTime   *varvev1.Instant
 	adoptsVolume bool
+	// tenant is the claim as a value of tenantLabel.
+	tenant string
+	// sourceNamespace and sourceClaim are those of the claim's dataSourceRef, where it has them.
+	sourceNamespace, sourceClaim string
 }
 
 // readClaimOptions fails if it cannot read the claim, since ignoring an annotation would provision the wrong content.
@@ -53,6 +61,10 @@ func (d *driver) readClaimOptions(ctx context.Context, parameters volumeParamete
 	options, err := parseClaimOptions(claim.Annotations, source)
 	if err != nil {
 		return claimOptions{}, status.Error(codes.InvalidArgument, err.Error())
+	}
+	options.tenant = formatTenant(kubernetes.GetClaimID(claim))
+	if reference := claim.Spec.DataSourceRef; reference != nil {
+		options.sourceNamespace, options.sourceClaim = *cmp.Or(reference.Namespace, &claim.Namespace), reference.Name
 	}
 	return options, nil
 }

@@ -8,6 +8,7 @@
 //   - A volume is taken from another node only if the cluster finds that node down.
 //   - No annotation names a volume, so a claim reaches only what Kubernetes has authorized
 //     or what is labeled with its own namespace and name.
+//   - An annotation reaches no instant before its claim was bound to the volume.
 package csi
 
 import (
@@ -75,6 +76,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		spec.RegisterControllerServer(server, &controllerService{driver: d})
 		if d.Kubernetes != nil {
 			tasks.Go(func() { d.runRollbacks(ctx) })
+			tasks.Go(func() { d.trackBindings(ctx) })
 		}
 	}
 	context.AfterFunc(ctx, server.GracefulStop)

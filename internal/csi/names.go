@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/id"
@@ -22,6 +24,10 @@ const (
 	requestLabel = DriverName + "/request"
 	clusterLabel = DriverName + "/cluster"
 	sourceLabel  = DriverName + "/source"
+	// tenantLabel has the namespace and UID of the claim that is bound to the volume. That claim's
+	// annotations reach the history from tenantSinceLabel on, which is in Unix nanoseconds.
+	tenantLabel      = DriverName + "/tenant"
+	tenantSinceLabel = DriverName + "/tenant-since"
 )
 
 const (
@@ -29,6 +35,10 @@ const (
 	maxNameLength = 56
 	// snapshotPrefix marks the snapshots that the driver's role may delete.
 	snapshotPrefix = "csi-"
+	// maxNameReuseCount limits the deleted but recoverable volumes or snapshots of one CSI name.
+	maxNameReuseCount = 1000
+	// maxCreateAttemptCount limits the lost races of one call against other controllers.
+	maxCreateAttemptCount = 3
 )
 
 // encodeName maps any CSI name to a valid name without a dot.
@@ -37,6 +47,43 @@ func encodeName(name string) string {
 		return name
 	}
 	return fmt.Sprintf("%.20x", sha256.Sum256([]byte(name)))
+}
+
+// namedObject is a volume or a snapshot.
+type namedObject interface {
+	GetName() string
+	GetDeletedTime() *timestamppb.Timestamp
+}
+
+// getOrCreate returns the object of a CSI name, encoded as stem. A deleted object keeps its name while it is
+// recoverable, so its successor gets a suffix, and a purge leaves gaps between the suffixes. list must return
+// all objects with that stem, oldest first, and create must fail with ALREADY_EXISTS if one of them is not deleted.
+func getOrCreate[Object namedObject](stem string, list func() ([]Object, error), create func(name string) (Object, error)) (result Object, err error) {
+	for range maxCreateAttemptCount {
+		objects, listErr := list()
+		if listErr != nil {
+			return result, listErr
+		}
+		isUsed := map[string]bool{}
+		for _, object := range slices.Backward(objects) {
+			if id.GetNameStem(object.GetName()) == stem && object.GetDeletedTime() == nil {
+				return object, nil
+			}
+			isUsed[object.GetName()] = true
+		}
+		name := stem
+		for suffix := 1; isUsed[name]; suffix++ {
+			if suffix == maxNameReuseCount {
+				return result, status.Errorf(codes.ResourceExhausted, "%d deleted objects have the name %q; purge them", suffix, stem)
+			}
+			name = fmt.Sprintf("%s.%d", stem, suffix)
+		}
+		result, err = create(name)
+		if status.Code(err) != codes.AlreadyExists {
+			break
+		}
+	}
+	return result, err
 }
 
 func formatSnapshotID(snapshot *varvev1.Snapshot) string {

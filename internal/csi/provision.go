@@ -5,17 +5,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/labels"
 )
-
-// maxNameReuseCount limits the deleted but recoverable volumes of one CSI name.
-const maxNameReuseCount = 1000
 
 // provisionRequest is a validated CreateVolumeRequest.
 type provisionRequest struct {
@@ -30,7 +29,7 @@ type provisionRequest struct {
 }
 
 func (s *controllerService) CreateVolume(ctx context.Context, request *spec.CreateVolumeRequest) (*spec.CreateVolumeResponse, error) {
-	parsed, err := s.parseCreateRequest(ctx, request)
+	parsed, err := s.parseCreateRequest(request)
 	if err != nil {
 		return nil, err
 	}
@@ -39,11 +38,7 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *spec.Crea
 		return nil, err
 	}
 	defer unlock()
-	provision := s.provisionVolume
-	if parsed.adoptsVolume {
-		provision = s.adoptVolume
-	}
-	volume, err := provision(ctx, parsed)
+	volume, err := s.provisionVolume(ctx, parsed)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +47,7 @@ func (s *controllerService) CreateVolume(ctx context.Context, request *spec.Crea
 	}, nil
 }
 
-func (s *controllerService) parseCreateRequest(ctx context.Context, request *spec.CreateVolumeRequest) (parsed provisionRequest, err error) {
+func (s *controllerService) parseCreateRequest(request *spec.CreateVolumeRequest) (parsed provisionRequest, err error) {
 	if err := cmp.Or(requireField("name", request.Name), requireField("volume_capabilities", len(request.VolumeCapabilities))); err != nil {
 		return parsed, err
 	}
@@ -76,29 +71,36 @@ func (s *controllerService) parseCreateRequest(ctx context.Context, request *spe
 		requestLabel: parsed.name, clusterLabel: s.ClusterName, sourceLabel: sourceID,
 	}
 	maps.DeleteFunc(parsed.labels, func(_, value string) bool { return value == "" })
-	parsed.claimOptions, err = s.readClaimOptions(ctx, parsed.volumeParameters, parsed.source)
-	return parsed, err
+	return parsed, nil
 }
 
-// provisionVolume returns the volume of an earlier call with the same name, or a new one.
-// A deleted volume keeps its name while it is recoverable, so its successor gets a suffix.
+// provisionVolume returns the volume of an earlier call with the same name, or a new one. Only the
+// latter needs the claim: the provisioner also repeats a call to find the volume of a deleted claim.
 func (s *controllerService) provisionVolume(ctx context.Context, request provisionRequest) (*varvev1.Volume, error) {
-	name := request.name
-	for suffix := 1; suffix <= maxNameReuseCount; suffix++ {
-		existing, err := s.Cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name})
-		switch {
-		case status.Code(err) == codes.NotFound && request.source != nil:
-			return s.createClone(ctx, name, request)
-		case status.Code(err) == codes.NotFound:
-			return s.createEmptyVolume(ctx, name, request)
-		case err != nil:
+	volume, err := getOrCreate(request.name, func() ([]*varvev1.Volume, error) {
+		volumes, err := s.Cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{NamePrefix: request.name, IncludeDeleted: true})
+		slices.SortFunc(volumes, func(a, b *varvev1.Volume) int { return a.CreatedTime.AsTime().Compare(b.CreatedTime.AsTime()) })
+		return volumes, err
+	}, func(name string) (_ *varvev1.Volume, err error) {
+		if request.claimOptions, err = s.readClaimOptions(ctx, request.volumeParameters, request.source); err != nil {
 			return nil, err
-		case existing.DeletedTime == nil:
-			return existing, checkCompatible(existing, request)
 		}
-		name = fmt.Sprintf("%s.%d", request.name, suffix)
+		if request.tenant != "" {
+			request.labels[tenantLabel], request.labels[tenantSinceLabel] = request.tenant, wholeHistory
+		}
+		switch {
+		case request.adoptsVolume:
+			return s.adoptVolume(ctx, request)
+		case request.source != nil:
+			return s.createClone(ctx, name, request)
+		default:
+			return s.createEmptyVolume(ctx, name, request)
+		}
+	})
+	if err != nil || request.adoptsVolume {
+		return volume, err
 	}
-	return nil, status.Errorf(codes.ResourceExhausted, "%d deleted volumes have the name %q; purge them", maxNameReuseCount, request.name)
+	return volume, checkCompatible(volume, request)
 }
 
 func checkCompatible(existing *varvev1.Volume, request provisionRequest) error {
@@ -120,7 +122,7 @@ func (s *controllerService) createEmptyVolume(ctx context.Context, name string, 
 		return nil, err
 	}
 	return s.Cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{
-		Name: name, SizeBytes: sizeBytes, Retention: request.retention, Labels: request.labels,
+		Name: name, SizeBytes: sizeBytes, Retention: request.retention, Labels: request.labels, Exclusive: true,
 	})
 }
 
@@ -129,7 +131,7 @@ func (s *controllerService) createClone(ctx context.Context, name string, reques
 	if err != nil {
 		return nil, err
 	}
-	clone.Name, clone.Retention, clone.Labels = name, request.retention, request.labels
+	clone.Name, clone.Retention, clone.Labels, clone.Exclusive = name, request.retention, request.labels, true
 	if clone.SizeBytes, err = selectSize(request.capacity, clone.SizeBytes, clone.SizeBytes); err != nil {
 		return nil, err
 	}
@@ -140,9 +142,22 @@ func (s *controllerService) createClone(ctx context.Context, name string, reques
 func (s *controllerService) resolveSource(ctx context.Context, request provisionRequest) (*varvev1.CloneVolumeRequest, error) {
 	if source := request.source.GetVolume(); source != nil {
 		volume, err := s.getVolume(ctx, source.VolumeId)
+		if err == nil && request.sourceTime != nil {
+			err = s.authorizeSourceTime(ctx, volume, request)
+		}
 		return &varvev1.CloneVolumeRequest{Source: volume.GetName(), At: request.sourceTime, SizeBytes: volume.GetSizeBytes()}, err
 	}
 	snapshot, err := s.getSnapshot(ctx, request.source.GetSnapshot().GetSnapshotId())
 	at := &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: snapshot.GetName()}}
 	return &varvev1.CloneVolumeRequest{Source: snapshot.GetVolume(), At: at, SizeBytes: snapshot.GetSizeBytes()}, err
+}
+
+// authorizeSourceTime accepts an instant to which the claim of source could itself roll back.
+func (s *controllerService) authorizeSourceTime(ctx context.Context, source *varvev1.Volume, request provisionRequest) error {
+	namespace, name := cmp.Or(request.sourceNamespace, request.namespace), cmp.Or(request.sourceClaim, source.Labels[claimLabel])
+	claim, err := s.Kubernetes.GetClaim(ctx, namespace, name)
+	if err != nil {
+		return fmt.Errorf("read the source claim %s/%s: %w", namespace, name, err)
+	}
+	return s.authorizeInstant(ctx, source, kubernetes.GetClaimID(claim), request.sourceTime)
 }

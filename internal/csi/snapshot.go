@@ -18,30 +18,27 @@ func (s *controllerService) CreateSnapshot(ctx context.Context, request *spec.Cr
 	if err != nil {
 		return nil, err
 	}
-	name := snapshotPrefix + encodeName(request.Name)
-	unlock, err := s.lockKey("snapshot " + name)
+	stem := snapshotPrefix + encodeName(request.Name)
+	unlock, err := s.lockKey("snapshot " + stem)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
 	// A CSI snapshot name is unique across volumes.
-	snapshots, err := s.listSnapshots(ctx, "")
-	if err != nil {
-		return nil, err
-	}
-	if index := slices.IndexFunc(snapshots, func(snapshot *varvev1.Snapshot) bool { return snapshot.Name == name }); index >= 0 {
-		if snapshots[index].Volume != request.SourceVolumeId {
-			return nil, status.Errorf(codes.AlreadyExists, "snapshot %q exists with source volume %q", request.Name, snapshots[index].Volume)
+	snapshot, err := getOrCreate(stem, func() ([]*varvev1.Snapshot, error) {
+		return s.Cluster.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{NamePrefix: stem, IncludeDeleted: true})
+	}, func(name string) (*varvev1.Snapshot, error) {
+		volume, err := s.getVolume(ctx, request.SourceVolumeId)
+		if err != nil {
+			return nil, err
 		}
-		return &spec.CreateSnapshotResponse{Snapshot: formatSnapshot(snapshots[index])}, nil
-	}
-	volume, err := s.getVolume(ctx, request.SourceVolumeId)
+		return s.Cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.Name, Name: name, Exclusive: true})
+	})
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := s.Cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: volume.Name, Name: name})
-	if err != nil {
-		return nil, err
+	if snapshot.Volume != request.SourceVolumeId {
+		return nil, status.Errorf(codes.AlreadyExists, "snapshot %q exists with source volume %q", request.Name, snapshot.Volume)
 	}
 	return &spec.CreateSnapshotResponse{Snapshot: formatSnapshot(snapshot)}, nil
 }
@@ -72,17 +69,17 @@ func (s *controllerService) ListSnapshots(ctx context.Context, request *spec.Lis
 }
 
 // listSnapshots returns the snapshots of a volume, or of all if volumeID is empty. An unknown volume has none.
-func (s *controllerService) listSnapshots(ctx context.Context, volumeID string) ([]*varvev1.Snapshot, error) {
+func (d *driver) listSnapshots(ctx context.Context, volumeID string) ([]*varvev1.Snapshot, error) {
 	if volumeID != "" && id.ValidateName(volumeID) != nil {
 		return nil, nil
 	}
-	snapshots, err := s.Cluster.ListAllSnapshots(ctx, volumeID)
+	snapshots, err := d.Cluster.ListAllSnapshots(ctx, volumeID)
 	return snapshots, ignoreNotFound(err)
 }
 
-func (s *controllerService) getSnapshot(ctx context.Context, snapshotID string) (*varvev1.Snapshot, error) {
+func (d *driver) getSnapshot(ctx context.Context, snapshotID string) (*varvev1.Snapshot, error) {
 	volumeName, _, _ := parseSnapshotID(snapshotID)
-	snapshots, err := s.listSnapshots(ctx, volumeName)
+	snapshots, err := d.listSnapshots(ctx, volumeName)
 	for _, snapshot := range snapshots {
 		if formatSnapshotID(snapshot) == snapshotID {
 			return snapshot, nil

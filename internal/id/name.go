@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 )
 
 // ErrInvalidName is returned for a name that ValidateName rejects.
@@ -19,4 +20,13 @@ func ValidateName(name string) error {
 			ErrInvalidName, name)
 	}
 	return nil
+}
+
+// GetNameStem returns name without a suffix of a dot and digits.
+func GetNameStem(name string) string {
+	withoutDigits := strings.TrimRight(name, "0123456789")
+	if stem, hasDot := strings.CutSuffix(withoutDigits, "."); hasDot && withoutDigits != name {
+		return stem
+	}
+	return name
 }

@@ -29,7 +29,8 @@ func (m *Manager) Create(ctx context.Context, request CreateRequest) (info Info,
 	if volume.SizeBytes, err = roundSize(request.SizeBytes); err != nil {
 		return Info{}, err
 	}
-	return m.createVolume(ctx, volume, nil, timeindex.Event{Kind: timeindex.EventCreate, Detail: fmt.Sprintf("%d bytes", volume.SizeBytes)})
+	event := timeindex.Event{Kind: timeindex.EventCreate, Detail: fmt.Sprintf("%d bytes", volume.SizeBytes)}
+	return m.createVolume(ctx, volume, nil, event, m.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
 }
 
 // Clone makes a writable copy of a volume at an instant, while the source keeps running.
@@ -49,7 +50,7 @@ func (m *Manager) Clone(ctx context.Context, request CloneRequest) (info Info, e
 			Imports: source.pin.Imports, OriginAge: m.getStoredAge(request.At),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
-		info, err = m.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID))
+		info, err = m.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), m.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
 		return err
 	})
 	return info, err

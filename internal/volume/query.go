@@ -39,9 +39,13 @@ func (m *Manager) Get(ctx context.Context, name string) (Info, error) {
 }
 
 // List describes the volumes, ordered by name.
-func (m *Manager) List(ctx context.Context, request ListRequest) ([]Info, error) {
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
-	var infos []Info
+func (m *Manager) List(ctx context.Context, request ListRequest) (infos []Info, err error) {
+	var volumes []catalog.Volume
+	if request.NamePrefix == "" {
+		volumes, err = m.config.Catalog.ListVolumes(ctx)
+	} else {
+		volumes, err = m.config.Catalog.ListVolumesByPrefix(ctx, request.NamePrefix)
+	}
 	for _, volume := range volumes {
 		if volume.DeletedAt == 0 || request.IncludeDeleted {
 			infos = append(infos, NewInfo(volume))

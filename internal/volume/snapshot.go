@@ -16,7 +16,7 @@ import (
 // CreateSnapshot names an instant and keeps it beyond the retention. A snapshot has its
 // own root and record, so their number does not affect the volume. If the snapshot exists
 // and at is its instant or the present, CreateSnapshot returns the existing one.
-func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant) (result Snapshot, err error) {
+func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return Snapshot{}, err
 	}
@@ -27,7 +27,7 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 		err := m.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
 			requireMutable := catalog.RequireVolume(source.volume, func(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) })
-			return m.config.Catalog.CreateSnapshot(ctx, snapshot, requireFloor, requireMutable, catalog.RequirePin(source.pin.ID))
+			return m.config.Catalog.CreateSnapshot(ctx, snapshot, append([]catalog.Option{requireFloor, requireMutable, catalog.RequirePin(source.pin.ID)}, options...)...)
 		})
 		if errors.Is(err, catalog.ErrExists) {
 			snapshot, err = m.getSnapshot(ctx, source.volume, name)

@@ -107,6 +107,8 @@ type CreateRequest struct {
 	Retention   time.Duration
 	Labels      map[string]string
 	WriteLimits catalog.WriteLimits
+	// IsExclusive requires that every other volume with the stem of Name is deleted.
+	IsExclusive bool
 }
 
 // CloneRequest holds the parameters of Manager.Clone.
@@ -119,11 +121,14 @@ type CloneRequest struct {
 	// Retention defaults to the retention of Source.
 	Retention time.Duration
 	Labels    map[string]string
+	// IsExclusive is as in CreateRequest.
+	IsExclusive bool
 }
 
 // ListRequest holds the parameters of Manager.List.
 type ListRequest struct {
 	IncludeDeleted bool
+	NamePrefix     string
 }
 
 // AttachRequest holds the parameters of Manager.Attach.

@@ -79,6 +79,11 @@ func (f claimFixture) setVolumeName(namespace, name, volumeName string) {
 	f.RunKubectl("patch", "pvc", name, "--namespace", namespace, "--patch", fmt.Sprintf(`{"spec": {"volumeName": %q}}`, volumeName))
 }
 
+func (f claimFixture) bindClaim(namespace, name, volumeName string) {
+	f.ApplyManifest(persistentVolumeFormat, volumeName, namespace, name, f.getClaimField(namespace, name, ".metadata.uid"))
+	f.setVolumeName(namespace, name, volumeName)
+}
+
 // rollBackClaim returns the final status of a rollback.
 func (f claimFixture) rollBackClaim(namespace, name, target string) (status string) {
 	f.RunKubectl("annotate", "pvc", name, "--namespace", namespace, "varve.io/rollback-to="+target, "varve.io/rollback-status-")
@@ -100,8 +105,7 @@ func TestRollbackOfClaim(t *testing.T) {
 	driver := f.startController(cluster, "a-0")
 	f.startController(cluster, "a-1") // A second replica competes for each request.
 	volume := driver.provisionVolume(t, f.applyClaim("shop", "orders", ""))
-	f.ApplyManifest(persistentVolumeFormat, volume.id, "shop", "orders", f.getClaimField("shop", "orders", ".metadata.uid"))
-	f.setVolumeName("shop", "orders", volume.id)
+	f.bindClaim("shop", "orders", volume.id)
 	mount := driver.mountVolume(t, volume)
 	earlierData, earlierTime := mount.writeRandomData(), harness.FormatTime(time.Now())
 
@@ -157,12 +161,13 @@ func TestAdoptionOfMovedVolume(t *testing.T) {
 	f, clusters := startClaimFixture(t), startCluster(t, "--clusters", "a,b")
 	source, destination := f.startController(clusters, "a-0"), f.startController(clusters.SelectCluster("b"), "b-0")
 	mount := source.mountVolume(t, source.provisionVolume(t, f.applyClaim("shop", "orders", "")))
-	data := mount.writeRandomData()
+	relabeled := source.provisionVolume(t, f.applyClaim("shop", "reports", ""))
+	data, instant := mount.writeRandomData(), harness.FormatTime(time.Now())
 	request := f.applyClaim("shop", "orders", adopt)
 	requireCreateFailure(t, source, codes.NotFound, request)
 	requireCreateFailure(t, destination, codes.NotFound, request)
 
-	clusters.Run(t, "volume", "move", mount.id, "--to", "b", "--warm", "0s")
+	clusters.Run(t, "volume", "move", mount.id, relabeled.id, "--to", "b", "--warm", "0s")
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("other", "orders", adopt))
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("shop", "invoices", adopt))
 	adopted := destination.provisionVolume(t, request)
@@ -173,6 +178,14 @@ func TestAdoptionOfMovedVolume(t *testing.T) {
 	_, err := source.DeleteVolume(t.Context(), &spec.DeleteVolumeRequest{VolumeId: mount.id})
 	require.NoError(t, err)
 	destination.requireVolumeData(t, adopted, data)
+
+	t.Log("only the same namespace adopts the history")
+	source.stopProcess(syscall.SIGKILL)
+	f.bindClaim("shop", "orders", adopted.id)
+	require.Equal(t, "Succeeded", f.rollBackClaim("shop", "orders", instant))
+	clusters.SelectCluster("b").Run(t, "volume", "label", relabeled.id, "namespace=other")
+	f.bindClaim("other", "reports", destination.provisionVolume(t, f.applyClaim("other", "reports", adopt)).id)
+	require.Contains(t, f.rollBackClaim("other", "reports", instant), "when it was bound")
 }
 
 func TestLiveKubeletDelaysTakeover(t *testing.T) {

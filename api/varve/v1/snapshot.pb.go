@@ -111,10 +111,12 @@ func (x *Snapshot) GetRequestedAge() *durationpb.Duration {
 }
 
 type CreateSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Volume        string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	At            *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Volume string                 `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	At     *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	// Fail if another snapshot of any volume has this name, apart from a suffix of a dot and digits, and is not deleted.
+	Exclusive     bool `protobuf:"varint,4,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,13 @@ func (x *CreateSnapshotRequest) GetAt() *Instant {
 		return x.At
 	}
 	return nil
+}
+
+func (x *CreateSnapshotRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 type ListSnapshotsRequest struct {
@@ -411,11 +420,12 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12=\n" +
 	"\fdeleted_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\vdeletedTime\x12C\n" +
 	"\rrequested_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationH\x00R\frequestedAge\x88\x01\x01B\x10\n" +
-	"\x0e_requested_age\"f\n" +
+	"\x0e_requested_age\"\x84\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
-	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"\x97\x01\n" +
+	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12\x1c\n" +
+	"\texclusive\x18\x04 \x01(\bR\texclusive\"\x97\x01\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1d\n" +
 	"\n" +

@@ -355,8 +355,10 @@ type CreateVolumeRequest struct {
 	// Zero means no limit.
 	MaxWritesPerSecond     uint64 `protobuf:"varint,5,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
 	MaxWriteBytesPerSecond uint64 `protobuf:"varint,6,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Fail if another volume that is not deleted has this name, apart from a suffix of a dot and digits.
+	Exclusive     bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateVolumeRequest) Reset() {
@@ -431,6 +433,13 @@ func (x *CreateVolumeRequest) GetMaxWriteBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *CreateVolumeRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
 type GetVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -481,7 +490,9 @@ type ListVolumesRequest struct {
 	Selector       string `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
 	IncludeDeleted bool   `protobuf:"varint,2,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
 	// The next_page_token of the previous response.
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Selects the volumes whose name starts with this. Release 0.1.0 ignores it.
+	NamePrefix    string `protobuf:"bytes,4,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +544,13 @@ func (x *ListVolumesRequest) GetIncludeDeleted() bool {
 func (x *ListVolumesRequest) GetPageToken() string {
 	if x != nil {
 		return x.PageToken
+	}
+	return ""
+}
+
+func (x *ListVolumesRequest) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
 	}
 	return ""
 }
@@ -1128,7 +1146,9 @@ type CloneVolumeRequest struct {
 	// The retention of source if unset.
 	Retention *durationpb.Duration `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The size of source at the instant if zero.
-	SizeBytes     uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// As in CreateVolumeRequest.
+	Exclusive     bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1223,13 @@ func (x *CloneVolumeRequest) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *CloneVolumeRequest) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
 }
 
 type ResizeVolumeRequest struct {
@@ -2473,7 +2500,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04_age\"A\n" +
 	"\fPrecondition\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xee\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8c\x03\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2481,17 +2508,20 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\tretention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12A\n" +
 	"\x06labels\x18\x04 \x03(\v2).varve.v1.CreateVolumeRequest.LabelsEntryR\x06labels\x121\n" +
 	"\x15max_writes_per_second\x18\x05 \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
-	"\x1amax_write_bytes_per_second\x18\x06 \x01(\x04R\x16maxWriteBytesPerSecond\x1a9\n" +
+	"\x1amax_write_bytes_per_second\x18\x06 \x01(\x04R\x16maxWriteBytesPerSecond\x12\x1c\n" +
+	"\texclusive\x18\a \x01(\bR\texclusive\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"&\n" +
 	"\x10GetVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"x\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x99\x01\n" +
 	"\x12ListVolumesRequest\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\tR\bselector\x12'\n" +
 	"\x0finclude_deleted\x18\x02 \x01(\bR\x0eincludeDeleted\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"i\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1f\n" +
+	"\vname_prefix\x18\x04 \x01(\tR\n" +
+	"namePrefix\"i\n" +
 	"\x13ListVolumesResponse\x12*\n" +
 	"\avolumes\x18\x01 \x03(\v2\x10.varve.v1.VolumeR\avolumes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xcc\x02\n" +
@@ -2540,7 +2570,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\vrestored_to\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"restoredTo\x127\n" +
 	"\tundo_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bundoTime\x12#\n" +
-	"\rchanged_bytes\x18\x03 \x01(\x04R\fchangedBytes\"\xb8\x02\n" +
+	"\rchanged_bytes\x18\x03 \x01(\x04R\fchangedBytes\"\xd6\x02\n" +
 	"\x12CloneVolumeRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
@@ -2548,7 +2578,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2(.varve.v1.CloneVolumeRequest.LabelsEntryR\x06labels\x127\n" +
 	"\tretention\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x1a9\n" +
+	"size_bytes\x18\x06 \x01(\x04R\tsizeBytes\x12\x1c\n" +
+	"\texclusive\x18\a \x01(\bR\texclusive\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"H\n" +

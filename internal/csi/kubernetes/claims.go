@@ -3,22 +3,15 @@ package kubernetes
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"time"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/types"
-	"k8s.io/client-go/tools/cache"
 
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-const (
-	claimResource  = "persistentvolumeclaims"
-	resyncInterval = 30 * time.Second
-)
+const claimResource = "persistentvolumeclaims"
 
 // Claim is a PersistentVolumeClaim.
 type Claim = corev1.PersistentVolumeClaim
@@ -35,33 +28,7 @@ func (c *Client) GetClaim(ctx context.Context, namespace, name string) (*Claim, 
 // WatchClaims calls visit for every claim: at the start, after each change and
 // periodically, until ctx ends. visit must not modify the claim.
 func (c *Client) WatchClaims(ctx context.Context, visit func(*Claim)) {
-	_, informer := cache.NewInformerWithOptions(cache.InformerOptions{
-		ListerWatcher: cache.NewListWatchFromClient(c.core, claimResource, corev1.NamespaceAll, fields.Everything()),
-		ObjectType:    &Claim{},
-		ResyncPeriod:  resyncInterval,
-		Handler: cache.ResourceEventHandlerFuncs{
-			AddFunc:    func(claim any) { visit(claim.(*Claim)) },
-			UpdateFunc: func(_, claim any) { visit(claim.(*Claim)) },
-		},
-	})
-	informer.RunWithContext(ctx)
-}
-
-// GetVolumeHandle returns the CSI volume ID of a claim that is bound to a volume of driverName.
-// A user can write any volumeName into a claim, so only the reference back to its UID counts.
-func (c *Client) GetVolumeHandle(ctx context.Context, claim *Claim, driverName string) (string, error) {
-	var volume corev1.PersistentVolume
-	if claim.Spec.VolumeName != "" {
-		err := c.core.Get().Resource("persistentvolumes").Name(claim.Spec.VolumeName).Do(ctx).Into(&volume)
-		if err != nil && !apierrors.IsNotFound(err) {
-			return "", err
-		}
-	}
-	reference, source := volume.Spec.ClaimRef, volume.Spec.CSI
-	if reference == nil || reference.UID != claim.UID || source == nil || source.Driver != driverName {
-		return "", fmt.Errorf("claim %s/%s is not bound to a volume of driver %s", claim.Namespace, claim.Name, driverName)
-	}
-	return source.VolumeHandle, nil
+	watchResource(ctx, c, claimResource, &Claim{}, visit, func(string) {})
 }
 
 // AnnotateIfUnchanged applies patch only if the claim still has the resource version of the argument.

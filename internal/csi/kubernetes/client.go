@@ -12,10 +12,12 @@ import (
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/cache"
 	"k8s.io/client-go/tools/clientcmd"
 )
 
@@ -23,6 +25,7 @@ const (
 	// kubeletLeaseTimeout exceeds the 10 s at which a kubelet renews its lease.
 	kubeletLeaseTimeout = 15 * time.Second
 	leaseReadTimeout    = 5 * time.Second
+	resyncInterval      = 30 * time.Second
 	requestsPerSecond   = 100
 )
 
@@ -51,6 +54,26 @@ func NewClient(kubeconfigPath string) (*Client, error) {
 func newGroupClient(config rest.Config, apiPath string, version schema.GroupVersion) (*rest.RESTClient, error) {
 	config.APIPath, config.GroupVersion = apiPath, &version
 	return rest.RESTClientFor(&config)
+}
+
+// watchResource calls visit for every object of a core resource: at the start, after each change and
+// periodically. It calls forget with the name of a deleted object. The calls are sequential.
+func watchResource[Object runtime.Object](ctx context.Context, c *Client, resource string, prototype Object, visit func(Object), forget func(name string)) {
+	_, informer := cache.NewInformerWithOptions(cache.InformerOptions{
+		ListerWatcher: cache.NewListWatchFromClient(c.core, resource, corev1.NamespaceAll, fields.Everything()),
+		ObjectType:    prototype,
+		ResyncPeriod:  resyncInterval,
+		Handler: cache.ResourceEventHandlerFuncs{
+			AddFunc:    func(object any) { visit(object.(Object)) },
+			UpdateFunc: func(_, object any) { visit(object.(Object)) },
+			DeleteFunc: func(object any) {
+				if name, err := cache.DeletionHandlingObjectToName(object); err == nil {
+					forget(name.Name)
+				}
+			},
+		},
+	})
+	informer.RunWithContext(ctx)
 }
 
 // IsKubeletDown reports whether the kubelet of a node has no lease or has stopped renewing it.

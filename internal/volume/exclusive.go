@@ -1,0 +1,41 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// requireExclusiveVolume fails the creation of a volume if another one that is not deleted has the stem of name.
+func (m *Manager) requireExclusiveVolume(ctx context.Context, name string, isRequired bool) catalog.Option {
+	if !isRequired {
+		return func(*catalog.Transaction) error { return nil }
+	}
+	stem := id.GetNameStem(name)
+	return catalog.RequireExclusively(stem, func() error {
+		volumes, err := m.config.Catalog.ListVolumesByPrefix(ctx, stem)
+		for _, other := range volumes {
+			if other.Name != name && other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {
+				return fmt.Errorf("%w: volume %q excludes the name %q", ErrExists, other.Name, name)
+			}
+		}
+		return err
+	})
+}
+
+// CreateExclusiveSnapshot is CreateSnapshot, but fails if any volume has another snapshot
+// that is not deleted and has the stem of name.
+func (m *Manager) CreateExclusiveSnapshot(ctx context.Context, volumeName, name string, at Instant) (Snapshot, error) {
+	stem := id.GetNameStem(name)
+	return m.CreateSnapshot(ctx, volumeName, name, at, catalog.RequireExclusively(stem, func() error {
+		snapshots, err := m.config.Catalog.ListSnapshots(ctx, 0)
+		for _, other := range snapshots {
+			if other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {
+				return fmt.Errorf("%w: snapshot %q excludes the name %q", ErrExists, other.Name, name)
+			}
+		}
+		return err
+	}))
+}
