@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -60,6 +61,8 @@ func newSystemDeviceSet(config device.Config) DeviceSet {
 
 func (p *process) newDeviceSet(metrics *nbd.Metrics) DeviceSet {
 	return p.environment.NewDeviceSet(device.Config{
+		CanStoreOverlays: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
+
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Logger: p.logger,
 	})

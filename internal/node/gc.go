@@ -16,10 +16,16 @@ func (p *process) openCollector() (err error) {
 	p.collector, err = gc.NewCollector(gc.Config{
 		Self: p.self.Name, Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables,
 		Store: p.blocks, Index: p.index, Pool: p.pool, OpenReader: p.openImportReader, ApplyRetention: p.volumes.ApplyRetention,
+		PublishDirectWrites: p.volumes.PublishDirectWrites, EraseCopies: p.eraseCopies,
 		FS: p.environment.FS, SpoolDirectory: p.getDataPath("gc-marks"), Interval: p.options.GCInterval,
 		Logger: p.logger, Registerer: p.registry,
 	})
 	return err
+}
+
+func (p *process) eraseCopies(ctx context.Context) error {
+	p.pool.ClearCache()
+	return p.logServer.ErasePublished(ctx)
 }
 
 func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {

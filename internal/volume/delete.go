@@ -55,14 +55,10 @@ func (m *Manager) Purge(ctx context.Context, name string) (_ []Retainer, err err
 	if err := m.purgeVolume(ctx, volume); err != nil {
 		return nil, err
 	}
-	pins, err := m.config.Catalog.ListPins(ctx)
-	if err == nil {
-		err = m.releaseMappedBlocks(ctx, volume.ID, pins)
-	}
-	if err != nil {
+	if err := m.releaseMappedBlocks(ctx, volume.ID); err != nil {
 		return nil, err
 	}
-	return m.listRetainers(ctx, volume, pins)
+	return m.listRetainers(ctx, volume)
 }
 
 // isPurged reports whether the record of a volume remains only for its snapshots.

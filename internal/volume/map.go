@@ -66,8 +66,9 @@ func (m *Manager) storePinnedBlock(ctx context.Context, pin catalog.Pin, stored 
 	}
 }
 
-// releaseMappedBlocks deletes those of pins that Map has created for a volume.
-func (m *Manager) releaseMappedBlocks(ctx context.Context, volumeID id.Volume, pins []catalog.Pin) (err error) {
+// releaseMappedBlocks deletes the pins that Map has created for a volume.
+func (m *Manager) releaseMappedBlocks(ctx context.Context, volumeID id.Volume) error {
+	pins, err := m.config.Catalog.ListPins(ctx)
 	for _, pin := range pins {
 		if pin.Purpose == catalog.PinMap && pin.Volume == ^volumeID {
 			err = errors.Join(err, m.config.Catalog.RemovePin(ctx, pin.ID))

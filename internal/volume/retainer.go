@@ -28,10 +28,11 @@ type Retainer struct {
 }
 
 // listRetainers returns the retainers of volume, which is its record from before the purge, by kind and name.
-func (m *Manager) listRetainers(ctx context.Context, volume catalog.Volume, pins []catalog.Pin) ([]Retainer, error) {
+func (m *Manager) listRetainers(ctx context.Context, volume catalog.Volume) ([]Retainer, error) {
 	snapshots, snapshotErr := m.config.Catalog.ListSnapshots(ctx, volume.ID)
+	backupPins, pinErr := m.config.Catalog.ListBackupPins(ctx)
 	volumes, volumeErr := m.config.Catalog.ListVolumes(ctx)
-	if err := cmp.Or(snapshotErr, volumeErr); err != nil {
+	if err := cmp.Or(snapshotErr, pinErr, volumeErr); err != nil {
 		return nil, err
 	}
 	retainers := listClones(volume, volumes)
@@ -42,8 +43,8 @@ func (m *Manager) listRetainers(ctx context.Context, volume catalog.Volume, pins
 	for _, move := range moves {
 		retainers = append(retainers, Retainer{RetainerMove, move.String()})
 	}
-	for _, pin := range pins {
-		if pin.Volume == volume.ID && pin.Purpose == catalog.PinBackup && !pin.Root.IsZero() {
+	for _, pin := range backupPins {
+		if pin.Volume == volume.ID && !pin.Root.IsZero() {
 			retainers = append(retainers, Retainer{RetainerBackup, pin.BackupTime.String()})
 		}
 	}
