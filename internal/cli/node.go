@@ -42,7 +42,9 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
     --advertise n6:7400 --zone rack-2 --metrics-address 127.0.0.1:9740`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			for name, variable := range map[string]string{"log-preallocation": "VARVE_LOG_PREALLOCATION", "busy-poll": "VARVE_BUSY_POLL"} {
+			for name, variable := range map[string]string{
+				"log-preallocation": "VARVE_LOG_PREALLOCATION", "busy-poll": "VARVE_BUSY_POLL", "memory-limit": "VARVE_MEMORY_LIMIT",
+			} {
 				if text := os.Getenv(variable); text != "" && !command.Flags().Changed(name) {
 					if err := command.Flags().Set(name, text); err != nil {
 						return usageError{fmt.Errorf("%s: %w", variable, err)}
@@ -61,6 +63,11 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			signal.Notify(reload, syscall.SIGHUP)
 			defer signal.Stop(reload)
 			options.Reload, options.Logger = reload, app.newLogger(level)
+			cgroupBytes, err := scheduling.ReadCgroupMemoryLimit()
+			if err != nil {
+				options.Logger.Warn("cannot read the memory limit of the cgroup", "error", err)
+			}
+			options.CgroupMemoryBytes, options.LimitRuntimeMemory = cgroupBytes, scheduling.LimitRuntimeMemory
 			return node.Run(command.Context(), options)
 		},
 	}
@@ -71,6 +78,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	addRateFlag(command, &options.RepairBitsPerSecond, "repair-rate", "",
 		"limit of repair and rebalancing into this node while it serves I/O (default: 400Mbit)")
 	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
+	addSizeFlag(command, &options.MemoryLimitBytes, "memory-limit", "",
+		"limit of buffers and caches together, without the hash index (default: 1GiB, or less in a cgroup; or VARVE_MEMORY_LIMIT)")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to bind (default: the advertised port)")
 	flags.StringVar((*string)(&options.Name), "name", "", "`NAME` of this node (default: from the advertised address)")

@@ -10,7 +10,8 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
-// payloadStallTimeout is how long a stalled payload that is too long to retain may delay other writes.
+// payloadStallTimeout is the time in which a payload that is too long to retain
+// must advance by minProgressBytes, while other writes wait for memory.
 const payloadStallTimeout = 2 * time.Second
 
 // errStalled reports a connection that was closed to release its memory.
@@ -54,6 +55,7 @@ func (w *largeWrite) receivePayload() (isStarted bool, err error) {
 	defer buffer.Release()
 	receivedLength := copy(buffer.Bytes, w.retained)
 	w.releaseRetainedBytes()
+	progressLength := receivedLength
 	for stallDuration := time.Duration(0); stallDuration < payloadStallTimeout; {
 		length, err := c.readForStallInterval(buffer.Bytes[receivedLength:])
 		receivedLength += length
@@ -63,8 +65,8 @@ func (w *largeWrite) receivePayload() (isStarted bool, err error) {
 			return true, nil
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return false, err
-		case length >= minProgressBytes || !c.memory.budget.HasWaitingWrites():
-			stallDuration = 0
+		case receivedLength-progressLength >= minProgressBytes || !c.memory.budget.HasWaitingWrites():
+			stallDuration, progressLength = 0, receivedLength
 		default:
 			retained, isRetained := c.memory.tryRetainBytes(buffer.Bytes[:receivedLength])
 			if isRetained {

@@ -64,7 +64,7 @@ func (p *process) newDeviceSet(metrics *nbd.Metrics) DeviceSet {
 		CanStoreOverlays: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
 
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
-		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Logger: p.logger,
+		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Memory: p.memory, Logger: p.logger,
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -16,6 +17,7 @@ type exporter struct {
 	directory SocketDirectory
 	devices   DeviceSet
 	metrics   *nbd.Metrics
+	memory    *scheduling.MemoryBudget
 	logger    *slog.Logger
 
 	mutex   sync.Mutex
@@ -29,8 +31,8 @@ type export struct {
 	serving sync.WaitGroup
 }
 
-func newExporter(directory SocketDirectory, devices DeviceSet, metrics *nbd.Metrics, logger *slog.Logger) *exporter {
-	return &exporter{directory: directory, devices: devices, metrics: metrics, logger: logger, exports: map[id.Attachment]*export{}}
+func newExporter(directory SocketDirectory, devices DeviceSet, metrics *nbd.Metrics, memory *scheduling.MemoryBudget, logger *slog.Logger) *exporter {
+	return &exporter{directory: directory, devices: devices, metrics: metrics, memory: memory, logger: logger, exports: map[id.Attachment]*export{}}
 }
 
 // Export implements volume.Exporter.
@@ -63,7 +65,7 @@ func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (
 		return volume.ExportInfo{}, err
 	}
 	logger := e.logger.With("volume", request.Name)
-	added := &export{backend: backend, server: nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: e.metrics})}
+	added := &export{backend: backend, server: nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: e.metrics, Memory: e.memory})}
 	added.serving.Go(func() {
 		if err := added.server.Serve(listener); err != nil {
 			logger.Error("NBD server stopped accepting connections", "error", err)

@@ -33,6 +33,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/repair"
 	"github.com/varve-storage/varve/internal/revocation"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
@@ -71,6 +72,12 @@ type Options struct {
 	LogSendPolicy writelog.SendPolicy
 	// DirectQueueBytes, if set, replaces the value in datapath.DefaultLimits.
 	DirectQueueBytes *uint64
+	// MemoryLimitBytes bounds buffers and caches together. Zero selects scheduling.DefaultMemoryBytes.
+	MemoryLimitBytes uint64
+	// CgroupMemoryBytes, unless it is zero, bounds those and the hash index.
+	CgroupMemoryBytes uint64
+	// LimitRuntimeMemory, if set, receives the resulting budget.
+	LimitRuntimeMemory func(budgetBytes int64)
 	// DisabledMoveOptimizations is for measurements.
 	DisabledMoveOptimizations gateway.Optimizations
 	// Reload makes the node read its credential from JoinPath again.
@@ -104,6 +111,7 @@ type process struct {
 	clock       *clocksync.Tracker
 	revocations *revocation.List
 
+	memory     *scheduling.MemoryBudget
 	blocks     *blockstore.Store
 	tables     *placement.Cache
 	poolServer *pool.Server
@@ -178,7 +186,7 @@ func (o *Options) Normalize() (err error) {
 	if o.Zone != "" {
 		err = id.ValidateName(o.Zone)
 	}
-	return errors.Join(id.ValidateName(string(o.Name)), err, o.LogSendPolicy.Validate())
+	return errors.Join(id.ValidateName(string(o.Name)), err, o.LogSendPolicy.Validate(), validateMemoryLimit(o.MemoryLimitBytes))
 }
 
 // openComponents constructs everything from local state. It waits for no other node.
@@ -188,6 +196,7 @@ func (p *process) openComponents() error {
 		p.openNetwork,
 		p.openMonitoring,
 		p.openBlockStore,
+		p.openMemoryBudget,
 		p.openCatalog,
 		p.openPool,
 		p.openWriteLog,

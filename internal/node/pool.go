@@ -57,7 +57,7 @@ func (p *process) openPool() error {
 	p.addInfallibleCleanup(p.poolServer.Close)
 	p.pool = pool.NewClient(pool.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,
-		CacheBytes: p.environment.CacheBytes, Logger: p.logger, Registerer: p.registry,
+		CacheBytes: p.computeCacheBytes(pool.DefaultCacheBytes), Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -41,15 +41,15 @@ func (p *process) openVolumes() error {
 		return err
 	}
 	metrics := nbd.NewMetrics(p.registry)
-	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.logger)
+	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.memory, p.logger)
 	p.addCleanup(p.exporter.Close)
-	p.index = timeindex.NewStore(timeindex.Config{CacheBytes: p.environment.CacheBytes, Logger: p.logger, Registerer: p.registry})
+	p.index = timeindex.NewStore(timeindex.Config{CacheBytes: p.computeCacheBytes(timeindex.DefaultCacheBytes), Logger: p.logger, Registerer: p.registry})
 	limits := datapath.DefaultLimits
 	if queueBytes := p.options.DirectQueueBytes; queueBytes != nil {
 		limits.DirectQueueBytes = int64(min(*queueBytes, uint64(limits.NodeBytes)))
 	}
 	p.volumes = volume.NewManager(volume.Config{
-		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits,
+		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
 		Local:            p.environment.Clock, Logger: p.logger, Registerer: p.registry,

@@ -12,14 +12,14 @@ import (
 )
 
 var (
-	putMethod           = transport.Method{Code: 0x0201, Lane: transport.LaneBulk, Name: "pool.put"}
+	putMethod           = transport.Method{Code: 0x0201, Lane: transport.LaneBulk, Name: "pool.put", ReservesMemory: true}
 	getMethod           = transport.Method{Code: 0x0202, Lane: transport.LaneRead, Name: "pool.get", Match: transport.MatchDirectory}
 	backgroundGetMethod = transport.Method{Code: 0x0203, Lane: transport.LaneBulk, Name: "pool.background_get"}
 	searchMethod        = transport.Method{Code: 0x0204, Lane: transport.LaneRead, Name: "pool.search"}
 	verifyMethod        = transport.Method{Code: 0x0205, Lane: transport.LaneBulk, Name: "pool.verify"}
 	tableMethod         = transport.Method{Code: 0x0206, Lane: transport.LaneRead, Name: "pool.table"}
 	raiseStampsMethod   = transport.Method{Code: 0x0207, Lane: transport.LaneBulk, Name: "pool.raise_stamps"}
-	pacedPutMethod      = transport.Method{Code: 0x0208, Lane: transport.LaneBulk, Name: "pool.paced_put"}
+	pacedPutMethod      = transport.Method{Code: 0x0208, Lane: transport.LaneBulk, Name: "pool.paced_put", ReservesMemory: true}
 )
 
 var (

@@ -30,6 +30,8 @@ type MemoryBudget struct {
 	Tails *MemoryPool
 	// Replies has the data of reads until it is sent.
 	Replies *MemoryPool
+	// PeerRequests has the blocks and log records that other nodes send, until they are stored.
+	PeerRequests *MemoryPool
 
 	totalBytes int64
 }
@@ -57,6 +59,7 @@ func NewMemoryBudget(totalBytes int64, registerer prometheus.Registerer) *Memory
 	b.Payloads = addPool("payloads", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
 	b.Tails = addPool("tails", b.ScaleSize(288<<20), 1)
 	b.Replies = addPool("replies", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
+	b.PeerRequests = addPool("peer_requests", b.ScaleSize(64<<20), 2)
 	return b
 }
 

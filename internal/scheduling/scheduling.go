@@ -1,8 +1,10 @@
 // Package scheduling adapts the Go runtime to a process whose requests are short and wait for disks,
-// and paces background work beside them. journal/write-latency.md gives the gain of each setting.
+// paces background work beside them, and divides the memory of a node.
+// journal/write-latency.md gives the gain of each setting.
 //
 // Invariants:
-//   - Nothing here affects a result, only latency and CPU time.
+//   - Except for Client, nothing here affects a result, only latency, CPU time and memory.
+//   - A MemoryPool grants nothing beyond its capacity, and no account starves while the others release.
 //   - An idle process has no additional wake-ups.
 package scheduling
 

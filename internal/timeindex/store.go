@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 48 << 20
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 48 << 20
 	// mergeConcurrency limits the merge jobs that run at once.
 	mergeConcurrency = 2
 )
@@ -75,7 +76,7 @@ type Store struct {
 
 // NewStore returns a Store. It starts no goroutine.
 func NewStore(config Config) *Store {
-	cache := newPageCache(cmp.Or(config.CacheBytes, defaultCacheBytes))
+	cache := newPageCache(cmp.Or(config.CacheBytes, DefaultCacheBytes))
 	factory := promauto.With(config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "varve_timeindex_cache_bytes", Help: "Size of the index page cache."},
 		func() float64 { return float64(cache.getSizeBytes()) })

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/poller"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // Lane selects one of the connections to a peer, so that large transfers do not
@@ -32,6 +33,9 @@ type Method struct {
 	Name string
 	// Match is the least that both ends must match their records. Otherwise the result is ErrUnreachable.
 	Match Match
+	// ReservesMemory makes a request wait for the pool of SetMemoryPool. To exclude a deadlock between
+	// nodes, its handler must not wait for any request on the same Lane, or for a handler that does.
+	ReservesMemory bool
 }
 
 // Handler serves a request on its own goroutine. ctx ends when the caller cancels
@@ -77,6 +81,7 @@ type Endpoint struct {
 	goroutines      sync.WaitGroup
 	handlers        sync.Map // From method code to *registeredHandler.
 	connectionCount atomic.Int64
+	memoryPool      atomic.Pointer[scheduling.MemoryPool]
 	members         atomic.Pointer[Members] // Nil if connections are not checked.
 	// sharingChangeCount counts the changes of Members.IsAddressShared.
 	sharingChangeCount atomic.Int64
@@ -157,6 +162,8 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		defer cancel()
 		stream := newStream()
 		server := newInbound(e, stream)
+		server.attachMemoryPool(ctx, &stream.reader)
+		defer server.memory.releaseFrame()
 		server.check = &inboundCheck{sharingChangeCount: e.sharingChangeCount.Load()}
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)

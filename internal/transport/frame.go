@@ -47,8 +47,10 @@ func appendFrame(buffer *bufferpool.Buffer, header frameHeader, parts [][]byte) 
 }
 
 type frameReader struct {
-	source  io.Reader
-	encoded [frameHeaderSize]byte
+	source io.Reader
+	// reserveBody, if set, runs before the allocation of each body.
+	reserveBody func(header frameHeader, length int) error
+	encoded     [frameHeaderSize]byte
 }
 
 // readFrame returns the next frame. The caller releases the body.
@@ -64,15 +66,21 @@ func (r *frameReader) readFrame() (frameHeader, *bufferpool.Buffer, error) {
 	if err := checkMessageSize(length); err != nil {
 		return frameHeader{}, nil, err
 	}
+	header := frameHeader{
+		kind: frameKind(encoded[1]),
+		code: binary.LittleEndian.Uint16(encoded[2:]),
+		call: callID(binary.LittleEndian.Uint64(encoded[8:])),
+	}
+	if r.reserveBody != nil {
+		if err := r.reserveBody(header, length); err != nil {
+			return frameHeader{}, nil, err
+		}
+	}
 	body := bufferpool.Get(length)
 	if _, err := io.ReadFull(r.source, body.Bytes); err != nil {
 		return frameHeader{}, nil, err
 	}
-	return frameHeader{
-		kind: frameKind(encoded[1]),
-		code: binary.LittleEndian.Uint16(encoded[2:]),
-		call: callID(binary.LittleEndian.Uint64(encoded[8:])),
-	}, body, nil
+	return header, body, nil
 }
 
 func checkMessageSize(length int) error {

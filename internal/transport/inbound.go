@@ -33,6 +33,7 @@ type inbound struct {
 	sink     replySink
 	peer     id.Node
 	check    *inboundCheck // Nil for calls from the endpoint itself.
+	memory   *frameMemory
 	budget   *semaphore.Weighted
 	cancels  sync.Map // From callID to context.CancelFunc.
 }
@@ -107,6 +108,7 @@ func (in *inbound) handleFrame(ctx context.Context, header frameHeader, body *bu
 		in.sink.close()
 	}
 	body.Release()
+	in.memory.releaseFrame()
 }
 
 // startHandler blocks while the budget is used up, which stops reading from the peer.
@@ -118,6 +120,7 @@ func (in *inbound) startHandler(ctx context.Context, handler Handler, body *buff
 	}
 	handlerContext, cancel := context.WithCancel(ctx)
 	in.cancels.Store(responder.call, cancel)
+	reservedBytes := in.memory.takeReservation()
 	in.endpoint.goroutines.Go(func() {
 		reply, err := handler(handlerContext, peer, body.Bytes)
 		switch {
@@ -130,5 +133,6 @@ func (in *inbound) startHandler(ctx context.Context, handler Handler, body *buff
 		cancel()
 		body.Release()
 		in.budget.Release(cost)
+		in.memory.releaseBytes(reservedBytes)
 	})
 }

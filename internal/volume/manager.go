@@ -122,7 +122,10 @@ func NewManager(config Config) *Manager {
 		datapath: datapath.Config{
 			Catalog: config.Catalog, Log: config.Log, Members: config.Members, Pool: config.Pool, Destage: service, Clock: config.Clock,
 			Budget: datapath.NewBudget(config.Limits, config.Memory, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
-			Heat: heat.NewStore(heat.Config{Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader}),
+			Heat: heat.NewStore(heat.Config{
+				Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader,
+				BudgetBytes: config.Memory.ScaleSize(heat.DefaultBudgetBytes),
+			}),
 		},
 		destage:     service,
 		retention:   retentionClock,

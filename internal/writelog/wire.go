@@ -18,7 +18,7 @@ var (
 	openMethod   = transport.Method{Code: 0x0105, Lane: transport.LaneLog, Name: "log.open"}
 	sealMethod   = transport.Method{Code: 0x0106, Lane: transport.LaneLog, Name: "log.seal"}
 	readMethod   = transport.Method{Code: 0x0107, Lane: transport.LaneBulk, Name: "log.read"}
-	copyMethod   = transport.Method{Code: 0x0108, Lane: transport.LaneBulk, Name: "log.copy"}
+	copyMethod   = transport.Method{Code: 0x0108, Lane: transport.LaneBulk, Name: "log.copy", ReservesMemory: true}
 
 	errMalformed = transport.NewError(0x0110, "malformed log message")
 

@@ -51,7 +51,7 @@ func TestPagesReadOnceSurviveScansAndBulkWrites(t *testing.T) {
 	pages := readScatteredPages(m, 1, 50_000)
 	require.Greater(t, computeRecall(m, pages), 0.995)
 
-	store.availableBytes.Add(-nodeBudgetBytes)
+	store.availableBytes.Add(-DefaultBudgetBytes)
 	setCount := len(m.table.Load().sets)
 	for offset := block.Offset(0); offset < 64<<30; offset += 1 << 20 {
 		m.RecordRead(offset, 1<<20)

@@ -1,6 +1,7 @@
 package heat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// nodeBudgetBytes is the memory after which the maps of a node stop growing.
-	nodeBudgetBytes = 64 << 20
+	// DefaultBudgetBytes is the default of Config.BudgetBytes.
+	DefaultBudgetBytes = 64 << 20
 	// A map needs saving once it has minChangeCount changes, and one for every entriesPerChange entries.
 	minChangeCount   = 256
 	entriesPerChange = 16
@@ -29,6 +30,8 @@ type Config struct {
 	Index   *timeindex.Store
 	// OpenReader returns the reader of a root with imports.
 	OpenReader func(imports []id.Move) pool.Reader
+	// BudgetBytes is the memory after which the maps of the Store stop growing.
+	BudgetBytes int64
 }
 
 // Store saves each map as the content of a small time index under a pin, so that
@@ -41,7 +44,7 @@ type Store struct {
 // NewStore returns a Store.
 func NewStore(config Config) *Store {
 	s := &Store{config: config}
-	s.availableBytes.Store(nodeBudgetBytes)
+	s.availableBytes.Store(cmp.Or(config.BudgetBytes, DefaultBudgetBytes))
 	return s
 }
 
