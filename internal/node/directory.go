@@ -64,6 +64,11 @@ func (p *process) claimDirectories() (err error) {
 			return fmt.Errorf("extra disk %s: %w", path, err)
 		}
 	}
+	if p.environment.FindMountPoint != nil {
+		if err := set.excludeUnmountedDisks(p.environment.FindMountPoint); err != nil {
+			return err
+		}
+	}
 	return set.saveIdentities()
 }
 
@@ -100,6 +105,11 @@ func (s *directorySet) addExtraDisk(disk *ownedDirectory) error {
 	s.catalogID = cmp.Or(s.catalogID, disk.identity.Catalog)
 	if stored := disk.identity.Catalog; stored != "" && stored != s.catalogID {
 		return fmt.Errorf("it belongs to catalog %s, but the node's other directories to catalog %s; use the directories of one catalog", stored, s.catalogID)
+	}
+	for _, other := range s.extraDisks {
+		if other.identity.Directory == disk.identity.Directory {
+			return fmt.Errorf("it is a copy of %s; use only one of the two", other.path)
+		}
 	}
 	s.extraDisks = append(s.extraDisks, disk)
 	return nil

@@ -31,6 +31,8 @@ type Environment struct {
 	Dial          transport.Dialer
 	// ListLockIDs identifies the directory lock and the port, as membership.AgentConfig.Locks requires.
 	ListLockIDs func(dataDirectory, listenAddress string) []membership.LockID
+	// FindMountPoint, if set, returns the mount point that contains a directory of FS.
+	FindMountPoint func(path string) string
 	// OpenVoters and ConnectCatalog provide the two ends of the catalog.
 	OpenVoters     func(voter.Config) (Voters, error)
 	ConnectCatalog func(catalog.ClientConfig) CatalogClient
@@ -85,7 +87,7 @@ type DeviceSet interface {
 
 func newSystemEnvironment() *Environment {
 	return &Environment{
-		FS: vfs.Default, LockDirectory: lockDirectory, ListLockIDs: listLockIDs, Clock: clock.System{},
+		FS: vfs.Default, LockDirectory: lockDirectory, ListLockIDs: listLockIDs, FindMountPoint: findMountPoint, Clock: clock.System{},
 		Listen: func(address string) (net.Listener, error) { return net.Listen("tcp", address) }, Dial: transport.DialTCP,
 		OpenVoters:          func(config voter.Config) (Voters, error) { return voter.Open(config) },
 		ConnectCatalog:      func(config catalog.ClientConfig) CatalogClient { return catalog.Connect(config) },

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -153,4 +154,23 @@ func TestSecondProcessUnderANameNeverRunsBesideTheFirst(t *testing.T) {
 	require.Error(t, original.Wait())
 	waitForHealthyNodes(t, cluster, 6)
 	cluster.AttachVolume(t, "db", "--node", "a-1", "--force").RequireContent(t, 0, expected)
+}
+
+func TestWritesWhileDisksWereUnmountedSurviveTwoLostMachines(t *testing.T) {
+	t.Parallel()
+	cluster, expected := harness.StartCluster(t), harness.GenerateBytes(8<<20)
+	restartNodes := func(changeDirectory func(path string) error, names ...string) {
+		cluster.KillNodes(t, names...)
+		for _, name := range names {
+			require.NoError(t, changeDirectory(cluster.GetNode(t, name).DataDirectory))
+			cluster.StartNode(t, name)
+		}
+		waitForHealthyNodes(t, cluster, 5)
+	}
+	restartNodes(func(path string) error { return os.Rename(path, path+".unmounted") }, "a-3", "a-4")
+	cluster.CreateAndAttachVolume(t, "db", len(expected), "--node", "a-0").WriteBytes(t, 0, expected)
+	cluster.Run(t, "volume", "detach", "db")
+	restartNodes(func(path string) error { return errors.Join(os.RemoveAll(path), os.Rename(path+".unmounted", path)) }, "a-3", "a-4")
+	restartNodes(os.RemoveAll, "a-0", "a-1")
+	cluster.AttachVolume(t, "db", "--node", "a-1").RequireContent(t, 0, expected)
 }
