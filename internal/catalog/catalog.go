@@ -44,6 +44,7 @@ type Catalog struct {
 	rootChunks  *Collection[[]backupRoot]
 
 	clusterVersion *Collection[clusterVersionRecord]
+	recount        *Collection[RecountStage]
 }
 
 // New returns a Catalog on store.
@@ -58,6 +59,7 @@ func New(store Store) *Catalog {
 	c.rootSets = NewCollection[rootSet](c, backupKeyPrefix+"set")
 	c.rootChunks = NewCollection[[]backupRoot](c, backupKeyPrefix+"roots")
 	c.clusterVersion = NewCollection[clusterVersionRecord](c, MemberCollection)
+	c.recount = NewCollection[RecountStage](c, "recount")
 	return c
 }
 

@@ -58,16 +58,23 @@ func RaiseClusterVersion(target version.Cluster) Option {
 			return err
 		}
 		tx.putFencedEntry(record)
-		firstRead, err := tx.readEntry(firstReadKey)
-		if err != nil || firstRead.Value == nil {
-			return err
+		if current >= version.Cluster2 {
+			return nil
 		}
-		if err := firstRead.VerifyChecksum(); err != nil {
-			return err
-		}
-		tx.putFencedEntry(firstRead)
-		return nil
+		return errors.Join(fenceFirstRead(tx), requestRecount(tx))
 	}
+}
+
+func fenceFirstRead(tx *Transaction) error {
+	firstRead, err := tx.readEntry(firstReadKey)
+	if err != nil || firstRead.Value == nil {
+		return err
+	}
+	if err := firstRead.VerifyChecksum(); err != nil {
+		return err
+	}
+	tx.putFencedEntry(firstRead)
+	return nil
 }
 
 // putFencedEntry writes the body of entry in fencedFormatVersion.

@@ -8,6 +8,7 @@
 //   - No node sweeps unless every root was walked completely.
 //   - A node sweeps only the partitions that it holds in the cycle's placement
 //     table, and only in the session that acknowledged all their marks.
+//   - No cycle starts from the first upgraded node of a 0.1.0 cluster until its copies are merged.
 //   - Memory use does not depend on the number of blocks.
 package gc
 

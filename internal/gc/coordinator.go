@@ -86,7 +86,7 @@ func (c *coordinator) runAutomaticCycles(ctx context.Context) {
 			continue
 		}
 		start := time.Now()
-		if err := c.runCycleIfDue(ctx); err != nil {
+		if err := c.runCycleIfDue(ctx); err != nil && !errors.Is(err, ErrPaused) {
 			c.config.Logger.Warn("automatic garbage collection failed", "error", err)
 			if !isTransient(err) {
 				delay = max(c.config.Interval, idleRatio*time.Since(start))
@@ -136,6 +136,9 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 }
 
 func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error) {
+	if err := checkSweepsAllowed(ctx, c.config); err != nil {
+		return Report{}, err
+	}
 	report, err := next.run(ctx)
 	if err != nil {
 		if ctx.Err() == nil {

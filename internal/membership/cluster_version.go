@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -34,6 +35,12 @@ func (s *Snapshot) ListNodesBelow(target version.Cluster) []id.Node {
 		}
 	}
 	return names
+}
+
+// IsUpgradingTo reports whether the cluster version is below target, and some node that is not destroyed supports target.
+func (s *Snapshot) IsUpgradingTo(target version.Cluster) bool {
+	return s.clusterVersion < target &&
+		slices.ContainsFunc(s.nodes, func(node Node) bool { return node.State != Destroyed && node.MaxClusterVersion >= target })
 }
 
 // findSupportedVersion returns the highest version up to limit that the cluster has or can rise to.

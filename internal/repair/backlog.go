@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
@@ -27,6 +28,8 @@ type backlog struct {
 	members membership.View
 	// hasWork and hasProgress wake the scheduler and the publisher of releases.
 	hasWork, hasProgress chan struct{}
+	// hasNewRecountStage wakes driveRecount.
+	hasNewRecountStage chan struct{}
 	// lossToken is the next compareRequest.LossToken.
 	lossToken atomic.Uint64
 
@@ -35,6 +38,7 @@ type backlog struct {
 	items        map[id.Partition]*workItem
 	queue        []id.Partition // Items that can start, most urgent first. Emptied to sort again.
 	runningCount int
+	recount      recountState
 }
 
 type workItem struct {
@@ -49,12 +53,16 @@ type workItem struct {
 	failure                      error
 	// blockedIn is the view in which a handoff found an owner down.
 	blockedIn *view
+	// isUncounted is set by requestRecount, and cleared by the success of a task that started later.
+	isUncounted bool
+	// awaitsDrop means that the owners have all that was offered, and that the handoff resumes after the pause of drops.
+	awaitsDrop bool
 }
 
 func newBacklog(self id.Node, tables *placement.Cache, members membership.View) *backlog {
 	return &backlog{
 		self: self, tables: tables, members: members,
-		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1),
+		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1), hasNewRecountStage: make(chan struct{}, 1),
 		items: map[id.Partition]*workItem{},
 	}
 }
@@ -85,6 +93,9 @@ func (b *backlog) lockAndRefresh() {
 	for partition := range id.Partition(table.GetPartitionCount()) {
 		b.applyChange(previous, partition)
 	}
+	if previous == nil && b.recount.stage != catalog.RecountComplete {
+		b.requestRecount()
+	}
 }
 
 func (b *backlog) applyChange(previous *view, partition id.Partition) {
@@ -98,7 +109,7 @@ func (b *backlog) applyChange(previous *view, partition id.Partition) {
 		return
 	}
 	item := b.requestWork(partition, isDegraded, 0)
-	item.notBefore, item.retryDelay = time.Time{}, 0
+	item.notBefore, item.retryDelay, item.awaitsDrop = time.Time{}, 0, false
 	if item.cancel != nil {
 		item.cancel()
 	}
@@ -115,7 +126,8 @@ func (b *backlog) requestWork(partition id.Partition, isDegraded bool, delay tim
 		b.lossToken.Store(rand.Uint64())
 	}
 	if isDegraded && !item.isDegraded {
-		item.isDegraded, b.queue = true, nil
+		item.isDegraded, item.awaitsDrop, b.queue = true, false, nil
+		notify.Send(b.hasWork)
 	}
 	item.isRequested, item.hasNewLoss = true, item.hasNewLoss || isDegraded
 	return item
@@ -159,7 +171,7 @@ func (b *backlog) hasAwaitedWork() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, item := range b.items {
-		if item.isAwaited && item.blockedIn != b.view {
+		if item.isAwaited && item.blockedIn != b.view && !item.awaitsDrop {
 			return true
 		}
 	}
@@ -172,18 +184,23 @@ type progress struct {
 	Pending, Degraded placement.SortedSet[id.Partition]
 	// Failure is the error of the last attempt on some pending partition.
 	Failure string
+	// IsRecountPending is the result of recountState.isPending.
+	IsRecountPending bool `cbor:",omitempty"`
+	// HasRecount means that Degraded includes the partitions that this node has yet to recount.
+	HasRecount bool `cbor:",omitempty"`
 }
 
 func (b *backlog) getProgress() (current progress) {
 	b.lockAndRefresh()
 	defer b.mutex.Unlock()
 	if b.view != nil {
-		current.ViewDigest = b.view.digest
+		current.ViewDigest, current.HasRecount = b.view.digest, b.recount.stage != catalog.RecountComplete
+		current.IsRecountPending = b.recount.isPending(b.view.members)
 	}
 	current.Pending = slices.Sorted(maps.Keys(b.items))
 	for _, partition := range current.Pending {
 		item := b.items[partition]
-		if item.isDegraded {
+		if item.isDegraded || item.isUncounted {
 			current.Degraded = append(current.Degraded, partition)
 		}
 		if item.failure != nil && current.Failure == "" {

@@ -184,26 +184,35 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 		return nil
 	}
 	if len(record.Value) >= placement.OwnerCount {
-		if publish := s.config.PublishDirectWrites; publish != nil {
-			if err := publish(ctx); err != nil {
-				return fmt.Errorf("publish direct writes: %w", err)
-			}
-		}
-		previousDamage := s.damage.Load()
-		report, err := s.finishScrub(ctx, s.newClusterScrub(true))
+		report, err := s.checkRetainedBlocks(ctx)
 		if err != nil {
 			return err
-		}
-		if report.isInconclusive() {
-			return fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
-		}
-		for s.damage.Load() == previousDamage { // Until watchDamage has the result.
-			if err := retry.Sleep(ctx, backlogPollInterval); err != nil {
-				return err
-			}
 		}
 		s.config.Logger.Warn("checked all retained blocks after the loss of several disks",
 			"nodes", record.Value, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	}
 	return s.diskLosses.clearRecord(ctx, record.Revision)
+}
+
+// checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
+func (s *Service) checkRetainedBlocks(ctx context.Context) (ScrubReport, error) {
+	if publish := s.config.PublishDirectWrites; publish != nil {
+		if err := publish(ctx); err != nil {
+			return ScrubReport{}, fmt.Errorf("publish direct writes: %w", err)
+		}
+	}
+	previousDamage := s.damage.Load()
+	report, err := s.finishScrub(ctx, s.newClusterScrub(true))
+	if err != nil {
+		return ScrubReport{}, err
+	}
+	if report.isInconclusive() {
+		return ScrubReport{}, fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
+	}
+	for s.damage.Load() == previousDamage { // Until watchDamage has the result.
+		if err := retry.Sleep(ctx, backlogPollInterval); err != nil {
+			return ScrubReport{}, err
+		}
+	}
+	return report, nil
 }

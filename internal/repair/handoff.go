@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,12 +19,15 @@ import (
 var (
 	errOwnerDown = errors.New("an owner is down")
 	errBatchFull = errors.New("batch is full")
+	// errCopiesKept is the result of a task with keepsCopies that has offered all of a non-empty partition.
+	errCopiesKept = errors.New("the offered copies were not dropped")
 )
 
 // handOffPartition empties a partition that this node does not own. A put behind
 // its cursor requests the work again.
 func (s *Service) handOffPartition(ctx context.Context, current task) error {
 	remaining := current.view.getRange(current.partition)
+	var result error
 	for hasMore := true; hasMore; current.isDegraded = false {
 		latest := s.backlog.getView() // Cancels ctx if this node has become an owner.
 		if err := errors.Join(ctx.Err(), s.requireTable(ctx, s.self, latest.table.Version)); err != nil {
@@ -42,16 +46,18 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 			return err
 		}
 		if len(offer.Entries) == 0 && !offer.IsDegraded {
-			return nil
+			break
 		}
 		if err := s.sendOffer(ctx, latest.listHolders(current.partition)[:placement.OwnerCount], offer); err != nil {
 			return err
 		}
-		if err := s.dropOffered(ctx, offer); err != nil {
+		if current.keepsCopies && len(offer.Entries) > 0 {
+			result = errCopiesKept
+		} else if err := s.dropOffered(ctx, offer); err != nil {
 			return err
 		}
 	}
-	return nil
+	return result
 }
 
 func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerRequest) error {
@@ -101,5 +107,5 @@ func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequ
 	if unavailableCount > 0 {
 		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, unavailableCount)
 	}
-	return struct{}{}, err
+	return struct{}{}, cmp.Or(err, s.legacyOffers.confirmOffer(s.config.Members.GetSnapshot(), from, offer))
 }

@@ -35,6 +35,10 @@ type task struct {
 	view       *view
 	holders    []holder
 	isDegraded bool
+	// isRecount is workItem.isUncounted at the start.
+	isRecount bool
+	// keepsCopies makes a handoff offer its copies without dropping them.
+	keepsCopies bool
 }
 
 // mayHaveSingleCopy reports whether the partition is degraded with two owners or former holders down.
@@ -97,8 +101,11 @@ func (b *backlog) startTasks(ctx context.Context, start func(context.Context, ta
 		taskContext, cancel := context.WithCancel(ctx)
 		b.queue, b.runningCount = b.queue[1:], b.runningCount+1
 		item.cancel, item.startedAfterAwait = cancel, true
-		item.isRequested, item.hasNewLoss = false, false
-		start(taskContext, task{partition: partition, view: b.view, holders: b.view.listHolders(partition), isDegraded: item.isDegraded})
+		item.isRequested, item.hasNewLoss, item.awaitsDrop = false, false, false
+		start(taskContext, task{
+			partition: partition, view: b.view, holders: b.view.listHolders(partition), isDegraded: item.isDegraded,
+			isRecount: item.isUncounted, keepsCopies: b.recount.pausesDrops(b.view.members, b.self),
+		})
 	}
 	return deadline
 }
@@ -107,9 +114,10 @@ func (b *backlog) startTasks(ctx context.Context, start func(context.Context, ta
 // the nodes over different sources.
 func (b *backlog) fillQueue() (deadline time.Time) {
 	now, urgencies := time.Now(), map[id.Partition]int{}
+	areDropsPaused := b.recount.pausesDrops(b.view.members, b.self)
 	for partition, item := range b.items {
 		switch {
-		case item.cancel != nil || item.blockedIn == b.view:
+		case item.cancel != nil || item.blockedIn == b.view || item.awaitsDrop && areDropsPaused:
 		case !item.notBefore.After(now):
 			b.queue = append(b.queue, partition)
 			urgencies[partition] = computeUrgency(b.view.listHolders(partition), item.isDegraded)
@@ -144,7 +152,15 @@ func (b *backlog) finishTask(finished task, err error) {
 	item.isAwaited = item.isAwaited && !item.startedAfterAwait
 	b.runningCount--
 	notify.Send(b.hasWork)
+	hasKeptCopies := errors.Is(err, errCopiesKept)
+	if finished.isRecount && (err == nil || hasKeptCopies) {
+		item.isUncounted = false
+	}
 	switch {
+	case hasKeptCopies:
+		// Later puts to a spare have three copies, so they do not justify another pass over the partition.
+		item.isDegraded = item.hasNewLoss
+		item.awaitsDrop = !item.isDegraded && !item.isUncounted && slices.Equal(finished.holders, b.view.listHolders(finished.partition))
 	case err == nil && !item.isRequested:
 		delete(b.items, finished.partition)
 		notify.Send(b.hasProgress)

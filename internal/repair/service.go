@@ -18,6 +18,8 @@
 //     a comparison that started after that event has completed.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
 //     unhealthy until a walk of all roots has found every retained block.
+//   - After the upgrade from release 0.1.0, the pool is unhealthy until every node has passed
+//     all its copies to their owners, and such a walk has ended. Handoff keeps them meanwhile.
 package repair
 
 import (
@@ -103,7 +105,8 @@ type Service struct {
 	hasUnscrubbedLoss atomic.Bool
 	runningScrubCount atomic.Int32
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
-	lossTokens sync.Map
+	lossTokens   sync.Map
+	legacyOffers legacyOfferGate
 
 	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
 }
@@ -144,6 +147,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
+		s.watchRecount, s.driveRecount,
 	} {
 		group.Go(func() error { return run(groupContext) })
 	}

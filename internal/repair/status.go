@@ -40,12 +40,16 @@ type ClusterStatus struct {
 	isRepaired bool
 	// diskLosses is the union of nodeReport.DiskLosses.
 	diskLosses []id.Node
+	// hasRecountOnAllNodes means that isRepaired covers the work of the recount.
+	hasRecountOnAllNodes bool
+	hasFullNode          bool
 }
 
 type nodeReport struct {
 	Boot             id.Boot
 	Progress         progress
 	IsStoreAvailable bool
+	IsFull           bool `cbor:",omitempty"`
 	// ContentBytes has the non-empty partitions that the node is a holder of.
 	ContentBytes map[id.Partition]uint64
 	// DiskLosses has the nodes whose lost disks this node knows to be unresolved.
@@ -94,8 +98,9 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 }
 
 func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
+	usage := s.config.Store.GetUsage()
 	report := nodeReport{
-		Boot: s.config.Boot, IsStoreAvailable: s.config.Store.GetUsage().Failure == "",
+		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
 		UnreadableCount: len(s.config.Store.ListUnreadable()),
 	}
@@ -116,7 +121,8 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 }
 
 func combineReports(current *view, reports []*nodeReport, damage damageRecord) ClusterStatus {
-	status := ClusterStatus{TableVersion: current.table.Version}
+	status := ClusterStatus{TableVersion: current.table.Version, hasRecountOnAllNodes: true}
+	isRecountPending := false
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
 	for index, report := range reports {
@@ -128,6 +134,9 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		if report.Boot != node.boot || report.Progress.ViewDigest != current.digest {
 			outdatedCount++
 		}
+		isRecountPending = isRecountPending || report.Progress.IsRecountPending
+		status.hasRecountOnAllNodes = status.hasRecountOnAllNodes && report.Progress.HasRecount
+		status.hasFullNode = status.hasFullNode || report.IsFull
 		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
 		for _, name := range report.DiskLosses {
 			hasLostDisk[name] = true
@@ -160,6 +169,9 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
 	if len(hasLostDisk) >= placement.OwnerCount {
 		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasLostDisk))
+	}
+	if isRecountPending {
+		status.addProblem("the copies are being recounted, because release 0.1.0 may have stored too few; this ends with a check of all retained blocks")
 	}
 	if damage.LostBlockCount > 0 {
 		status.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)
