@@ -15,7 +15,7 @@ const (
 // version.Cluster2. Until then, one process could confirm copies under several node names.
 type RecountStage uint8
 
-// The stages follow each other in the order RecountMerging, RecountVerifying, RecountComplete.
+// A recount passes the other stages in ascending order, and ends at RecountComplete.
 const (
 	// RecountComplete is also the stage of a cluster that needs no recount.
 	RecountComplete RecountStage = iota
@@ -23,6 +23,8 @@ const (
 	RecountMerging
 	// RecountVerifying permits deletions. The pool is not healthy yet.
 	RecountVerifying
+	// RecountAwaitingSource means that only blocks that the unreachable source of a move may have are unverified.
+	RecountAwaitingSource
 )
 
 // requestRecount starts a recount, unless the cluster has never stored a block.
@@ -48,16 +50,18 @@ func (c *Catalog) WatchRecountStage(ctx context.Context, observe func(RecountSta
 	return c.recount.Watch(ctx, recountKey, func(records map[string]Record[RecountStage]) { observe(records[recountKey].Value) })
 }
 
-// AdvanceRecount starts the stage after finished. It has no effect at any other stage.
-func (c *Catalog) AdvanceRecount(ctx context.Context, finished RecountStage) error {
+// AdvanceRecount starts the stage next, unless the recount has passed it.
+func (c *Catalog) AdvanceRecount(ctx context.Context, next RecountStage) error {
 	_, err := c.Transact(ctx, func(tx *Transaction) error {
 		switch record, _, err := c.recount.Read(tx, recountKey); {
-		case err != nil || record.Value != finished:
+		case err != nil || record.Value == RecountComplete:
 			return err
-		case finished == RecountMerging:
-			return c.recount.Write(tx, recountKey, RecountVerifying)
-		default:
+		case next == RecountComplete:
 			return c.recount.Remove(tx, recountKey)
+		case next > record.Value:
+			return c.recount.Write(tx, recountKey, next)
+		default:
+			return nil
 		}
 	})
 	return err

@@ -17,7 +17,11 @@ type peer struct {
 	gets, puts  responsiveness
 	queue       putQueue
 	pacingPhase time.Duration
+	// lastConfirmation is the value of readMonotonic at the last reply that counted as a copy.
+	lastConfirmation atomic.Int64
 }
+
+func (p *peer) recordConfirmation() { p.lastConfirmation.Store(int64(readMonotonic())) }
 
 // peerCondition orders peers from the most to the least likely to answer soon.
 type peerCondition uint8
@@ -99,6 +103,12 @@ type route struct {
 	boot              id.Boot
 	isUp, isDestroyed bool
 	distance          distance
+}
+
+// hasRestarted reports whether members has a newer process than the one that r was built for.
+func (r route) hasRestarted(members *membership.Snapshot) bool {
+	member, _ := members.GetNode(r.name)
+	return member.Boot != r.boot
 }
 
 type distance uint8

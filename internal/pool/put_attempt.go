@@ -190,8 +190,7 @@ func (a *putAttempt) hasRestartedHolder() bool {
 	}
 	for index, state := range a.copies {
 		for slot, target := range a.getTargets(index) {
-			holder := a.routing.routes[target]
-			if member, _ := members.GetNode(holder.name); state.synced.hasSlot(slot) && member.Boot != holder.boot {
+			if state.synced.hasSlot(slot) && a.routing.routes[target].hasRestarted(members) {
 				return true
 			}
 		}

@@ -133,6 +133,7 @@ func (c *Client) sendPutMessage(target *peer, message []byte, canGroup bool) ([]
 	reply, err := c.config.Endpoint.Call(context.Background(), target.name, method, message)
 	latency := max(time.Since(start)-serverDelay, 0)
 	if err == nil {
+		target.recordConfirmation()
 		c.putHedging.recordLatency(latency)
 	} else if !errors.Is(err, ErrStaleTable) {
 		target.puts.recordFailure()

@@ -3,6 +3,8 @@ package pool
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/varve-storage/varve/internal/id"
 )
 
 const (
@@ -33,4 +35,12 @@ func decodeRepairStart(reply []byte) time.Duration {
 	}
 	age := time.Duration(binary.LittleEndian.Uint64(reply))
 	return readMonotonic() - age + age/clockRateDivisor
+}
+
+// GetLastPutAge returns a lower bound, valid on any node's clock, of the time since a process
+// called name last confirmed a copy or a stamp to this client.
+func (c *Client) GetLastPutAge(name id.Node) (age time.Duration, hasPut bool) {
+	confirmedAt := time.Duration(c.router.getRouting().getOrCreatePeer(name).lastConfirmation.Load())
+	age = readMonotonic() - confirmedAt
+	return age - age/clockRateDivisor, confirmedAt != 0
 }

@@ -44,15 +44,15 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 	if err != nil {
 		return nil, false, err
 	}
-	indexesByOwner := map[id.Node][]int{}
+	indexesByOwner := map[*route][]int{}
 	for index, hash := range hashes {
 		for _, owner := range routing.table.GetOwners(routing.table.GetPartition(hash)) {
 			if target := &routing.routes[owner]; target.isUp {
-				indexesByOwner[target.name] = append(indexesByOwner[target.name], index)
+				indexesByOwner[target] = append(indexesByOwner[target], index)
 			}
 		}
 	}
-	copyCounts = make([]int, len(hashes))
+	replies := map[*route]raiseStampsReply{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	start := readMonotonic()
@@ -62,21 +62,30 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 			request.Hashes = append(request.Hashes, hashes[index])
 		}
 		calls.Go(func() {
-			reply, err := transport.CallMonitored[raiseStampsReply](ctx, c.config.Endpoint, owner, raiseStampsTimeout, raiseStampsMethod, request)
+			reply, err := transport.CallMonitored[raiseStampsReply](ctx, c.config.Endpoint, owner.name, raiseStampsTimeout, raiseStampsMethod, request)
 			if err != nil || len(reply.IsPresent) != len(indexes) {
 				return
 			}
+			owner.recordConfirmation()
 			mutex.Lock()
 			defer mutex.Unlock()
-			overlapsRepair = overlapsRepair || decodeRepairStart(reply.RepairAge) >= start
-			for position, index := range indexes {
-				if reply.IsPresent[position] {
-					copyCounts[index]++
-				}
-			}
+			replies[owner] = reply
 		})
 	}
 	calls.Wait()
+	copyCounts = make([]int, len(hashes))
+	members := c.config.Members.GetSnapshot()
+	for owner, reply := range replies {
+		overlapsRepair = overlapsRepair || decodeRepairStart(reply.RepairAge) >= start
+		if owner.hasRestarted(members) {
+			continue
+		}
+		for position, index := range indexesByOwner[owner] {
+			if reply.IsPresent[position] {
+				copyCounts[index]++
+			}
+		}
+	}
 	return copyCounts, overlapsRepair, context.Cause(ctx)
 }
 

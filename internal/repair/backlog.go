@@ -28,8 +28,8 @@ type backlog struct {
 	members membership.View
 	// hasWork and hasProgress wake the scheduler and the publisher of releases.
 	hasWork, hasProgress chan struct{}
-	// hasNewRecountStage wakes driveRecount.
-	hasNewRecountStage chan struct{}
+	// hasNewRecountStage and hasRestart wake driveRecount and notifySuccessors.
+	hasNewRecountStage, hasRestart chan struct{}
 	// lossToken is the next compareRequest.LossToken.
 	lossToken atomic.Uint64
 
@@ -39,6 +39,8 @@ type backlog struct {
 	queue        []id.Partition // Items that can start, most urgent first. Emptied to sort again.
 	runningCount int
 	recount      recountState
+	// unnotified has the restarted nodes that are yet to receive the age of this node's last put.
+	unnotified map[id.Node]id.Boot
 }
 
 type workItem struct {
@@ -62,8 +64,9 @@ type workItem struct {
 func newBacklog(self id.Node, tables *placement.Cache, members membership.View) *backlog {
 	return &backlog{
 		self: self, tables: tables, members: members,
-		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1), hasNewRecountStage: make(chan struct{}, 1),
-		items: map[id.Partition]*workItem{},
+		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1),
+		hasNewRecountStage: make(chan struct{}, 1), hasRestart: make(chan struct{}, 1),
+		items: map[id.Partition]*workItem{}, unnotified: map[id.Node]id.Boot{},
 	}
 }
 
@@ -84,6 +87,9 @@ func (b *backlog) lockAndRefresh() {
 	b.view, b.queue = newView(table, members), nil
 	notify.Send(b.hasWork)
 	notify.Send(b.hasProgress)
+	if previous != nil {
+		b.recordRestarts(previous)
+	}
 	if previous != nil && previous.table == table {
 		for _, partition := range table.ListPartitions(b.self) {
 			b.applyChange(previous, partition)
@@ -184,10 +190,17 @@ type progress struct {
 	Pending, Degraded placement.SortedSet[id.Partition]
 	// Failure is the error of the last attempt on some pending partition.
 	Failure string
+	// HasUnnotified means that a restarted node may not know of copies that it lacks.
+	HasUnnotified bool `cbor:",omitempty"`
 	// IsRecountPending is the result of recountState.isPending.
 	IsRecountPending bool `cbor:",omitempty"`
 	// HasRecount means that Degraded includes the partitions that this node has yet to recount.
 	HasRecount bool `cbor:",omitempty"`
+}
+
+// hasApplied reports whether all work that current calls for is in some node's backlog.
+func (p progress) hasApplied(current *view) bool {
+	return p.ViewDigest == current.digest && !p.HasUnnotified
 }
 
 func (b *backlog) getProgress() (current progress) {
@@ -197,6 +210,7 @@ func (b *backlog) getProgress() (current progress) {
 		current.ViewDigest, current.HasRecount = b.view.digest, b.recount.stage != catalog.RecountComplete
 		current.IsRecountPending = b.recount.isPending(b.view.members)
 	}
+	current.HasUnnotified = len(b.unnotified) > 0
 	current.Pending = slices.Sorted(maps.Keys(b.items))
 	for _, partition := range current.Pending {
 		item := b.items[partition]

@@ -184,7 +184,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 		return nil
 	}
 	if len(record.Value) >= placement.OwnerCount {
-		report, err := s.checkRetainedBlocks(ctx)
+		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
 		if err != nil {
 			return err
 		}
@@ -195,19 +195,19 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 }
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
-func (s *Service) checkRetainedBlocks(ctx context.Context) (ScrubReport, error) {
+func (s *Service) checkRetainedBlocks(ctx context.Context, sourceTimeout time.Duration) (ScrubReport, error) {
 	if publish := s.config.PublishDirectWrites; publish != nil {
 		if err := publish(ctx); err != nil {
 			return ScrubReport{}, fmt.Errorf("publish direct writes: %w", err)
 		}
 	}
 	previousDamage := s.damage.Load()
-	report, err := s.finishScrub(ctx, s.newClusterScrub(true))
+	report, err := s.finishScrub(ctx, s.newClusterScrub(walkOptions{PullsData: true, SourceTimeout: sourceTimeout}))
 	if err != nil {
 		return ScrubReport{}, err
 	}
 	if report.isInconclusive() {
-		return ScrubReport{}, fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
+		return report, fmt.Errorf("the walk of all roots is incomplete: %s", report.Problems[0])
 	}
 	for s.damage.Load() == previousDamage { // Until watchDamage has the result.
 		if err := retry.Sleep(ctx, backlogPollInterval); err != nil {

@@ -33,6 +33,8 @@ type fixture struct {
 	services sync.Map // From id.Node to the *Service of its newest run.
 	// scrubInterval applies to the nodes that start later.
 	scrubInterval time.Duration
+	// beforeService may modify each node that starts later.
+	beforeService func(*pooltest.Node)
 	// source is the pool of the cluster that all imports come from.
 	source     *pooltest.Memory
 	isLinkDown atomic.Bool
@@ -43,8 +45,11 @@ type fixture struct {
 func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*testTimeout)
 	t.Cleanup(cancel)
-	f := &fixture{t: t, ctx: ctx, source: pooltest.NewMemory()}
+	f := &fixture{t: t, ctx: ctx, source: pooltest.NewMemory(), beforeService: options.OnStart}
 	options.OnStart = func(node *pooltest.Node) {
+		if f.beforeService != nil {
+			f.beforeService(node)
+		}
 		service := NewService(Config{
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),

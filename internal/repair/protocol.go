@@ -18,6 +18,7 @@ var (
 	scrubNodeMethod = transport.Method{Code: 0x0304, Lane: transport.LaneBulk, Name: "repair.scrub_node"}
 	scrubRootMethod = transport.Method{Code: 0x0305, Lane: transport.LaneBulk, Name: "repair.scrub_root"}
 	lookupMethod    = transport.Method{Code: 0x0306, Lane: transport.LaneBulk, Name: "repair.lookup"}
+	lastPutMethod   = transport.Method{Code: 0x0310, Lane: transport.LaneRead, Name: "repair.last_put"}
 )
 
 // errPinExpired reports a walk whose pin was removed because its node seemed to be down.

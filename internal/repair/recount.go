@@ -21,6 +21,13 @@ import (
 // errDropsPaused fails an offer whose sender would otherwise drop its copies.
 var errDropsPaused = errors.New("handed-off copies are kept until every node is upgraded and the copies are recounted")
 
+const (
+	// firstSourceTimeout is how long an unreachable source of a move keeps the pool unhealthy, for each root.
+	firstSourceTimeout = 2 * time.Second
+	// sourceRetryDelay separates the later walks.
+	sourceRetryDelay = time.Minute
+)
+
 // recountState is what a node knows of the recount.
 type recountState struct {
 	// isLoaded is set once stage was read at version.Cluster2 or later.
@@ -28,10 +35,10 @@ type recountState struct {
 	stage    catalog.RecountStage
 }
 
-// isPending reports whether the recount is incomplete, or starts without a further upgrade.
+// isPending reports whether local copies are being recounted, or will be without a further upgrade.
 func (r recountState) isPending(members *membership.Snapshot) bool {
 	if r.isLoaded {
-		return r.stage != catalog.RecountComplete
+		return r.stage == catalog.RecountMerging || r.stage == catalog.RecountVerifying
 	}
 	return members.GetClusterVersion() >= version.Cluster2 || len(members.ListNodesBelow(version.Cluster2)) == 0
 }
@@ -99,7 +106,7 @@ func (s *Service) driveRecount(ctx context.Context) error {
 			continue
 		}
 		if members.SelectOwner(resolverKey) == s.self {
-			if err := s.advanceRecount(ctx); err != nil && ctx.Err() == nil {
+			if err := s.advanceRecount(ctx, stage); err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the recount of copies failed and will be retried", "error", err)
 			}
 		}
@@ -109,23 +116,30 @@ func (s *Service) driveRecount(ctx context.Context) error {
 	}
 }
 
-func (s *Service) advanceRecount(ctx context.Context) error {
+func (s *Service) advanceRecount(ctx context.Context, stage catalog.RecountStage) error {
 	status := s.GetClusterStatus(ctx)
 	isMerged := status.isRepaired && status.hasRecountOnAllNodes
 	// A full node cannot accept the missing copies until garbage is deleted.
 	if !isMerged && !status.hasFullNode {
 		return nil
 	}
-	if err := s.config.Catalog.AdvanceRecount(ctx, catalog.RecountMerging); err != nil || !isMerged {
+	if err := s.config.Catalog.AdvanceRecount(ctx, catalog.RecountVerifying); err != nil || !isMerged {
 		return err
 	}
-	report, err := s.checkRetainedBlocks(ctx)
+	sourceTimeout := firstSourceTimeout
+	if stage == catalog.RecountAwaitingSource {
+		sourceTimeout = defaultSourceTimeout
+	}
+	report, err := s.checkRetainedBlocks(ctx, sourceTimeout)
+	if report.UnavailableBlockCount > 0 && s.GetClusterStatus(ctx).isRepaired { // No holder is down, so a source is.
+		return errors.Join(err, s.config.Catalog.AdvanceRecount(ctx, catalog.RecountAwaitingSource), retry.Sleep(ctx, sourceRetryDelay))
+	}
 	if err != nil {
 		return err
 	}
 	s.config.Logger.Info("recounted the copies of all retained blocks",
 		"block_count", report.CheckedBlockCount, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
-	return s.config.Catalog.AdvanceRecount(ctx, catalog.RecountVerifying)
+	return s.config.Catalog.AdvanceRecount(ctx, catalog.RecountComplete)
 }
 
 // legacyOfferGate extends the pause of drops to senders of release 0.1.0, which drop after any confirmed offer.

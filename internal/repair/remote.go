@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 )
 
-// sourceTimeout is how long a scrub waits for the source of a move before it reports blocks as unavailable.
-const sourceTimeout = 30 * time.Second
+// defaultSourceTimeout is how long a scrub waits for the source of a move before it reports blocks as unavailable.
+const defaultSourceTimeout = 30 * time.Second
 
 // classifyRemoteBlocks sets the failure of each index in missing that the source of an import
 // has or may have. It returns the other indexes, whose blocks only this cluster can have.
@@ -66,7 +67,7 @@ func (c *rootChecker) callSources(ctx context.Context, call func(context.Context
 	if failure := c.sourceFailure.Load(); failure != nil {
 		return *failure
 	}
-	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.options.SourceTimeout, defaultSourceTimeout))
 	defer cancel()
 	err := call(ctx)
 	if err != nil {

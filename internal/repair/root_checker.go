@@ -38,18 +38,17 @@ var (
 // rootChecker counts and restores the copies of the blocks of one root or series.
 type rootChecker struct {
 	*Service
-	imports   []id.Move
-	visited   map[block.Hash]struct{}
-	unchecked []block.Hash
-	result    rootScrubResult
-	// pullsData is rootReference.PullsData. Index pages are always pulled.
-	pullsData     bool
+	imports       []id.Move
+	visited       map[block.Hash]struct{}
+	unchecked     []block.Hash
+	result        rootScrubResult
+	options       walkOptions
 	sourceFailure atomic.Pointer[error]
 }
 
-func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, pullsData bool) rootScrubResult {
+func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
 	ctx = pool.WithBackground(ctx)
-	c := &rootChecker{Service: s, imports: imports, pullsData: pullsData, visited: map[block.Hash]struct{}{}}
+	c := &rootChecker{Service: s, imports: imports, options: options, visited: map[block.Hash]struct{}{}}
 	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
 	visitHash := func(hash block.Hash) {
 		if _, isVisited := c.visited[hash]; isVisited {
@@ -143,7 +142,7 @@ func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, cop
 	blocks := make([]block.Block, len(hashes))
 	deliver := func(index int, content []byte) { blocks[index] = block.New(content) }
 	failures := c.readBlocks(ctx, hashes, deliver)
-	if c.pullsData {
+	if c.options.PullsData {
 		c.pullRemoteBlocks(ctx, hashes, failures, deliver)
 	}
 	var readable []block.Block

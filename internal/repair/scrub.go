@@ -58,15 +58,15 @@ type damageRecord struct {
 // clusterScrub coordinates one ScrubCluster.
 type clusterScrub struct {
 	*Service
-	pullsData bool
-	walkSlot  scheduling.StaggerSlot
-	mutex     sync.Mutex
-	report    ScrubReport
-	lost      map[block.Hash]bool
+	options  walkOptions
+	walkSlot scheduling.StaggerSlot
+	mutex    sync.Mutex
+	report   ScrubReport
+	lost     map[block.Hash]bool
 }
 
-func (s *Service) newClusterScrub(pullsData bool) *clusterScrub {
-	return &clusterScrub{Service: s, pullsData: pullsData, walkSlot: scheduling.NewStaggerSlot(), lost: map[block.Hash]bool{}}
+func (s *Service) newClusterScrub(options walkOptions) *clusterScrub {
+	return &clusterScrub{Service: s, options: options, walkSlot: scheduling.NewStaggerSlot(), lost: map[block.Hash]bool{}}
 }
 
 // ScrubCluster verifies that every retained block has three intact copies, and
@@ -77,7 +77,7 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 	if err != nil {
 		return ScrubReport{}, err
 	}
-	scrub := s.newClusterScrub(false)
+	scrub := s.newClusterScrub(walkOptions{})
 	var nodeScrubs sync.WaitGroup
 	for _, node := range table.GetNodes() {
 		nodeScrubs.Go(func() { scrub.scrubNode(ctx, node.Name) })
@@ -155,7 +155,7 @@ func runConcurrently(ctx context.Context, taskCount, concurrency int, runTask fu
 }
 
 func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootReference) (result rootScrubResult, err error) {
-	root.PullsData = c.pullsData
+	root.walkOptions = c.options
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := c.config.Members.GetSnapshot()
 		worker := cmp.Or(members.SelectOwner(shard), c.self)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -23,9 +24,16 @@ type rootReference struct {
 	Snapshot    *catalog.Snapshot
 	Series      *snapshotSeries
 	Pin         *catalog.Pin
+	walkOptions
+}
+
+// walkOptions selects how a walk uses the sources of moves. Index pages are always pulled.
+type walkOptions struct {
 	// PullsData makes the walk store the remote blocks. Hydration does not return to a block that it
 	// has stored, so one that was lost since would be gone when the source is released.
 	PullsData bool
+	// SourceTimeout replaces defaultSourceTimeout, unless it is zero.
+	SourceTimeout time.Duration `cbor:",omitempty"`
 }
 
 type rootScrubResult struct {
@@ -64,7 +72,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 		return rootScrubResult{}, err
 	}
 	if root.Series != nil {
-		return s.checkRoots(ctx, root.Series.Roots, root.Series.Imports, root.PullsData), ctx.Err()
+		return s.checkRoots(ctx, root.Series.Roots, root.Series.Imports, root.walkOptions), ctx.Err()
 	}
 	pinID := id.NewRandom[id.Pin]()
 	defer s.removePin(pinID) // Also after an error, since the outcome may be unknown.
@@ -75,7 +83,7 @@ func (s *Service) handleScrubRoot(ctx context.Context, _ id.Node, root rootRefer
 	if err != nil {
 		return rootScrubResult{}, err
 	}
-	result := s.checkRoots(ctx, []block.Hash{pin.Root}, pin.Imports, root.PullsData)
+	result := s.checkRoots(ctx, []block.Hash{pin.Root}, pin.Imports, root.walkOptions)
 	if _, err = s.config.Catalog.GetPin(ctx, pinID); errors.Is(err, catalog.ErrNotFound) {
 		return rootScrubResult{}, errPinExpired
 	}

@@ -88,12 +88,13 @@ type Config struct {
 
 // Service is one node's part of repair, scrub and cluster status.
 type Service struct {
-	config   Config
-	self     id.Node
-	lifetime context.Context // Ends with Run.
-	stop     context.CancelFunc
-	backlog  *backlog
-	throttle *throttle
+	config    Config
+	self      id.Node
+	lifetime  context.Context // Ends with Run.
+	stop      context.CancelFunc
+	startTime time.Time
+	backlog   *backlog
+	throttle  *throttle
 	// copyLocks keep a comparison and an offer from copying the same block twice.
 	copyLocks      [copyLockCount]*semaphore.Weighted
 	extraCopySlots *semaphore.Weighted
@@ -116,10 +117,11 @@ func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	s := &Service{
-		config:   config,
-		self:     config.Endpoint.GetSelf(),
-		backlog:  newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
-		throttle: newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
+		config:    config,
+		startTime: time.Now(),
+		self:      config.Endpoint.GetSelf(),
+		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
+		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
@@ -136,6 +138,7 @@ func NewService(config Config) *Service {
 	transport.HandleTyped(config.Endpoint, scrubNodeMethod, s.handleScrubNode)
 	transport.HandleTyped(config.Endpoint, scrubRootMethod, s.handleScrubRoot)
 	transport.HandleTyped(config.Endpoint, lookupMethod, s.handleLookup)
+	transport.HandleTyped(config.Endpoint, lastPutMethod, s.handleLastPut)
 	return s
 }
 
@@ -147,7 +150,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
-		s.watchRecount, s.driveRecount,
+		s.watchRecount, s.driveRecount, s.notifySuccessors,
 	} {
 		group.Go(func() error { return run(groupContext) })
 	}

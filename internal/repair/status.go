@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
@@ -70,9 +71,13 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 		}
 		reports := s.collectReports(ctx, current)
 		isChanging := !slices.Contains(reports, nil) &&
-			slices.ContainsFunc(reports, func(report *nodeReport) bool { return report.Progress.ViewDigest != current.digest })
+			slices.ContainsFunc(reports, func(report *nodeReport) bool { return !report.Progress.hasApplied(current) })
 		if !isChanging || attempt == maxReportAttempts || retry.Sleep(ctx, reportRetryDelay) != nil {
-			return combineReports(current, reports, s.getDamage())
+			status := combineReports(current, reports, s.getDamage())
+			if s.backlog.getRecountState().stage == catalog.RecountAwaitingSource {
+				status.Warnings = append(status.Warnings, "the check for blocks that release 0.1.0 has lost waits for the source of a move")
+			}
+			return status
 		}
 	}
 }
@@ -131,7 +136,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		if report == nil {
 			continue
 		}
-		if report.Boot != node.boot || report.Progress.ViewDigest != current.digest {
+		if report.Boot != node.boot || !report.Progress.hasApplied(current) {
 			outdatedCount++
 		}
 		isRecountPending = isRecountPending || report.Progress.IsRecountPending

@@ -25,6 +25,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // ClusterOptions configures a Cluster. All fields are optional.
@@ -148,7 +149,9 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	c.mutex.Lock()
 	c.nodes = append(c.nodes, node)
 	c.mutex.Unlock()
-	c.Members.UpdateNode(name, func(member *membership.Node) { member.Boot, member.Up, member.DownSince = node.Boot, true, time.Time{} })
+	c.Members.UpdateNode(name, func(member *membership.Node) {
+		member.Boot, member.Up, member.DownSince, member.MaxClusterVersion = node.Boot, true, time.Time{}, version.MaxCluster
+	})
 	return node
 }
 

@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+)
+
+// replacedStore confirms puts that the node's own store never receives, as a replaced process does.
+type replacedStore struct{ pool.Store }
+
+func (replacedStore) Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error {
+	return nil
+}
+
+// freezableView returns frozen, if that is set, instead of the current snapshot.
+type freezableView struct {
+	membership.View
+	frozen atomic.Pointer[membership.Snapshot]
+}
+
+func (v *freezableView) GetSnapshot() *membership.Snapshot {
+	return cmp.Or(v.frozen.Load(), v.View.GetSnapshot())
+}
+
+func TestCopiesThatAReplacedProcessConfirmedAreRepairedBeforeThePoolIsHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clientView freezableView
+		f := newFixture(t, pooltest.ClusterOptions{
+			NodeCount: 3,
+			OnStart: func(node *pooltest.Node) {
+				if node.Name == "n0" {
+					clientView.View, node.Members = node.Members, &clientView
+				}
+			},
+			WrapStore: func(name id.Node, store pool.Store) pool.Store {
+				if name == "n2" {
+					return replacedStore{store}
+				}
+				return store
+			},
+		})
+		clientView.frozen.Store(f.Members.GetSnapshot())
+		f.wipeNodes("n2")
+		time.Sleep(10 * time.Second)
+		require.Empty(t, f.getService("n2").backlog.getProgress().Pending)
+		blocks := f.putBlocks(1, 50)
+		require.False(t, f.getService("n1").GetClusterStatus(f.ctx).Healthy)
+
+		clientView.frozen.Store(nil)
+		f.waitUntilHealthy()
+		f.requireThreeCopies(blocks)
+	})
+}
