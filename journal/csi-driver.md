@@ -55,3 +55,22 @@ memory of an idle command from 34 to 38 MB.
   a subdirectory and removes it, which ends all copies. The test fails if that removal is left out.
 - A guest panicked with `Oops: int3` in the page allocator when the kubelet created its first cgroup. The probable cause is
   QEMU 7.2 running code that the kernel is patching. The guests now create a cgroup while one CPU is online.
+
+## Volumes that the kubelet forgets
+
+Without VolumeAttachments, nothing reminds a restarted kubelet of a volume that it has unpublished and not unstaged. The volume stayed
+attached to a healthy node, so no other could take it.
+
+| Option | Result |
+| --- | --- |
+| `attachRequired: true` | Brings back the six-minute wait after a machine dies. |
+| Unstage in the last `NodeUnpublishVolume` | Misses a restart between stage and publish, and makes a pod's termination wait for the cluster. |
+| Scan the mount table | Misses a reboot, and cannot tell the driver's attachments from an operator's. |
+| **A file per staged volume, and a sweep** | Chosen. `NodePublishVolume` stages again, so an early release costs only time. |
+
+The delay after a stage is longer, because the specification lets a caller stage long before it publishes. `NodePublishVolume` had trusted the
+staged mount whenever the volume was attached to its node, which also holds after the node and its holder have lost the device. It now compares
+device numbers, at the cost of one more API call.
+
+A call's deadline also killed `mkfs`, so a volume that needed longer never got a file system. Formatting now ends only with the driver, and ext4
+initializes its inode tables lazily: a zeroed range is one history entry, but eager initialization sent one synchronous request per block group.

@@ -3,6 +3,7 @@ package api
 import (
 	"path"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -96,6 +97,10 @@ func (s *Server) authorizeCaller(requester caller, method string) error {
 	if roles := policy[method].roles; !slices.Contains(roles, requester.Role) {
 		return status.Errorf(codes.PermissionDenied, "role %q may not call %s; use a credential with one of the roles %q",
 			requester.Role, path.Base(method), roles)
+	}
+	// The handshake has checked the expiry only for the start of the connection.
+	if err := requester.CheckExpiry(time.Now()); err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	return nil
 }

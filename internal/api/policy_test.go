@@ -142,3 +142,16 @@ func TestOnlyAdministratorsDestroyHistory(t *testing.T) {
 	requireDenied(operator.SetClusterHold(ctx, &varvev1.SetClusterHoldRequest{Release: true}))
 	requireAllowed(cluster.SetClusterHold(ctx, &varvev1.SetClusterHoldRequest{Release: true}))
 }
+
+func TestCredentialExpiresOnAnOpenConnection(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5)
+	credential, err := cluster.Config.Authority.Issue(pki.RoleOperator, "test", 3*time.Second)
+	require.NoError(t, err)
+	operator := cluster.NewClient(t, pki.RoleOperator)
+	require.NoError(t, operator.SetCredential(credential))
+	require.Eventually(t, func() bool {
+		_, err := operator.ListVolumes(t.Context(), &varvev1.ListVolumesRequest{})
+		return status.Code(err) == codes.Unauthenticated
+	}, time.Minute, 50*time.Millisecond)
+}

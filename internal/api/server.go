@@ -59,7 +59,9 @@ type Config struct {
 	Clock       clock.Cluster
 	Revocations *revocation.List
 	Audit       *audit.Log
-	Registerer  prometheus.Registerer
+	// ExpiringCredentials receives the callers.
+	ExpiringCredentials *ExpiringCredentials
+	Registerer          prometheus.Registerer
 }
 
 // Server is a gRPC server that authorizes and audits every request. Its
@@ -124,6 +126,7 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 func (s *Server) serveRequest(ctx context.Context, method string, request any, handle func() error) (err error) {
 	defer func() { s.requestCount.WithLabelValues(path.Base(method), status.Code(err).String()).Inc() }()
 	rule, requester := policy[method], getCaller(ctx)
+	s.config.ExpiringCredentials.recordCall(requester.Identity, time.Now())
 	if err := s.authorizeCaller(requester, method); err != nil {
 		s.config.Audit.RecordDenial(s.newAuditRecord(requester, method, request), status.Code(err))
 		return err

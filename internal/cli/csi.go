@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/csi"
 	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pki"
 )
 
 type csiOptions struct {
@@ -31,8 +32,9 @@ func newCSICommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "csi --endpoint unix:///PATH [--node NODE]",
 		Short: "Run the Container Storage Interface driver",
-		Long: `Run the Container Storage Interface driver in the foreground. It keeps no state and is
-not on the I/O path, so it can be restarted at any time. The node service needs root.
+		Long: `Run the Container Storage Interface driver in the foreground. It is not on the I/O path,
+so it can be restarted at any time. It reloads its credential when the --config file changes.
+The node service needs root, and lists its staged volumes in the directory PATH.staged.
 
 In a pod, or with --kubeconfig, the driver also acts on the annotations of claims.`,
 		Example: "  varve csi --config csi.yaml --endpoint unix:///run/varve-csi.sock --node n1",
@@ -77,6 +79,11 @@ func (app *application) runCSIDriver(ctx context.Context, options csiOptions) (e
 		return err
 	}
 	options.ClusterName, options.Logger = cluster.Name, app.newLogger(options.logLevel)
+	options.StateDirectory, options.Credential = options.getSocketPath()+".staged", cluster.Credential
+	options.LoadCredential = func() (pki.Credential, error) {
+		cluster, err := app.loadCluster()
+		return cluster.Credential, err
+	}
 	klog.SetSlogLogger(options.Logger)
 	if options.kubeconfigPath != "" || os.Getenv("KUBERNETES_SERVICE_HOST") != "" {
 		if options.Kubernetes, err = kubernetes.NewClient(options.kubeconfigPath); err != nil {

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -54,8 +53,10 @@ type Client struct {
 	// OnRetry, if set before the first call, receives the cause each time a call is repeated.
 	OnRetry func(cause error)
 
-	cluster   string
-	endpoints []*grpc.ClientConn
+	cluster     string
+	endpoints   []*grpc.ClientConn
+	credentials []*endpointCredentials
+	credential  atomic.Pointer[pki.Credential]
 	// lastReady is the most recent ping that found a ready node.
 	lastReady atomic.Pointer[pingResult]
 }
@@ -76,9 +77,10 @@ func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, erro
 		return nil, fmt.Errorf("cluster %q has no endpoints", cluster.Name)
 	}
 	c := &Client{cluster: cluster.Name}
+	c.credential.Store(&cluster.Credential)
 	for _, address := range cluster.Endpoints {
 		endpoint, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+			grpc.WithTransportCredentials(c.addEndpointCredentials(tlsConfig)),
 			grpc.WithAuthority(tlsConfig.ServerName),
 			grpc.WithContextDialer(dial),
 			grpc.WithConnectParams(connectParameters),
@@ -124,6 +126,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		err := c.invokeOnce(attemptCtx, state, method, request, response, options)
 		switch status.Code(err) {
 		case codes.Unavailable:
+			if err := c.credential.Load().CheckExpiry(); err != nil {
+				return status.Error(codes.Unauthenticated, err.Error())
+			}
 			lastFailure = err
 			c.lastReady.Store(nil)
 			if c.OnRetry != nil && ctx.Err() == nil {

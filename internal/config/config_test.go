@@ -118,6 +118,11 @@ func TestIssueAndRotateCredentials(t *testing.T) {
 	_, err = cluster.IssueClientFile(clientPath, pki.RoleOperator, "alice", time.Hour)
 	require.ErrorContains(t, err, "exists")
 
+	for _, otherValidity := range []time.Duration{time.Minute, 24 * time.Hour} {
+		_, err = cluster.IssueClientFile(path, pki.RoleOperator, "alice", otherValidity)
+		require.ErrorContains(t, err, "credential rotate")
+	}
+
 	rotation, err := cluster.RotateClientFile(path, time.Hour)
 	require.NoError(t, err)
 	client, err := LoadClient(path)

@@ -20,8 +20,9 @@ type Rotation struct {
 }
 
 // IssueClientFile writes a client configuration with a new credential and
-// without the authority's key. It never replaces a file: if path already has a
-// credential of this cluster with the same role and name, it returns that one.
+// without the authority's key. If path has a credential of this cluster with the same role and
+// name, it renews that one if it has expired, and fails if it expires soon or
+// later than requested. Otherwise it returns that one.
 func (c Cluster) IssueClientFile(path string, role pki.Role, name string, validity time.Duration) (pki.Credential, error) {
 	existing, err := LoadClient(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -34,10 +35,23 @@ func (c Cluster) IssueClientFile(path string, role pki.Role, name string, validi
 	if err == nil {
 		credential := existing.Clusters[0].Credential
 		if identity, err := credential.GetIdentity(); err == nil && identity.Role == role && identity.Name == name && c.hasIssued(credential) {
-			return credential, nil
+			return c.reissueCredential(path, credential, identity, validity)
 		}
 	}
 	return pki.Credential{}, fmt.Errorf("%s exists and holds no %s credential named %q; choose another --out file", path, role, name)
+}
+
+func (c Cluster) reissueCredential(path string, existing pki.Credential, identity pki.Identity, validity time.Duration) (pki.Credential, error) {
+	remaining := time.Until(identity.NotAfter)
+	if remaining < 0 {
+		rotation, err := c.RotateClientFile(path, validity)
+		return rotation.Credential, err
+	}
+	if remaining > validity || remaining < validity/2 && identity.ExpiresSoon(time.Now()) {
+		return pki.Credential{}, fmt.Errorf("%s has a credential that expires at %s, not after %s; run `varve credential rotate --client %[1]s --validity %[3]s`",
+			path, identity.NotAfter.Format(time.RFC3339), units.FormatDuration(validity))
+	}
+	return existing, nil
 }
 
 // RotateClientFile replaces this cluster's credential in the client configuration at path.

@@ -1,8 +1,10 @@
 // Package csi is the Container Storage Interface driver.
 //
 // Invariants:
-//   - The driver keeps no state and is not on the I/O path. Each call derives its work
-//     from the cluster and the mount table, so the process may be killed at any instruction.
+//   - The driver is not on the I/O path. Each call derives its work from the cluster and
+//     the mount table, so the process may be killed at any instruction.
+//   - A volume is recorded in Config.StateDirectory before it is attached, and is detached
+//     once it has no target, whether or not the orchestrator unstages it.
 //   - A volume is formatted only if the cluster proves that it holds no user data. Nothing
 //     that is read from the device takes part in that decision.
 //   - A volume is taken from another node only if the cluster finds that node down.
@@ -28,6 +30,7 @@ import (
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pki"
 )
 
 // DriverName identifies the driver in StorageClasses and PersistentVolumes.
@@ -37,6 +40,11 @@ const DriverName = "csi.varve.io"
 type Config struct {
 	Cluster     *client.Client
 	ClusterName string
+	// Credential is the one that Cluster starts with, and LoadCredential returns the present one.
+	Credential     pki.Credential
+	LoadCredential func() (pki.Credential, error)
+	// StateDirectory holds a file for each staged volume.
+	StateDirectory string
 	// Node is the Varve node on this machine. If it is empty, there is no node service.
 	Node id.Node
 	// ServesController enables the controller service and the rollback of claims.
@@ -67,10 +75,13 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	defer cancel()
 
 	d := &driver{Config: config}
+	tasks.Go(func() { d.maintainCredential(ctx) })
 	server := grpc.NewServer(grpc.UnaryInterceptor(d.logCall))
 	spec.RegisterIdentityServer(server, &identityService{driver: d})
 	if d.Node != "" {
-		spec.RegisterNodeServer(server, &nodeService{driver: d, mounter: mount.NewWithoutSystemd("")})
+		service := &nodeService{driver: d, mounter: mount.NewWithoutSystemd(""), lifetime: ctx}
+		spec.RegisterNodeServer(server, service)
+		tasks.Go(func() { service.releaseUnusedVolumes(ctx) })
 	}
 	if d.ServesController {
 		spec.RegisterControllerServer(server, &controllerService{driver: d})

@@ -27,8 +27,8 @@ var filesystemProfiles = map[Filesystem]struct {
 	formatOptions []string
 	mountOptions  []string
 }{
-	// Zeroing a range costs one history entry, so lazy initialization would gain nothing.
-	ext4: {minSizeBytes: 16 << 20, formatOptions: []string{"-q", "-F", "-b", "4096", "-m", "0", "-E", "lazy_itable_init=0"}},
+	// Zeroing the inode tables takes one synchronous request per 128 MiB, so the kernel does it after the mount.
+	ext4: {minSizeBytes: 16 << 20, formatOptions: []string{"-q", "-F", "-b", "4096", "-m", "0", "-E", "lazy_itable_init=1"}},
 	// A clone has the UUID of its source, which may be mounted on the same machine.
 	xfs: {minSizeBytes: 300 << 20, formatOptions: []string{"-q", "-f"}, mountOptions: []string{"nouuid"}},
 }

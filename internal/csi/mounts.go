@@ -26,32 +26,45 @@ type volumeMount struct {
 	devicePath   string
 	deviceNumber uint64
 	isReadOnly   bool
-	// hasOtherMounts means that the same source is also mounted at another path.
-	hasOtherMounts bool
+	// otherPaths are the other mount points of the same source.
+	otherPaths []string
+}
+
+type mountTable []*mountinfo.Info
+
+func readMountTable() (mountTable, error) { return mountinfo.GetMounts(nil) }
+
+func findMount(path string) (*volumeMount, error) {
+	table, err := readMountTable()
+	if err != nil {
+		return nil, err
+	}
+	return table.findMount(path)
 }
 
 // findMount returns the mount at path, or nil. It does not access a mounted file system,
 // which fails or blocks if its device does.
-func findMount(path string) (*volumeMount, error) {
+func (table mountTable) findMount(path string) (*volumeMount, error) {
 	path = filepath.Clean(path)
 	parent, err := filepath.EvalSymlinks(filepath.Dir(path))
 	if err != nil {
 		return nil, ignoreNotExist(err)
 	}
 	path = filepath.Join(parent, filepath.Base(path))
-	table, err := mountinfo.GetMounts(nil)
 	index := slices.IndexFunc(table, func(entry *mountinfo.Info) bool { return entry.Mountpoint == path })
-	if err != nil || index < 0 {
-		return nil, err
+	if index < 0 {
+		return nil, nil
 	}
 	entry := table[index]
 	found := &volumeMount{
 		path: path, filesystem: Filesystem(entry.FSType), devicePath: entry.Source,
 		deviceNumber: unix.Mkdev(uint32(entry.Major), uint32(entry.Minor)), isReadOnly: hasReadOnlyOption(entry.Options),
 	}
-	found.hasOtherMounts = slices.ContainsFunc(table, func(other *mountinfo.Info) bool {
-		return other.Mountpoint != path && other.Major == entry.Major && other.Minor == entry.Minor && other.Root == entry.Root
-	})
+	for _, other := range table {
+		if other.Mountpoint != path && other.Major == entry.Major && other.Minor == entry.Minor && other.Root == entry.Root {
+			found.otherPaths = append(found.otherPaths, other.Mountpoint)
+		}
+	}
 	// The driver mounts only the roots of file systems, so any other source is a device file.
 	if entry.Root != "/" {
 		found.filesystem, found.devicePath = rawBlock, path

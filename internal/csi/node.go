@@ -16,6 +16,8 @@ type nodeService struct {
 	spec.UnimplementedNodeServer
 	*driver
 	mounter mount.Interface
+	// lifetime ends when the driver stops.
+	lifetime context.Context
 }
 
 func (s *nodeService) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
@@ -60,7 +62,7 @@ func (s *nodeService) NodeGetVolumeStats(_ context.Context, request *spec.NodeGe
 }
 
 // NodeExpandVolume grows the file system. The device has grown in ControllerExpandVolume.
-func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
+func (s *nodeService) NodeExpandVolume(_ context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
 	unlock, err := s.lockKey(request.VolumeId)
 	if err != nil {
 		return nil, err
@@ -83,7 +85,7 @@ func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeEx
 		if mounted.isReadOnly && request.StagingTargetPath != "" {
 			writablePath = getStagedPath(request.StagingTargetPath)
 		}
-		err = mounted.filesystem.growToDevice(ctx, mounted.devicePath, writablePath)
+		err = mounted.filesystem.growToDevice(s.lifetime, mounted.devicePath, writablePath)
 	}
 	return &spec.NodeExpandVolumeResponse{CapacityBytes: sizeBytes}, err
 }

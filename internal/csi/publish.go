@@ -3,6 +3,8 @@ package csi
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
@@ -23,52 +25,84 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *spec.NodeP
 		return nil, err
 	}
 	defer unlock()
-	staged, err := findMount(getStagedPath(request.StagingTargetPath))
+	staged, err := findStagedMount(request, filesystem)
 	if err != nil {
 		return nil, err
 	}
-	if staged == nil || staged.filesystem != filesystem {
-		return nil, status.Errorf(codes.FailedPrecondition, "volume %q is not staged with this volume_capability at staging_target_path %q",
-			request.VolumeId, request.StagingTargetPath)
-	}
-	return &spec.NodePublishVolumeResponse{}, s.publishVolume(ctx, request, staged)
+	return &spec.NodePublishVolumeResponse{}, s.publishVolume(ctx, request, staged, filesystem)
 }
 
-func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount) error {
-	mode := request.VolumeCapability.AccessMode.Mode
-	isReadOnly := request.Readonly || staged.isReadOnly || mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY
-	switch published, err := findMount(request.TargetPath); {
-	case err != nil:
-		return err
-	case published != nil && (published.deviceNumber != staged.deviceNumber || published.isReadOnly != isReadOnly):
-		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount of another device or read-only mode", request.TargetPath)
-	case published != nil:
-		return nil
-	}
-	staged, err := s.restageIfFenced(ctx, request, staged)
-	if err != nil {
-		return err
-	}
-	if mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && staged.hasOtherMounts {
-		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
-	}
-	return createBindMount(staged.path, request.TargetPath, staged.filesystem, isReadOnly)
-}
-
-// restageIfFenced returns a staged mount that works. After a forced restore or a takeover, the
-// kubelet may start a new pod without staging again, because it considers the volume staged.
-func (s *nodeService) restageIfFenced(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount) (*volumeMount, error) {
-	volume, err := s.getVolume(ctx, request.VolumeId)
-	if err != nil || volume.AttachedNode == string(s.Node) {
+// findStagedMount returns nil for a volume that was staged and that the driver has since unmounted by itself.
+func findStagedMount(request *spec.NodePublishVolumeRequest, filesystem Filesystem) (*volumeMount, error) {
+	staged, err := findMount(getStagedPath(request.StagingTargetPath))
+	if err != nil || staged != nil && staged.filesystem == filesystem {
 		return staged, err
 	}
-	err = s.stageOrDetach(ctx, &spec.NodeStageVolumeRequest{
+	if _, err := os.Stat(getRestageMarkerPath(request.StagingTargetPath)); err == nil && staged == nil {
+		return nil, nil
+	}
+	return nil, status.Errorf(codes.FailedPrecondition, "volume %q is not staged with this volume_capability at staging_target_path %q",
+		request.VolumeId, request.StagingTargetPath)
+}
+
+func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount, filesystem Filesystem) error {
+	published, err := findMount(request.TargetPath)
+	if err != nil {
+		return err
+	}
+	if published != nil && (staged == nil || published.deviceNumber != staged.deviceNumber) {
+		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount of another device", request.TargetPath)
+	}
+	if staged, err = s.restageIfStale(ctx, request, staged, filesystem); err != nil {
+		return err
+	}
+	mode := request.VolumeCapability.AccessMode.Mode
+	isReadOnly := request.Readonly || staged.isReadOnly || mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY
+	switch {
+	case published != nil && published.deviceNumber != staged.deviceNumber:
+		if err := s.removeMount(request.TargetPath); err != nil {
+			return err
+		}
+	case published != nil && published.isReadOnly != isReadOnly:
+		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount with another read-only mode", request.TargetPath)
+	case published != nil:
+		return nil
+	case mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && len(staged.otherPaths) > 0:
+		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
+	}
+	return createBindMount(staged.path, request.TargetPath, filesystem, isReadOnly)
+}
+
+// restageIfStale returns a staged mount of the volume's present device. The kubelet starts a new pod
+// without staging again after a forced restore, a takeover, the loss of the device, or a release.
+func (s *nodeService) restageIfStale(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount, filesystem Filesystem) (*volumeMount, error) {
+	if isCurrent, err := s.isMountCurrent(ctx, request.VolumeId, staged); err != nil || isCurrent {
+		return staged, err
+	}
+	if err := writeRestageMarker(request.StagingTargetPath); err != nil {
+		return nil, err
+	}
+	err := s.stageOrDetach(ctx, &spec.NodeStageVolumeRequest{
 		VolumeId: request.VolumeId, StagingTargetPath: request.StagingTargetPath, VolumeCapability: request.VolumeCapability,
-	}, staged.filesystem)
+	}, filesystem)
 	if err != nil {
 		return nil, err
 	}
-	return requireMount(request.VolumeId, staged.path)
+	return requireMount(request.VolumeId, getStagedPath(request.StagingTargetPath))
+}
+
+// isMountCurrent reports whether staged, which may be nil, has the device of this node's attachment.
+func (s *nodeService) isMountCurrent(ctx context.Context, volumeID string, staged *volumeMount) (bool, error) {
+	volume, err := s.getVolume(ctx, volumeID)
+	if err != nil || staged == nil || volume.AttachedNode != string(s.Node) {
+		return false, err
+	}
+	attachment, err := s.attachVolume(ctx, volumeID, staged.filesystem)
+	if err != nil {
+		return false, err
+	}
+	deviceNumber, err := getDeviceNumber(attachment.GetDevice())
+	return deviceNumber == staged.deviceNumber, err
 }
 
 func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *spec.NodeUnpublishVolumeRequest) (*spec.NodeUnpublishVolumeResponse, error) {
@@ -80,5 +114,26 @@ func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *spec.NodeU
 		return nil, err
 	}
 	defer unlock()
+	// A full disk must not keep a pod from terminating.
+	if err := s.scheduleRelease(request); err != nil {
+		s.Logger.Warn("cannot record a staged volume", "volume", request.VolumeId, "error", err)
+	}
 	return &spec.NodeUnpublishVolumeResponse{}, s.removeMount(request.TargetPath)
+}
+
+func (s *nodeService) scheduleRelease(request *spec.NodeUnpublishVolumeRequest) error {
+	if record, err := s.loadStagingRecord(request.VolumeId); err == nil {
+		return s.saveStagingRecord(request.VolumeId, record.StagingDirectory, releaseDelayAfterUnpublish)
+	}
+	// A volume that release 0.1.0 has staged has no record.
+	published, err := findMount(request.TargetPath)
+	if published == nil {
+		return err
+	}
+	for _, path := range published.otherPaths {
+		if stagingDirectory := filepath.Dir(path); path == getStagedPath(stagingDirectory) {
+			return s.saveStagingRecord(request.VolumeId, stagingDirectory, releaseDelayAfterUnpublish)
+		}
+	}
+	return nil
 }

@@ -27,28 +27,32 @@ func (s *nodeService) NodeStageVolume(ctx context.Context, request *spec.NodeSta
 		return nil, err
 	}
 	defer unlock()
-	volume, err := s.getVolume(ctx, request.VolumeId)
-	if err != nil {
-		return nil, err
-	}
-	if volume.AttachedNode != string(s.Node) {
-		return &spec.NodeStageVolumeResponse{}, s.stageOrDetach(ctx, request, filesystem)
-	}
-	// The attachment may be in use, so a failure leaves it alone.
-	return &spec.NodeStageVolumeResponse{}, markUncertain(s.stageVolume(ctx, request, filesystem))
+	return &spec.NodeStageVolumeResponse{}, s.stageOrDetach(ctx, request, filesystem)
 }
 
-// stageOrDetach stages a volume that this node has not attached. A failure leaves it to other nodes.
+// stageOrDetach stages a volume. A failure leaves it to other nodes, unless this node had it attached before.
 func (s *nodeService) stageOrDetach(ctx context.Context, request *spec.NodeStageVolumeRequest, filesystem Filesystem) error {
+	volume, err := s.getVolume(ctx, request.VolumeId)
+	if err != nil {
+		return err
+	}
+	if err := s.saveStagingRecord(volume.Name, request.StagingTargetPath, releaseDelayAfterStage); err != nil {
+		return err
+	}
 	stageErr := s.stageVolume(ctx, request, filesystem)
 	if stageErr == nil {
-		return nil
+		return removeRestageMarker(request.StagingTargetPath)
+	}
+	if volume.AttachedNode == string(s.Node) {
+		return markUncertain(stageErr) // The attachment may be in use.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	volume, err := s.getVolume(ctx, request.VolumeId)
+	volume, err = s.getVolume(ctx, request.VolumeId)
 	if volume.GetAttachedNode() == string(s.Node) {
 		err = s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath)
+	} else if err == nil && status.Code(stageErr) == codes.FailedPrecondition {
+		err = s.removeStagingRecord(volume.Name) // After any other code, a delayed attach may still take effect.
 	}
 	if ignoreNotFound(err) != nil {
 		return markUncertain(fmt.Errorf("%w; cleanup: %w", stageErr, err))
@@ -71,6 +75,8 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	if err != nil {
 		return err
 	}
+	// On a large volume mkfs can outlast the deadline of every call, so it continues for the next one.
+	ctx = s.lifetime
 	deviceNumber, err := getDeviceNumber(attachment.GetDevice())
 	if err != nil {
 		return fmt.Errorf("%w; node %s must run on this machine and share its /dev", err, s.Node)
@@ -138,6 +144,9 @@ func (s *nodeService) NodeUnstageVolume(ctx context.Context, request *spec.NodeU
 		return nil, err
 	}
 	defer unlock()
+	if err := removeRestageMarker(request.StagingTargetPath); err != nil {
+		return nil, err
+	}
 	return &spec.NodeUnstageVolumeResponse{}, s.unstageVolume(ctx, request.VolumeId, request.StagingTargetPath)
 }
 
@@ -145,5 +154,8 @@ func (s *nodeService) unstageVolume(ctx context.Context, volumeID, stagingDirect
 	if err := s.removeMount(getStagedPath(stagingDirectory)); err != nil {
 		return err
 	}
-	return s.detachVolume(ctx, volumeID)
+	if err := s.detachVolume(ctx, volumeID); err != nil {
+		return err
+	}
+	return s.removeStagingRecord(volumeID)
 }

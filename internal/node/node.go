@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/varve-storage/varve/internal/api"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clocksync"
@@ -99,6 +100,8 @@ type process struct {
 	isStarted   atomic.Bool
 
 	directories *directorySet
+
+	expiringCredentials api.ExpiringCredentials
 
 	credential atomic.Pointer[loadedCredential]
 	mux        *transport.Mux

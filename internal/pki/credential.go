@@ -49,11 +49,10 @@ func (c Credential) GetIdentity() (Identity, error) {
 // CheckExpiry returns an error if peers would refuse the credential as expired.
 func (c Credential) CheckExpiry() error {
 	identity, err := c.GetIdentity()
-	if err == nil && time.Now().After(identity.NotAfter) {
-		return fmt.Errorf("credential %q expired at %s; an administrator renews it with `varve credential rotate`",
-			identity.Name, identity.NotAfter.Format(time.RFC3339))
+	if err != nil {
+		return err
 	}
-	return err
+	return identity.CheckExpiry(time.Now())
 }
 
 // IsSignedBy reports whether the authority with the given PEM certificate issued

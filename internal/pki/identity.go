@@ -70,6 +70,14 @@ const expiryWarningPeriod = 30 * 24 * time.Hour
 // ExpiresSoon reports whether the credential should be rotated at now.
 func (i Identity) ExpiresSoon(now time.Time) bool { return i.NotAfter.Sub(now) < expiryWarningPeriod }
 
+// CheckExpiry returns an error if the credential has expired at now.
+func (i Identity) CheckExpiry(now time.Time) error {
+	if now.After(i.NotAfter) {
+		return fmt.Errorf("credential %q expired at %s; an administrator renews it with `varve credential rotate`", i.Name, i.NotAfter.Format(time.RFC3339))
+	}
+	return nil
+}
+
 // GetIdentity returns the identity of the verified peer of a connection.
 func GetIdentity(state tls.ConnectionState) (Identity, error) {
 	if len(state.VerifiedChains) == 0 {

@@ -59,13 +59,23 @@ func (l *commitLoop) stopLoop() error {
 	return l.err
 }
 
-// retryWhileAttached repeats call, as an orchestrator does, while it fails with FAILED_PRECONDITION.
 func retryWhileAttached(t testing.TB, call func() error) {
 	t.Helper()
+	retryCall(t, codes.FailedPrecondition, call)
+}
+
+func retryWhileBusy(t testing.TB, call func() error) {
+	t.Helper()
+	retryCall(t, codes.Aborted, call)
+}
+
+// retryCall repeats call, as an orchestrator does, while it fails with code.
+func retryCall(t testing.TB, code codes.Code, call func() error) {
+	t.Helper()
 	var err error
-	harness.WaitUntil(t, "the volume is released", func() bool {
+	harness.WaitUntil(t, "the call returns another code than "+code.String(), func() bool {
 		err = call()
-		return status.Code(err) != codes.FailedPrecondition
+		return status.Code(err) != code
 	})
 	require.NoError(t, err)
 }

@@ -41,6 +41,7 @@ type driverProcess struct {
 	spec.ControllerClient
 	spec.NodeClient
 	endpoint    string
+	configPath  string
 	arguments   []string
 	environment []string
 	logFile     *os.File
@@ -53,7 +54,7 @@ func startDriver(t testing.TB, cluster *harness.Cluster, node string, flags ...s
 	require.NoError(t, err)
 	configPath := filepath.Join(directory, "csi.yaml")
 	cluster.Run(t, "credential", "issue", "driver", "--role", "csi", "--out", configPath)
-	d := &driverProcess{endpoint: "unix://" + filepath.Join(directory, "csi.sock")}
+	d := &driverProcess{endpoint: "unix://" + filepath.Join(directory, "csi.sock"), configPath: configPath}
 	d.arguments = append([]string{"csi", "--config", configPath, "--endpoint", d.endpoint, "--node", node}, flags...)
 	d.environment = []string{"KUBERNETES_SERVICE_HOST="} // The tests themselves may run in a pod.
 	d.logFile, err = os.Create(filepath.Join(directory, "log"))

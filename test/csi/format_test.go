@@ -2,7 +2,6 @@ package csi
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -82,15 +81,20 @@ func TestUsedVolumeIsNeverFormatted(t *testing.T) {
 	driver.requireVolumeData(t, volume, data)
 }
 
+// restartWithScript makes the driver run a shell script in place of program.
+func (d *driverProcess) restartWithScript(t testing.TB, program, script string) {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, program), []byte("#!/bin/sh\n"+script+"\n"), 0o700))
+	d.stopProcess(syscall.SIGKILL)
+	d.startProcess(t, "PATH="+directory+":"+os.Getenv("PATH"))
+}
+
 // interruptFormat stages volume with an mkfs that leaves a superblock without valid metadata and kills the driver.
 func (d *driverProcess) interruptFormat(t testing.TB, volume testVolume) {
 	t.Helper()
-	program, directory := "mkfs."+volume.capability.GetMount().FsType, t.TempDir()
-	script := fmt.Sprintf("#!/bin/sh\n%s \"$@\" && dd if=/dev/urandom of=\"$1\" bs=4k seek=1 count=64 conv=fsync && kill -KILL $PPID\n",
-		testenv.RequireProgram(t, program))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, program), []byte(script), 0o700))
-	d.stopProcess(syscall.SIGKILL)
-	d.startProcess(t, "PATH="+directory+":"+os.Getenv("PATH"))
+	program := "mkfs." + volume.capability.GetMount().FsType
+	d.restartWithScript(t, program, testenv.RequireProgram(t, program)+` "$@" && dd if=/dev/urandom of="$1" bs=4k seek=1 count=64 conv=fsync && kill -KILL $PPID`)
 	requireCode(t, codes.Unavailable, d.newMount(t, volume).stageVolume())
 	d.stopProcess(syscall.SIGKILL)
 	d.startProcess(t)

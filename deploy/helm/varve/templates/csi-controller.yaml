@@ -12,8 +12,6 @@ spec:
   template:
     metadata:
       labels: {{- include "varve.selectorLabels" (list . "csi-controller") | nindent 8 }}
-      annotations:
-        checksum/credential: {{ sha256sum .Values.credentials.csi.content }}
     spec:
       {{- include "varve.podSettings" . | nindent 6 }}
       priorityClassName: system-cluster-critical
