@@ -3,10 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/version"
 )
@@ -19,8 +15,6 @@ const (
 	MemberCollection = "member"
 	// firstReadKey is the record that a node of release 0.1.0 reads before it registers.
 	firstReadKey = "identity/catalog"
-
-	clusterVersionFileName = "cluster-version"
 )
 
 type clusterVersionRecord struct {
@@ -80,16 +74,4 @@ func fenceFirstRead(tx *Transaction) error {
 // putFencedEntry writes the body of entry in fencedFormatVersion.
 func (tx *Transaction) putFencedEntry(entry Entry) {
 	tx.writes[entry.Key] = Write{Key: entry.Key, Value: frameBody(entry.Key, fencedFormatVersion, tx.nonce, entry.Value[bodyOffset:])}
-}
-
-// SaveClusterVersion durably records in directory that a node has seen clusterVersion.
-func SaveClusterVersion(fileSystem vfs.FS, directory string, clusterVersion version.Cluster) error {
-	return CacheFile{fileSystem, filepath.Join(directory, clusterVersionFileName)}.Save(clusterVersionRecord{ClusterVersion: clusterVersion})
-}
-
-// LoadClusterVersion returns the version that SaveClusterVersion recorded, or else version.Cluster1.
-func LoadClusterVersion(fileSystem vfs.FS, directory string, logger *slog.Logger) (version.Cluster, error) {
-	record := clusterVersionRecord{ClusterVersion: version.Cluster1}
-	err := CacheFile{fileSystem, filepath.Join(directory, clusterVersionFileName)}.Load(&record, logger)
-	return record.ClusterVersion, err
 }

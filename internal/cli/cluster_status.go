@@ -11,6 +11,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 func newClusterStatusCommand(app *application) *cobra.Command {
@@ -39,6 +40,7 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		volumes = fmt.Sprintf("%d, with a total size of %s", status.VolumeCount, units.FormatBytes(status.LogicalBytes))
 	}
 	fmt.Fprintf(w, "Cluster:\t%s\nHealthy:\t%s\nVolumes:\t%s\n", status.Cluster, formatBoolean(status.Healthy), volumes)
+	fmt.Fprintf(w, "Cluster version:\t%d\n", max(status.ClusterVersion, uint64(version.Cluster1)))
 	fmt.Fprintf(w, "Distinct blocks:\t%s\nPool files:\t%s\n", units.FormatBytes(status.UniqueBytes), units.FormatBytes(status.PhysicalBytes))
 	if status.LastCollectionTime != nil {
 		fmt.Fprintf(w, "At the last GC:\t%s live data, %s history\n", units.FormatBytes(status.LiveBytes), units.FormatBytes(status.HistoryBytes))

@@ -57,6 +57,10 @@ type AgentConfig struct {
 	CatalogID id.Catalog
 	// SaveCatalogID, if set, durably stores the ID of the node's first catalog, before the node registers there.
 	SaveCatalogID func(id.Catalog) error
+	// ClusterVersion is the highest that an earlier process has passed to SaveClusterVersion.
+	ClusterVersion version.Cluster
+	// SaveClusterVersion, if set, durably stores a cluster version before the view shows it.
+	SaveClusterVersion func(version.Cluster) error
 	// Locks are held by this process until it exits. A predecessor that had one of them is replaced at once.
 	Locks []LockID
 	// Endpoint, if set, checks its connections against the view.
@@ -112,11 +116,10 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		cache.Nodes[index].MaxClusterVersion = max(cache.Nodes[index].MaxClusterVersion, version.Cluster1)
 	}
 	config.Self.MaxClusterVersion = cmp.Or(config.Self.MaxClusterVersion, version.MaxCluster)
-	clusterVersion, err := catalog.LoadClusterVersion(config.FS, config.Directory, config.Logger)
-	if err := cmp.Or(err, checkVersionSupport(config.Self, clusterVersion)); err != nil {
+	if err := checkVersionSupport(config.Self, config.ClusterVersion); err != nil {
 		return nil, err
 	}
-	publisher := NewPublisher(NewSnapshot(cache.Nodes).WithClusterVersion(clusterVersion))
+	publisher := NewPublisher(NewSnapshot(cache.Nodes).WithClusterVersion(config.ClusterVersion))
 	agent := &Agent{
 		View: publisher, Registry: NewRegistry(config.Catalog),
 		config: config, publisher: publisher, catalogID: cmp.Or(config.CatalogID, cache.CatalogID), registered: make(chan struct{}),

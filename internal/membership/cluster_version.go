@@ -150,10 +150,17 @@ func (a *Agent) adoptClusterVersion(ctx context.Context, snapshot *Snapshot) (*S
 			return nil, err
 		}
 		a.config.Logger.Info("cluster version is in effect", "cluster_version", snapshot.clusterVersion)
-		if err := catalog.SaveClusterVersion(a.config.FS, a.config.Directory, snapshot.clusterVersion); err != nil {
-			// A full disk must not stop the node. The catalog and the other nodes have the version.
-			a.config.Logger.Warn("cannot save the cluster version", "error", err)
-		}
+		a.saveClusterVersion(snapshot.clusterVersion)
 	}
 	return snapshot, nil
+}
+
+// saveClusterVersion only logs a failure, so that a full disk does not stop the node. The catalog has the version too.
+func (a *Agent) saveClusterVersion(clusterVersion version.Cluster) {
+	if a.config.SaveClusterVersion == nil {
+		return
+	}
+	if err := a.config.SaveClusterVersion(clusterVersion); err != nil {
+		a.config.Logger.Warn("cannot save the cluster version; the next start tries again", "error", err)
+	}
 }

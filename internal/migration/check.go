@@ -38,8 +38,8 @@ func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.
 
 func (s *Service) handleCheck(ctx context.Context, _ string, request checkRequest) (response checkResponse, err error) {
 	response.Received = s.Clock.ReadInterval()
-	if request.Version != protocolVersion {
-		return response, fmt.Errorf("%w: cluster %q speaks move protocol %d, not %d; run the same release on both", ErrRefused, s.Cluster, protocolVersion, request.Version)
+	if err := s.checkFormatSupport(ctx, request.Version); err != nil {
+		return response, err
 	}
 	for _, name := range request.Names {
 		if _, err := s.Catalog.GetVolumeByName(ctx, name); err == nil {
@@ -53,6 +53,15 @@ func (s *Service) handleCheck(ctx context.Context, _ string, request checkReques
 	}
 	response.Replied = s.Clock.ReadInterval()
 	return response, err
+}
+
+// checkFormatSupport refuses a move whose protocol, which has the number of the cluster version that introduced it, is too new.
+func (s *Service) checkFormatSupport(ctx context.Context, requiredVersion int) error {
+	current, err := s.Catalog.GetClusterVersion(ctx)
+	if err == nil && requiredVersion > int(current) {
+		return fmt.Errorf("%w: it needs cluster version %d, and cluster %q has version %d; upgrade all nodes there", ErrRefused, requiredVersion, s.Cluster, current)
+	}
+	return err
 }
 
 func (s *Service) newNameConflictError(name string) error {

@@ -50,6 +50,7 @@ func (p *process) openCatalog() (err error) {
 	p.members, err = membership.NewAgent(membership.AgentConfig{
 		Self: p.self, Catalog: p.catalog, FS: p.environment.FS, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
 		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Endpoint: p.endpoint,
+		ClusterVersion: p.directories.findClusterVersion(), SaveClusterVersion: p.directories.saveClusterVersion,
 		Locks: p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
 	})
 	return err

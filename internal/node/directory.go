@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const membershipDirectoryName = "membership"
@@ -42,7 +43,7 @@ func (p *process) claimDirectories() (err error) {
 	set := &directorySet{logger: p.logger}
 	p.directories = set
 	expected := directoryIdentity{
-		LayoutVersion: layoutVersion, Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name,
+		LayoutVersion: int(version.Cluster1), Cluster: p.join.Cluster, Issuer: p.credential.Load().identity.Issuer, Node: p.self.Name,
 	}
 	if set.data, err = p.claimDirectory(p.options.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data directory %s: %w", p.options.DataDirectory, err)
@@ -139,6 +140,7 @@ func (s *directorySet) saveIdentities() error {
 
 // ensureIdentity tolerates a failed update of an existing identity, so that a node starts on a full disk.
 func (s *directorySet) ensureIdentity(directory *ownedDirectory) error {
+	directory.identity.LayoutVersion = int(s.findClusterVersion())
 	err := directory.saveIdentity(s.catalogID)
 	if err == nil || len(directory.stored) == 0 {
 		return err

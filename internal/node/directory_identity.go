@@ -13,10 +13,10 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
-	layoutVersion = 1
 	// adoptionFilePrefix and a node name form the name of the file with which an
 	// administrator assigns a directory that has lost its identity to that node.
 	adoptionFilePrefix = "adopt-as-"
@@ -31,6 +31,7 @@ var (
 
 // directoryIdentity records whose data a directory holds.
 type directoryIdentity struct {
+	// LayoutVersion is the highest cluster version that the directory was used under.
 	LayoutVersion int
 	Cluster       string
 	// Issuer tells apart clusters of the same name.
@@ -74,6 +75,7 @@ func verifyOwner(fileSystem vfs.FS, path string, expected directoryIdentity, log
 	}
 	for _, stored := range copies {
 		err = cmp.Or(err, compareIdentities(stored, expected))
+		expected.LayoutVersion = max(expected.LayoutVersion, stored.LayoutVersion)
 		expected.Catalog, expected.Directory = cmp.Or(expected.Catalog, stored.Catalog), cmp.Or(expected.Directory, stored.Directory)
 	}
 	expected.Directory = cmp.Or(expected.Directory, id.NewRandom[id.Directory]())
@@ -101,9 +103,9 @@ func checkAdoptable(fileSystem vfs.FS, path string, node id.Node) error {
 
 func compareIdentities(stored, expected directoryIdentity) error {
 	switch {
-	case stored.LayoutVersion != expected.LayoutVersion:
-		return fmt.Errorf("its layout has version %d, but this release reads only version %d; run the release that wrote it",
-			stored.LayoutVersion, expected.LayoutVersion)
+	case stored.LayoutVersion > int(version.MaxCluster):
+		return fmt.Errorf("its layout has version %d, but this release reads at most version %d; run the release that wrote it",
+			stored.LayoutVersion, version.MaxCluster)
 	case stored.Issuer != expected.Issuer:
 		return fmt.Errorf("it belongs to another cluster, named %q; use that cluster's join file, or an empty directory", stored.Cluster)
 	case stored.Node != expected.Node:

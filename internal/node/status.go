@@ -45,6 +45,7 @@ type observation struct {
 func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
 	status := s.observeCluster(ctx).computeStatus()
 	status.Cluster = s.join.Cluster
+	addVersionStatus(status, s.members.GetSnapshot())
 	return status, nil
 }
 

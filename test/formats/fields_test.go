@@ -47,8 +47,8 @@ func listStoredFields(t *testing.T) (fields []string) {
 			case catalogPackage + ".NewCollection":
 				recordType := result.Type.(*types.Pointer).Elem().(*types.Named).TypeArgs().At(0)
 				fields = appendFields(fields, getConstantPrefix(info, call.Args[1]), recordType)
-			case "(" + catalogPackage + ".CacheFile).Save":
-				fields = appendFields(fields, "state file", info.TypeOf(call.Args[0]))
+			case "(" + catalogPackage + ".CacheFile).Save", catalogPackage + ".SaveCacheFile":
+				fields = appendFields(fields, "state file", info.TypeOf(call.Args[len(call.Args)-1]))
 			}
 		}
 	}

@@ -190,8 +190,10 @@ type ClusterStatus struct {
 	// Pending partitions in which a block may have fewer than three copies.
 	DegradedPartitionCount uint64 `protobuf:"varint,17,opt,name=degraded_partition_count,json=degradedPartitionCount,proto3" json:"degraded_partition_count,omitempty"`
 	PlacementVersion       uint64 `protobuf:"varint,18,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Selects the stored and wire formats in use. It rises once every node supports a higher one. Release 0.1.0 reports zero.
+	ClusterVersion uint64 `protobuf:"varint,19,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -350,6 +352,13 @@ func (x *ClusterStatus) GetPlacementVersion() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetClusterVersion() uint64 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -359,6 +368,8 @@ type NodeStatus struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Voter   bool   `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
+	// The highest cluster version that the last registered process of the node supports.
+	MaxClusterVersion uint64 `protobuf:"varint,14,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The remaining fields are zero if the node did not answer.
 	Version             string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	CapacityBytes       uint64 `protobuf:"varint,7,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
@@ -437,6 +448,13 @@ func (x *NodeStatus) GetVoter() bool {
 		return x.Voter
 	}
 	return false
+}
+
+func (x *NodeStatus) GetMaxClusterVersion() uint64 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetVersion() string {
@@ -868,7 +886,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x12\n" +
-	"\x10GetStatusRequest\"\x83\x06\n" +
+	"\x10GetStatusRequest\"\xac\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -889,14 +907,16 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\rgarbage_bytes\x18\x0f \x01(\x04R\fgarbageBytes\x126\n" +
 	"\x17pending_partition_count\x18\x10 \x01(\x04R\x15pendingPartitionCount\x128\n" +
 	"\x18degraded_partition_count\x18\x11 \x01(\x04R\x16degradedPartitionCount\x12+\n" +
-	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\"\xdb\x03\n" +
+	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\x12'\n" +
+	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\"\x8b\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05voter\x18\x05 \x01(\bR\x05voter\x12\x18\n" +
+	"\x05voter\x18\x05 \x01(\bR\x05voter\x12.\n" +
+	"\x13max_cluster_version\x18\x0e \x01(\x04R\x11maxClusterVersion\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12%\n" +
 	"\x0ecapacity_bytes\x18\a \x01(\x04R\rcapacityBytes\x12%\n" +
 	"\x0ephysical_bytes\x18\b \x01(\x04R\rphysicalBytes\x122\n" +
