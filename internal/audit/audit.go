@@ -76,6 +76,7 @@ type Log struct {
 }
 
 // NewLog returns the log in directory, which is created on first use.
+// With an empty directory name, only logger receives the records.
 func NewLog(directory string, logger *slog.Logger) *Log {
 	return &Log{directory: directory, maxFileMegabytes: maxFileMegabytes, logger: logger, streams: map[string]*stream{}}
 }
@@ -117,6 +118,9 @@ func (l *Log) writeOutcome(streamName string, record Record, outcome codes.Code)
 }
 
 func (l *Log) writeRecord(streamName string, record Record) {
+	if l.directory == "" {
+		return
+	}
 	record.FormatVersion = formatVersion
 	if err := l.getStream(streamName).appendRecord(record, streamName != deniedStream); err != nil {
 		l.logger.Error("cannot write the audit log", "stream", streamName, "error", err)

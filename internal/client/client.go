@@ -62,10 +62,13 @@ type Client struct {
 }
 
 // New returns a client of cluster. It connects on first use.
-func New(cluster config.Cluster) (*Client, error) { return NewWithDialer(cluster, transport.DialTCP) }
+func New(cluster config.Cluster) (*Client, error) { return NewWithDialer(cluster, nil) }
 
-// NewWithDialer is New on another network.
+// NewWithDialer is New on another network. A nil dial selects TCP.
 func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, error) {
+	if dial == nil {
+		dial = transport.DialTCP
+	}
 	tlsConfig, err := cluster.Credential.NewClientConfig(pki.ServiceAPI)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 const movePollInterval = 100 * time.Millisecond
@@ -19,6 +20,8 @@ type PairSide struct {
 	Cluster config.Cluster
 	// Gateways are the addresses at which the other side reaches this one. They default to those of an earlier pairing, or the endpoints.
 	Gateways []string
+	// Dial is that of NewWithDialer.
+	Dial transport.Dialer
 }
 
 // PairClusters gives each cluster a peer credential of the other, and checks the link in
@@ -37,7 +40,7 @@ func PairClusters(ctx context.Context, first, second PairSide, bitsPerSecond uin
 			Name: other.Cluster.Name, Addresses: other.Gateways, DefaultAddresses: other.Cluster.Endpoints, BitsPerSecond: bitsPerSecond,
 			Credential: &varvev1.PeerCredential{Authority: credential.Authority, Certificate: credential.Certificate, Key: credential.Key},
 		}
-		if clients[index], err = New(side.Cluster); err != nil {
+		if clients[index], err = NewWithDialer(side.Cluster, side.Dial); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, clients[index].Close()) }()

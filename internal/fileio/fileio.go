@@ -55,12 +55,15 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
-// ReplaceFile atomically and durably sets the content of path. It may modify content.
+// ReplaceFile atomically and durably sets the content of path, with mode 0600. It may modify content.
 func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		_ = unix.Fchmod(int(descriptor), 0o600) // Some file systems have no modes.
 	}
 	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {

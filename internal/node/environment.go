@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/device"
@@ -39,6 +41,8 @@ type Environment struct {
 	// OpenSocketDirectory and NewDeviceSet provide the two ways to export a volume.
 	OpenSocketDirectory func(runtimeDirectory, dataDirectory string) (SocketDirectory, error)
 	NewDeviceSet        func(device.Config) DeviceSet
+	// NewAuditLog is separate from FS, because the library that rotates the files takes no vfs.FS.
+	NewAuditLog func(directory string, logger *slog.Logger) *audit.Log
 
 	// IsProcessShared means that other nodes run in this process, so its pauses are not this node's.
 	IsProcessShared bool
@@ -91,6 +95,6 @@ func newSystemEnvironment() *Environment {
 		Listen: func(address string) (net.Listener, error) { return net.Listen("tcp", address) }, Dial: transport.DialTCP,
 		OpenVoters:          func(config voter.Config) (Voters, error) { return voter.Open(config) },
 		ConnectCatalog:      func(config catalog.ClientConfig) CatalogClient { return catalog.Connect(config) },
-		OpenSocketDirectory: createSocketDirectory, NewDeviceSet: newSystemDeviceSet,
+		OpenSocketDirectory: createSocketDirectory, NewDeviceSet: newSystemDeviceSet, NewAuditLog: audit.NewLog,
 	}
 }

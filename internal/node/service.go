@@ -5,7 +5,6 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/api"
-	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/pki"
 )
 
@@ -16,7 +15,7 @@ type clusterService struct {
 }
 
 func (p *process) startAPI() (stop func()) {
-	auditLog := audit.NewLog(p.getDataPath("audit"), p.logger)
+	auditLog := p.environment.NewAuditLog(p.getDataPath("audit"), p.logger)
 	p.addCleanup(auditLog.Close)
 	service := &clusterService{process: p}
 	service.startClusterMetrics()

@@ -13,7 +13,6 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/nbd"
 )
 
 // The actions in this file accept a refusal of their instant. The checker decides whether it was justified.
@@ -153,7 +152,7 @@ func (d *volumeDriver) readView(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		connection, err := nbd.Dial(ctx, view.NbdUri)
+		connection, err := d.config.DialExport(ctx, view.NbdUri)
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/nbd"
 )
 
 const (
@@ -54,6 +56,8 @@ type Config struct {
 	// SyncRecord, if set, makes the record durable before requests are sent. A record that lacks
 	// a request after a power loss would give false violations when it is resumed.
 	SyncRecord func() error
+	// DialExport defaults to nbd.Dial.
+	DialExport func(ctx context.Context, uri string) (*nbd.Client, error)
 	// Seed determines the choice of actions and ranges. Volume names and unshared content are always new.
 	Seed uint64
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -37,6 +38,9 @@ func RecordWorkload(ctx context.Context, config Config, output io.Writer, stop <
 		return err
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
+	if config.DialExport == nil {
+		config.DialExport = nbd.Dial
+	}
 	r := &run{config: config, id: fmt.Sprintf("%012x", rand.Uint64N(1<<48))}
 	r.lastToken.Store(MaxSharedContentCount + rand.Int64N(tokenLimit/2))
 	r.recorder = newRecorder(output, config)

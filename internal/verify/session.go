@@ -41,7 +41,7 @@ type session struct {
 func (r *run) openSession(ctx context.Context, volume, node, uri string) (_ *session, err error) {
 	s := &session{run: r, id: rand.Uint64N(tokenLimit), volume: volume, node: node, fenced: make(chan struct{}), ended: make(chan struct{})}
 	s.markFenced = sync.OnceFunc(func() { close(s.fenced) })
-	if s.idleConnection, err = nbd.Dial(ctx, uri); err != nil {
+	if s.idleConnection, err = r.config.DialExport(ctx, uri); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -50,7 +50,7 @@ func (r *run) openSession(ctx context.Context, volume, node, uri string) (_ *ses
 		}
 	}()
 	for len(s.connections) == 0 || len(s.connections) < min(s.getSectorCount(), maxSectorCount)/sectorsPerRegion {
-		connection, err := nbd.Dial(ctx, uri)
+		connection, err := r.config.DialExport(ctx, uri)
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
+)
+
+const partitionCount = 16
+
+// settings are the same on all nodes of a cluster.
+type settings struct {
+	nodeCount        int
+	cacheBytes       int
+	directQueueBytes uint64
+	initialVersion   version.Cluster
+}
+
+// cluster is a set of machines and its operator's client. One goroutine at a time may change it.
+type cluster struct {
+	*simulation
+	settings
+	name     string
+	random   *rand.Rand
+	joinPath string
+	config   config.Cluster
+	client   *client.Client
+	catalog  *catalogGroup
+	machines []*machine
+	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
+	addressCount  int
+	freeAddresses []string
+}
+
+func (s *simulation) newCluster(name string) *cluster {
+	random := newRandom(s.random.Uint64())
+	c := &cluster{simulation: s, name: name, random: random, settings: settings{
+		nodeCount:        selectElement(random, 5, 5, 6, 7, 9),
+		cacheBytes:       selectElement(random, 256<<10, 256<<10, 8<<20),
+		directQueueBytes: selectElement[uint64](random, 12<<10, 1536<<10),
+		initialVersion:   selectElement(random, version.Cluster1, version.MaxCluster, version.MaxCluster),
+	}}
+	s.logEvent("cluster %s: %+v", name, c.settings)
+	var addresses []string
+	for index := range c.nodeCount {
+		added := c.newMachine(id.Node(fmt.Sprintf("%s-%d", name, index)))
+		c.machines, addresses = append(c.machines, added), append(addresses, added.address)
+	}
+	join, configuration, err := config.NewCluster(config.InitOptions{Name: name, Voters: addresses[:config.VoterCount], PartitionCount: partitionCount})
+	s.requireNoError(err, "create the configuration")
+	directory := filepath.Join(s.directory, name)
+	s.requireNoError(config.InitCluster(directory, join, configuration), "write the configuration")
+	c.config, c.joinPath = configuration, filepath.Join(directory, config.JoinFileName)
+	c.client, err = client.NewWithDialer(configuration, s.operator.Dial)
+	s.requireNoError(err, "create the client")
+	c.catalog = newCatalogGroup(c.listNames()[:config.VoterCount])
+	return c
+}
+
+func (c *cluster) listNames() (names []string) {
+	for _, m := range c.machines {
+		names = append(names, string(m.name))
+	}
+	return names
+}
+
+// allocateAddress prefers an address that another machine had before.
+func (c *cluster) allocateAddress() (address string) {
+	if len(c.freeAddresses) > 0 {
+		address, c.freeAddresses = c.freeAddresses[0], c.freeAddresses[1:]
+		return address
+	}
+	c.addressCount++
+	return fmt.Sprintf("%s%d.invalid:7400", c.name, c.addressCount-1)
+}
+
+func (c *cluster) getPeer() *cluster { return c.clusters[1-slices.Index(c.clusters[:], c)] }
+
+func (c *cluster) startCluster() {
+	applySteps(c.machines, (*machine).startNode)
+	c.waitUntilHealthy()
+}
+
+func (c *cluster) stopCluster() {
+	c.requireNoError(c.client.Close(), "close the client")
+	stopNodes(c.machines)
+}
+
+// waitUntilHealthy returns at the first status that is healthy and shows all nodes as up.
+func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
+	c.retryUntilSuccess("wait until cluster "+c.name+" is healthy", func(ctx context.Context) (err error) {
+		status, err = c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" }
+		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
+			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
+		}
+		return err
+	})
+	c.logEvent("cluster %s: healthy", c.name)
+	return status
+}
+
+// requireCleanScrub fails the run if a retained block has no copy.
+func (c *cluster) requireCleanScrub() {
+	c.retryUntilSuccess("scrub cluster "+c.name, func(ctx context.Context) error {
+		result, err := c.client.Scrub(ctx, &varvev1.ScrubRequest{})
+		if result.GetLostBlockCount() > 0 {
+			c.failRun("cluster %s has lost blocks: %v", c.name, result)
+		}
+		if err == nil && (len(result.Warnings) > 0 || len(result.Problems) > 0 || result.UnavailableBlockCount > 0) {
+			return fmt.Errorf("the scrub is incomplete: %v", result)
+		}
+		c.addCount("scrubbed blocks", int(result.GetCheckedBlockCount()))
+		c.logEvent("cluster %s: scrub: %v", c.name, result)
+		return err
+	})
+}

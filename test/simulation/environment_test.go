@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/clock/clocktest"
+	"github.com/varve-storage/varve/internal/device"
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/node"
+	"github.com/varve-storage/varve/internal/voter"
+	"github.com/varve-storage/varve/test/simulation/simnet"
+)
+
+const (
+	// packBytes is small, so that packs are sealed and compacted within a run.
+	packBytes       = 1 << 20
+	maxLogSyncDelay = time.Millisecond
+)
+
+// newEnvironment returns the environment of m.process.
+func (m *machine) newEnvironment() *node.Environment {
+	disk, stack, locks := m.disk, m.process.stack, []membership.LockID{m.kernelBoot}
+	disk.SetSyncDelay(m.drawSyncDelay)
+	catalogClient := m.cluster.catalog.newClient(stack)
+	return &node.Environment{
+		FS: disk, Clock: &m.clock, Listen: stack.Listen, Dial: stack.Dial,
+		LockDirectory:  func(path string) (io.Closer, error) { return io.NopCloser(nil), fileio.CreateDirectory(disk, path) },
+		ListLockIDs:    func(string, string) []membership.LockID { return locks },
+		OpenVoters:     func(config voter.Config) (node.Voters, error) { return newVoterService(catalogClient, config), nil },
+		ConnectCatalog: func(catalog.ClientConfig) node.CatalogClient { return catalogClient },
+		OpenSocketDirectory: func(string, string) (node.SocketDirectory, error) {
+			return socketDirectory{stack: stack, host: m.host}, nil
+		},
+		NewDeviceSet: func(device.Config) node.DeviceSet { return emptyDeviceSet{} },
+		NewAuditLog:  func(_ string, logger *slog.Logger) *audit.Log { return audit.NewLog("", logger) },
+
+		IsProcessShared: true, MaxClusterVersion: m.maxVersion, PackBytes: packBytes, LogFileBytes: logstore.MinFileSize, CacheBytes: m.cluster.cacheBytes,
+	}
+}
+
+// drawSyncDelay delays only the log files. Other files are synced under mutexes, and a wait for a mutex stops virtual time.
+func (m *machine) drawSyncDelay(path string) time.Duration {
+	if !strings.HasPrefix(path, dataDirectory+"/log/") || !strings.HasSuffix(path, ".log") {
+		return 0
+	}
+	return rand.N(maxLogSyncDelay + time.Duration(m.maxSyncDelay.Load()))
+}
+
+// machineClock has a wall clock that can be wrong.
+type machineClock struct {
+	clocktest.Virtual
+	wallOffset atomic.Int64
+}
+
+func (c *machineClock) ReadWall() clock.Timestamp {
+	return c.Virtual.ReadWall().Add(time.Duration(c.wallOffset.Load()))
+}
+
+type socketDirectory struct {
+	stack *simnet.Stack
+	host  simnet.Host
+}
+
+func (d socketDirectory) GetPath(attachment id.Attachment) string {
+	return fmt.Sprintf("/%s/%s.sock", d.host, attachment)
+}
+
+func (d socketDirectory) Listen(attachment id.Attachment) (net.Listener, error) {
+	return d.stack.Listen(d.GetPath(attachment))
+}
+
+func (socketDirectory) Remove() error { return nil }
+
+// emptyDeviceSet is that of a machine without block devices.
+type emptyDeviceSet struct{}
+
+func (emptyDeviceSet) Attach(device.Key, nbd.Backend) (string, error) {
+	return "", errors.ErrUnsupported
+}
+func (emptyDeviceSet) Suspend(device.Key)                                   {}
+func (emptyDeviceSet) FindUser(context.Context, device.Key) (string, error) { return "", nil }
+func (emptyDeviceSet) Prune(func(device.Key) (bool, error)) error           { return nil }
+func (emptyDeviceSet) Close()                                               {}

@@ -1,0 +1,136 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/varve-storage/varve/internal/version"
+)
+
+const (
+	// maxDamagedCount is the number of machines whose data may be lost at one time.
+	maxDamagedCount = 2
+	faultsPerRound  = 7
+	// maxOverlapCount is the number of faults that may be in effect in one cluster.
+	maxOverlapCount = 3
+)
+
+// fault is one kind of failure or mistake.
+type fault struct {
+	name string
+	// damagesData restricts the targets to the machines that the round may damage.
+	damagesData bool
+	// minTargetCount defaults to one.
+	minTargetCount int
+	inject         func(i *injector, targets []*machine) (heal func())
+}
+
+// injector injects the faults of one cluster. Any number of its nodes may be down, paused or unreachable.
+type injector struct {
+	*cluster
+	enabledKinds  []fault
+	injectedCount int
+	// damageable holds the machines that may lose data in this round.
+	damageable []*machine
+	// hasLatentDamage is set while the cluster cannot know that it has lost copies.
+	hasLatentDamage bool
+	// oldMachine, unless nil, keeps the cluster at version.Cluster1.
+	oldMachine *machine
+}
+
+// newInjector restricts kinds to those of the -kinds flag.
+func (c *cluster) newInjector(kinds []fault) *injector {
+	i := &injector{cluster: c, enabledKinds: kinds}
+	if c.kinds != "" {
+		i.enabledKinds = nil
+		for name := range strings.SplitSeq(c.kinds, ",") {
+			index := slices.IndexFunc(kinds, func(kind fault) bool { return kind.name == name })
+			if index < 0 {
+				c.failRun("the scenario has no fault of kind %q", name)
+			}
+			i.enabledKinds = append(i.enabledKinds, kinds[index])
+		}
+	}
+	if c.initialVersion < version.MaxCluster {
+		i.oldMachine = selectElement(c.random, c.machines...)
+	}
+	return i
+}
+
+// runRounds injects this cluster's share of the faults. An upgrade ends after half of them.
+func (i *injector) runRounds() {
+	for targetCount := i.faultCount / len(i.clusters); i.injectedCount < targetCount; {
+		i.runRound()
+		if i.oldMachine != nil && i.injectedCount >= targetCount/2 {
+			i.finishUpgrade()
+		}
+	}
+}
+
+// runRound injects and heals faults without waiting for recovery in between. The cluster
+// must then become healthy by itself, and survive the loss of two disks at that instant.
+func (i *injector) runRound() {
+	i.damageable, i.hasLatentDamage = selectElements(i.random, i.machines, maxDamagedCount), false
+	for endCount := i.injectedCount + faultsPerRound; i.injectedCount < endCount; {
+		i.runFault(nil, maxOverlapCount)
+		i.sleepUpTo(time.Second)
+	}
+	i.waitUntilHealthy()
+	if !i.hasLatentDamage {
+		targets := selectElements(i.random, i.machines, maxDamagedCount)
+		i.recordFault("loss-when-healthy", targets)
+		applySteps(targets, (*machine).cutPower, (*machine).eraseDisk, (*machine).startNode)
+		i.waitUntilHealthy()
+	}
+	i.requireCleanScrub()
+	i.waitUntilHealthy()
+}
+
+// runFault injects a fault into machines that are not busy, sometimes overlaps it with others, and heals it.
+func (i *injector) runFault(busy []*machine, overlapCount int) {
+	kind, candidates := selectElement(i.random, i.enabledKinds...), i.machines
+	if kind.damagesData {
+		candidates = i.damageable
+	}
+	minCount := max(1, kind.minTargetCount)
+	targets := selectElements(i.random, excludeMachines(candidates, busy), max(minCount, selectElement(i.random, 1, 1, 1, 2, 2, 2, 3, len(i.machines))))
+	if len(targets) < minCount {
+		return
+	}
+	i.recordFault(kind.name, targets)
+	heal := kind.inject(i, targets)
+	// The longest faults outlast the failure detector and the timeout of connections.
+	i.sleepUpTo(selectElement[time.Duration](i.random, 0, 20, 200, 500, 1000, 1000, 2000, 4000, 6000, 15000) * time.Millisecond)
+	if overlapCount > 1 && i.random.IntN(2) == 0 {
+		i.runFault(slices.Concat(busy, targets), overlapCount-1)
+	}
+	heal()
+	i.logEvent("cluster %s: healed %s %v", i.name, kind.name, targets)
+}
+
+func (i *injector) recordFault(kindName string, targets []*machine) {
+	i.injectedCount++
+	i.addCount("faults", 1)
+	i.addCount("faults of kind "+kindName, 1)
+	i.logEvent("cluster %s: fault %d: %s %v", i.name, i.injectedCount, kindName, targets)
+}
+
+func (i *injector) sleepUpTo(limit time.Duration) { time.Sleep(drawDuration(i.random, limit)) }
+
+func excludeMachines(machines, excluded []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return slices.Contains(excluded, m) })
+}
+
+// injectIntoEach returns the function that heals all targets.
+func injectIntoEach(targets []*machine, inject func(*machine) (heal func())) (heal func()) {
+	var heals []func()
+	for _, m := range targets {
+		heals = append(heals, inject(m))
+	}
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}

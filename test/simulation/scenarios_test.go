@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/verify"
+)
+
+// scenario is a workload with the faults that it can judge.
+type scenario struct {
+	name string
+	run  func(*simulation)
+}
+
+var scenarios = []scenario{
+	{"history", func(s *simulation) {
+		s.runUnderFaults(func(config *verify.Config) { config.GCInterval = 10 * time.Second })
+	}},
+	{"collection", func(s *simulation) {
+		s.runUnderFaults(func(config *verify.Config) {
+			// Many of these contents are garbage at any time, so writes keep reviving blocks that a collection is about to delete.
+			config.Retention, config.SharedContentCount, config.GCInterval = 5*time.Second, 200, 500*time.Millisecond
+		})
+	}},
+	{"failover", func(s *simulation) {
+		s.runUnderFaults(func(config *verify.Config) {
+			config.Actions, config.GCInterval = []string{"failover", "reattach", "resize"}, 10*time.Second
+		}, majorityClockStep)
+	}},
+	{"many-volumes", func(s *simulation) {
+		s.runUnderFaults(func(config *verify.Config) {
+			config.VolumeCount, config.RequestRate, config.ActionInterval = 40, 2, 15*time.Second
+			config.Retention, config.GCInterval = 30*time.Second, 5*time.Second
+		})
+	}},
+}
+
+func (s *simulation) selectScenario() scenario {
+	if s.scenario == "" {
+		return scenarios[s.seed%uint64(len(scenarios))]
+	}
+	index := slices.IndexFunc(scenarios, func(candidate scenario) bool { return candidate.name == s.scenario })
+	if index < 0 {
+		s.failRun("there is no scenario %q", s.scenario)
+	}
+	return scenarios[index]
+}
+
+func (s *simulation) runUnderFaults(configure func(*verify.Config), extraKinds ...fault) {
+	operated, steady := s.newWorkload("operated"), s.newWorkload("steady")
+	configure(&operated.config)
+	configure(&steady.config)
+	// A writer without operator actions has long log tails, and must outlast every fault.
+	steady.config.Actions, steady.config.VolumeCount, steady.config.RequestRate, steady.config.GCInterval = nil, 2, 20, 0
+	finishOperated, finishSteady := operated.startRun(), steady.startRun()
+	s.runOnClusters(func(c *cluster) { c.newInjector(slices.Concat(failures, mistakes, extraKinds)).runRounds() })
+	s.countChecks(finishOperated())
+	s.countChecks(finishSteady())
+}
