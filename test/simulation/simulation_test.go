@@ -88,7 +88,6 @@ func (s *simulation) runToEnd(reportProgress func()) {
 	s.addCount("seeds of scenario "+selected.name, 1)
 	s.addCount("virtual seconds", int(time.Since(startTime).Seconds()))
 	s.requireNoError(json.NewEncoder(s.createFile(countsFileName)).Encode(s.values), "write the counts")
-	time.Sleep(recoveryTimeout) // synctest reports each goroutine that is left after this.
 }
 
 func (s *simulation) pairClusters() {

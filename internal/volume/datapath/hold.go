@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -33,8 +34,8 @@ type holdKeeper struct {
 	tail      *memoryTail
 	// updateNeeded wakes runHoldUpdater.
 	updateNeeded signal
-	// updateMutex serializes the changes of the hold. It precedes mutex.
-	updateMutex sync.Mutex
+	// updateSlot serializes the changes of the hold. It precedes mutex, and is held during catalog calls.
+	updateSlot *semaphore.Weighted
 	holdState
 }
 
@@ -111,8 +112,10 @@ func (h *holdKeeper) runHoldUpdater() {
 
 // updateHold acquires, advances or releases the hold, as the unpublished writes require.
 func (h *holdKeeper) updateHold() error {
-	h.updateMutex.Lock()
-	defer h.updateMutex.Unlock()
+	if err := h.updateSlot.Acquire(h.ctx, 1); err != nil {
+		return err
+	}
+	defer h.updateSlot.Release(1)
 	h.mutex.Lock()
 	isNeeded := h.neededThrough > h.tail.published || len(h.stager.groups) > 0
 	if !isNeeded {

@@ -50,7 +50,9 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold}
 	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, stampPending: newSignal()}
 	w.tail = memoryTail{writerCore: core, onFrozen: w.destager.startStore, account: memory.Tails.NewAccount(), active: new(tail.Batch)}
-	w.hold = holdKeeper{writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, updateNeeded: newSignal()}
+	w.hold = holdKeeper{
+		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, updateNeeded: newSignal(), updateSlot: semaphore.NewWeighted(1),
+	}
 	w.destager = destager{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, onVolumeChanged: w.installSettings,
 		publisherJobs: make(chan publisherJob), storeSlots: semaphore.NewWeighted(destage.StoreConcurrency),
