@@ -147,3 +147,5 @@ func (*voterService) SetCredential(pki.Credential) error { return nil }
 func (*voterService) DeclareDestroyed(context.Context, id.Node, *membership.Snapshot) error {
 	return nil
 }
+func (*voterService) GetCatalogID() id.Catalog { return "" }
+func (*voterService) RequestDiscovery()        {}

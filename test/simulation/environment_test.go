@@ -97,3 +97,17 @@ func (emptyDeviceSet) Suspend(device.Key)                                   {}
 func (emptyDeviceSet) FindUser(context.Context, device.Key) (string, error) { return "", nil }
 func (emptyDeviceSet) Prune(func(device.Key) (bool, error)) error           { return nil }
 func (emptyDeviceSet) Close()                                               {}
+
+// processLogHandler discards what the goroutines of a crashed process log.
+type processLogHandler struct {
+	slog.Handler
+	process *process
+}
+
+func (h processLogHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	return !h.process.isDetached.Load() && h.Handler.Enabled(ctx, level)
+}
+
+func (h processLogHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return processLogHandler{h.Handler.WithAttrs(attributes), h.process}
+}

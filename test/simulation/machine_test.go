@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"runtime/pprof"
 	"sync"
@@ -86,10 +87,10 @@ func (m *machine) startNode() {
 	m.process = started
 	options := node.Options{
 		JoinPath: c.joinPath, DataDirectory: dataDirectory, Name: m.name, ListenAddress: m.address, AdvertiseAddress: cmp.Or(m.advertisedAddress, m.address),
-		DirectQueueBytes: &c.directQueueBytes, Logger: c.logger, Environment: m.newEnvironment(),
+		DirectQueueBytes: &c.directQueueBytes, Logger: slog.New(processLogHandler{c.logger.Handler(), started}), Environment: m.newEnvironment(),
 	}
 	if string(m.host) != string(m.name) {
-		options.Logger = c.logger.With("host", m.host)
+		options.Logger = options.Logger.With("host", m.host)
 	}
 	go pprof.Do(ctx, pprof.Labels("process", fmt.Sprintf("%s since %s", m, time.Now().UTC().Format(timeFormat))), func(ctx context.Context) {
 		defer close(started.exited)

@@ -42,6 +42,10 @@ const (
 	livelockTimeout = 20 * time.Second
 )
 
+// runtimeSettings make a seed faster. Few goroutines are runnable at one virtual instant, so a
+// second thread would only add wake-ups. Most of the remaining overhead is in TLS handshakes and the heap.
+var runtimeSettings = []string{"GOMAXPROCS=1", "GOGC=300", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "GORACE=halt_on_error=1"}
+
 func TestSimulation(t *testing.T) {
 	if *seedOutput != "" {
 		simulateSeed(t)
@@ -105,8 +109,7 @@ func runSubprocess(t *testing.T, selected options, environment ...string) subpro
 		}
 	})
 	command := exec.CommandContext(t.Context(), os.Args[0], append(selected.formatFlags(), "-test.run=^TestSimulation$", "-seed-output="+directory)...)
-	// Few goroutines are runnable at one virtual instant, so a second thread would only add wake-ups.
-	command.Env = slices.Concat(os.Environ(), []string{"GOMAXPROCS=1", "GORACE=halt_on_error=1"}, environment)
+	command.Env = slices.Concat(os.Environ(), runtimeSettings, environment)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "output.log"), output, 0o600))
