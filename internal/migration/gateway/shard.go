@@ -39,6 +39,15 @@ type fetch struct {
 	generation id.Generation
 }
 
+func (f *fetch) hasEndedEmpty() bool {
+	select {
+	case <-f.received:
+		return f.encoded == nil
+	default:
+		return false
+	}
+}
+
 // shard schedules the fetches of one route. It has a goroutine only while fetches are queued.
 type shard struct {
 	*Gateway
@@ -87,6 +96,9 @@ func (s *shard) claimFetches(request pullRequest, hashes []block.Hash) (fetches,
 	}
 	for _, hash := range hashes {
 		existing := s.fetches[hash]
+		if existing != nil && existing.hasEndedEmpty() {
+			existing = nil // It stays registered until the rest of its batch is stored.
+		}
 		canJoin := existing != nil && (existing.move == request.Move || !request.IsForwarded || defect.IsEnabled(defect.JoinLaterMove))
 		if canJoin && !s.config.Disabled.Merging {
 			s.mergedBlocks.Inc()
