@@ -126,7 +126,7 @@ func (i *injector) partitionMachines(first, second []*machine) (heal func()) {
 }
 
 func (i *injector) selectDelay() time.Duration {
-	return selectElement[time.Duration](i.random, 3, 30, 300) * time.Millisecond
+	return time.Duration(selectElement(i.random, 3, 30, 300)) * time.Millisecond
 }
 
 // repeatUntilHealed calls disturb at random intervals of up to maxInterval.
@@ -153,7 +153,7 @@ func (i *injector) stepOneClock(targets []*machine) (heal func()) {
 }
 
 func (i *injector) stepClocks(targets []*machine) (heal func()) {
-	step := selectElement[time.Duration](i.random, -1, 1) * selectElement(i.random, 50*time.Millisecond, time.Second, time.Minute, 9*time.Hour)
+	step := time.Duration(selectElement(i.random, -1, 1)) * selectElement(i.random, 50*time.Millisecond, time.Second, time.Minute, 9*time.Hour)
 	i.logEvent("  stepping the clocks of %v by %s", targets, step)
 	return injectIntoEach(targets, func(m *machine) func() {
 		m.clock.wallOffset.Add(int64(step))

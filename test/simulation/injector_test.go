@@ -101,7 +101,7 @@ func (i *injector) runFault(busy []*machine, overlapCount int) {
 	i.recordFault(kind.name, targets)
 	heal := kind.inject(i, targets)
 	// The longest faults outlast the failure detector and the timeout of connections.
-	i.sleepUpTo(selectElement[time.Duration](i.random, 0, 20, 200, 500, 1000, 1000, 2000, 4000, 6000, 15000) * time.Millisecond)
+	i.sleepUpTo(time.Duration(selectElement(i.random, 0, 20, 200, 500, 1000, 1000, 2000, 4000, 6000, 15000)) * time.Millisecond)
 	if overlapCount > 1 && i.random.IntN(2) == 0 {
 		i.runFault(slices.Concat(busy, targets), overlapCount-1)
 	}

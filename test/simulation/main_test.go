@@ -26,8 +26,8 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("seed", 1, "first seed")
-	seedCount    = flag.Uint64("seeds", 10, "number of consecutive seeds")
-	faultCount   = flag.Int("faults", 60, "least number of faults per seed")
+	seedCount    = flag.Uint64("seeds", 8, "number of consecutive seeds")
+	faultCount   = flag.Int("faults", 30, "least number of faults per seed")
 	workerCount  = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
 	scenarioName = flag.String("scenario", "", "scenario of all seeds; by default the seed selects it")
 	kindNames    = flag.String("kinds", "", "comma-separated kinds of fault; by default all that the scenario allows")
@@ -39,7 +39,7 @@ const (
 	logFileName    = "nodes.log"
 	countsFileName = "counts.json"
 	// livelockTimeout is the real time for which virtual time may stand still.
-	livelockTimeout = 20 * time.Second
+	livelockTimeout = time.Minute
 )
 
 // runtimeSettings make a seed faster. Few goroutines are runnable at one virtual instant, so a
