@@ -35,3 +35,7 @@ page blocked every removal, and a failed export was never repeated. Each resumpt
 A request must outlive the first cycle, because a backup may be released later and a node may be down. It is deleted once a cycle has seen no root without
 a volume, no hold below its generation, and a confirmation from every node. A new salt precedes the zeros: otherwise a crash would leave a gap
 between valid entries, which a start reports as corruption.
+
+The zeros go out in writes of 64 KiB. Beside commits, each is followed by a sleep of 15 times its duration, at most 10 ms. Under 1,000 writes/s on one shared
+disk, `cluster gc` took 1.5, 4.1 and 1.7 s without an erasure, and 16.9, 12.6 and 15.6 s with one. The machine's load average was 126 to 224, so the effect on
+commit latency was not measured.

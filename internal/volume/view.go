@@ -101,7 +101,8 @@ func (m *Manager) createView(ctx context.Context, record viewRecord, state pinne
 			m.unexportView(record.getExport())
 		}
 	}()
-	if err := m.views.lock.Acquire(ctx, 1); err != nil {
+	// The export may have taken long, so the record is written even if the caller has left. A repeated request finds it.
+	if err := m.views.lock.Acquire(m.ctx, 1); err != nil {
 		return Attachment{}, err
 	}
 	defer m.views.lock.Release(1)
@@ -111,7 +112,6 @@ func (m *Manager) createView(ctx context.Context, record viewRecord, state pinne
 	record.Attachment.URI = info.URI // The device is not recorded, because it changes with a reboot.
 	pin := state.pin
 	pin.ID, pin.Owner = record.Pin, catalog.Member{}
-	// With ctx, a caller that leaves would make the outcome unknown.
 	_, err = m.config.Catalog.Transact(m.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
 		catalog.AddPin(pin), m.views.records.PutRecord(record.getKey(), record))
 	if err != nil {
