@@ -24,7 +24,7 @@ type spaceLimits struct {
 func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
 	var capacity uint64
 	for _, d := range disks {
-		capacity += d.getUsage().TotalBytes
+		capacity += config.getUsableSpace(d).TotalBytes
 	}
 	capacity = min(capacity, cmp.Or(config.CapacityBytes, capacity))
 	reserve := min(capacity/8, 1<<30+capacity/200)
@@ -55,6 +55,16 @@ func (d *disk) getUsage() vfs.DiskUsage {
 	return usage
 }
 
+// getUsableSpace is the usage of d without the share that KeepFreePercent excludes.
+func (c *Config) getUsableSpace(d *disk) vfs.DiskUsage {
+	usage := d.getUsage()
+	if d.directory == c.Directories[0] {
+		excludedBytes := usage.TotalBytes / 100 * c.KeepFreePercent
+		usage.TotalBytes, usage.AvailBytes = usage.TotalBytes-excludedBytes, subtractSaturating(usage.AvailBytes, excludedBytes)
+	}
+	return usage
+}
+
 func subtractSaturating(a, b uint64) uint64 { return a - min(a, b) }
 
 func (e *engine) getFileBytes() uint64 { return uint64(e.packBytes.Load() + e.indexBytes.Load()) }
@@ -62,7 +72,7 @@ func (e *engine) getFileBytes() uint64 { return uint64(e.packBytes.Load() + e.in
 // getAvailableBytesOn returns how much can be written to disks while keepFreeBytes, spread evenly over all disks, stay free.
 func (e *engine) getAvailableBytesOn(disks []*disk, keepFreeBytes uint64) (available uint64) {
 	for _, d := range disks {
-		available += subtractSaturating(d.getUsage().AvailBytes, keepFreeBytes/uint64(len(e.disks)))
+		available += subtractSaturating(e.config.getUsableSpace(d).AvailBytes, keepFreeBytes/uint64(len(e.disks)))
 	}
 	if limit := e.config.CapacityBytes; limit != 0 {
 		available = min(available, subtractSaturating(limit, e.getFileBytes()+keepFreeBytes))
@@ -75,7 +85,7 @@ func (e *engine) getAvailableBytes(keepFreeBytes uint64) uint64 {
 }
 
 func (e *engine) hasSpace(d *disk, size, keepFreeBytes uint64) bool {
-	// Compaction is exempt from Config.CapacityBytes, which the operator may have set below the current size.
+	// Compaction is exempt from Config.CapacityBytes and KeepFreePercent, which the operator may have set below the current size.
 	if keepFreeBytes == 0 {
 		return size <= d.getUsage().AvailBytes
 	}

@@ -104,6 +104,17 @@ func TestFullStoreKeepsReserveAndRecovers(t *testing.T) {
 	putBlocks(t, store, makeBlocks(2e6, 100), 2)
 }
 
+func TestPutsLeaveTheConfiguredShareFree(t *testing.T) {
+	fs := vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 20 << 30})
+	config := makeConfig(fs)
+	config.KeepFreePercent = 20
+	store := openStore(t, config)
+	require.ErrorIs(t, store.Put(t.Context(), makeBlocks(0, 1), 1, PutOptions{Reserve: IndexReserve}), ErrFull)
+	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 23 << 30})
+	putBlocks(t, store, makeBlocks(0, 1), 1)
+}
+
 func TestFreeSpaceOfFileSystemLimitsPuts(t *testing.T) {
 	fs := vfs.NewMem()
 	fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 800 << 20, AvailBytes: 75 << 20})

@@ -36,6 +36,8 @@ type Config struct {
 	Directories []string
 	// CapacityBytes limits the total size of the store's files. With zero, only the file systems do.
 	CapacityBytes uint64
+	// KeepFreePercent is the share of the first directory's file system that puts leave free for other programs.
+	KeepFreePercent uint64
 	// PackBytes is the largest size at which a pack is sealed. The default is 256 MiB, or less on a small store.
 	PackBytes uint64
 	// CheckpointChangeCount is the number of index changes after which a checkpoint is due. The default is 131,072.

@@ -46,6 +46,9 @@ In a pod, or with --kubeconfig, the driver also acts on the annotations of claim
 	flags.StringVar((*string)(&options.Node), "node", "", "`NAME` of the Varve node on this machine; enables the node service")
 	flags.BoolVar(&options.ServesController, "controller", true, "run the controller service")
 	flags.StringVar(&options.kubeconfigPath, "kubeconfig", "", "kubeconfig `FILE`, for a driver that serves Kubernetes from outside a pod")
+	flags.StringVar(&options.DaemonPods.Namespace, "daemon-namespace", "", "`NAMESPACE` of --daemon-selector")
+	flags.StringVar(&options.DaemonPods.LabelSelector, "daemon-selector", "", "`LABELS` of Varve's pods to delete from dead machines, where they block a rolling update")
+	command.MarkFlagsRequiredTogether("daemon-namespace", "daemon-selector")
 	addParsedFlag(command, parsedFlag[csi.Filesystem]{target: &options.DefaultFilesystem, parse: csi.ParseFilesystem, typeName: "TYPE"},
 		"default-fs-type", "ext4", "file system of a volume that requests none: ext4 or xfs")
 	addDurationFlag(command, &options.TakeoverDelay, "takeover-delay", "5s", "how long a node must be down before its volumes are taken over")

@@ -24,7 +24,7 @@ import (
 
 func newNodeCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Run and remove nodes"}
-	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app))
+	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app), newNodeSaveZoneCommand(app))
 	return command
 }
 
@@ -80,10 +80,13 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
 	addSizeFlag(command, &options.MemoryLimitBytes, "memory-limit", "",
 		"limit of buffers and caches together, without the hash index (default: 1GiB, or less in a cgroup; or VARVE_MEMORY_LIMIT)")
+	flags.Uint64Var(&options.KeepFreePercent, "keep-free-percent", 0, "`PERCENT` of the data directory's file system that the block pool leaves free")
+	flags.BoolVar(&options.StaysRemoved, "stay-removed", false, "after \"node remove\", idle at the next start instead of joining again")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to bind (default: the advertised port)")
 	flags.StringVar((*string)(&options.Name), "name", "", "`NAME` of this node (default: from the advertised address)")
 	flags.StringVar(&options.Zone, "zone", "", "`ZONE` of this machine; copies are spread over zones")
+	addParsedFlag(command, parsedFlag[string]{target: &options.Zone, parse: readZoneFile, typeName: "FILE"}, "zone-file", "", "file that holds the zone")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` for /metrics, /healthz and /readyz over HTTP; on loopback also /debug/pprof/")
 	flags.StringVar(&options.RuntimeDirectory, "runtime-dir", "", "`DIR` for the NBD sockets (default: /tmp/varve-UID)")
 	flags.StringVar(&options.DeviceHolderSocket, "device-holder", "", "`SOCKET` of a separate \"varve device hold\" (default: the node starts one if it needs one)")

@@ -83,3 +83,21 @@ func FuzzSnapshotID(f *testing.F) {
 		require.Equal(t, []string{snapshot.Volume, snapshot.Name}, []string{parsedVolume, parsedName})
 	})
 }
+
+func TestUpdatePassesOnlyADeadMachineThatTheClusterTolerates(t *testing.T) {
+	for _, test := range []struct {
+		state, otherState   string
+		isHealthy, expected bool
+	}{
+		{state: "down", otherState: "up", expected: true},
+		{state: "down", otherState: "down"},
+		{state: "down", otherState: "down", isHealthy: true, expected: true},
+		{state: "unresponsive", otherState: "up"},
+		{state: "up", otherState: "up", isHealthy: true},
+	} {
+		cluster := &varvev1.ClusterStatus{
+			Healthy: test.isHealthy, CatalogAvailable: true, Nodes: []*varvev1.NodeStatus{{Name: "a", State: test.state}, {Name: "b", State: test.otherState}},
+		}
+		require.Equal(t, test.expected, canUpdateWithout(cluster, "a"), "%+v", test)
+	}
+}

@@ -51,6 +51,8 @@ type Config struct {
 	ServesController bool
 	// Kubernetes is nil under another orchestrator.
 	Kubernetes *kubernetes.Client
+	// DaemonPods selects the pods that the controller deletes from dead machines. It needs both fields.
+	DaemonPods kubernetes.Scope
 	// DefaultFilesystem applies to a volume capability that names none.
 	DefaultFilesystem Filesystem
 	// TakeoverDelay is how long a writer's node must be down before its volume is taken.
@@ -88,6 +90,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		if d.Kubernetes != nil {
 			tasks.Go(func() { d.runRollbacks(ctx) })
 			tasks.Go(func() { d.trackBindings(ctx) })
+			tasks.Go(func() { d.deleteDeadPods(ctx) })
 		}
 	}
 	context.AfterFunc(ctx, server.GracefulStop)

@@ -25,12 +25,16 @@ func (p *process) openMonitoring() error {
 	if p.options.MetricsAddress == "" {
 		return nil
 	}
+	p.registerProcessMetrics()
+	return p.startMetricsServer(p.newMonitoringHandler())
+}
+
+func (p *process) startMetricsServer(handler http.Handler) error {
 	listener, err := p.environment.Listen(p.options.MetricsAddress)
 	if err != nil {
 		return fmt.Errorf("%w; change --metrics-address", err)
 	}
-	p.registerProcessMetrics()
-	server := &http.Server{Handler: p.newMonitoringHandler(), ReadHeaderTimeout: httpHeaderTimeout}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: httpHeaderTimeout}
 	p.startTask("metrics server", func(ctx context.Context) error {
 		defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 		return server.Serve(listener)

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -51,6 +52,10 @@ type Options struct {
 	ExtraDisks []string
 	// CapacityBytes limits the block pool. With zero, only the file systems do.
 	CapacityBytes uint64
+	// KeepFreePercent is blockstore.Config.KeepFreePercent.
+	KeepFreePercent uint64
+	// StaysRemoved makes a drained node idle after a restart, instead of joining again.
+	StaysRemoved bool
 	// RepairBitsPerSecond limits repair beside foreground requests. Zero selects the default.
 	RepairBitsPerSecond uint64
 	AdvertiseAddress    string
@@ -98,6 +103,8 @@ type process struct {
 	logger      *slog.Logger
 	registry    *prometheus.Registry
 	isStarted   atomic.Bool
+	// isDraining outlasts the node's membership record.
+	isDraining atomic.Bool
 
 	directories *directorySet
 
@@ -137,6 +144,13 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	if options.StaysRemoved {
+		return p.runUnlessRemoved(ctx)
+	}
+	return p.runMember(ctx)
+}
+
+func (p *process) runMember(ctx context.Context) error {
 	runCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	p.fail = fail
@@ -151,8 +165,10 @@ func Run(ctx context.Context, options Options) error {
 
 	cause := context.Cause(runCtx)
 	p.logger.Info("node is stopping", "cause", cause)
-	if errors.Is(cause, context.Cause(ctx)) || errors.Is(cause, membership.ErrRemoved) {
+	if errors.Is(cause, context.Cause(ctx)) {
 		cause = nil
+	} else if errors.Is(cause, membership.ErrRemoved) {
+		cause = p.recordRemoval()
 	}
 	p.isStarted.Store(false)
 	stopAPI()
@@ -183,6 +199,9 @@ func newProcess(options Options) (*process, error) {
 func (o *Options) Normalize() (err error) {
 	if o.AdvertiseAddress, err = config.NormalizeAddress(o.AdvertiseAddress); err != nil {
 		return err
+	}
+	if o.KeepFreePercent >= 100 {
+		return fmt.Errorf("--keep-free-percent is %d, expected 0 to 99", o.KeepFreePercent)
 	}
 	o.ListenAddress = cmp.Or(o.ListenAddress, deriveListenAddress(o.AdvertiseAddress))
 	o.Name = cmp.Or(o.Name, config.DeriveNodeName(o.AdvertiseAddress))
@@ -222,6 +241,7 @@ func (p *process) startComponents(ctx context.Context) error {
 	if err := p.joinCluster(ctx); err != nil {
 		return err
 	}
+	p.startTask("drain tracker", p.trackDraining)
 	if err := p.startPool(ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/varve-storage/varve/internal/node"
 	"github.com/varve-storage/varve/internal/node/nodetest"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -167,6 +169,31 @@ func TestRemoveNodeDrainsAVoterAndStopsIt(t *testing.T) {
 	})
 	requireContent(t, dialExport(t, attachment.NbdUri), content)
 	require.ErrorContains(t, removeNode("a-2"), "would leave 4 running nodes")
+}
+
+func TestRemovedNodeIdlesUnderASupervisor(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 6)
+	removed := cluster.Nodes[5]
+	nodetest.StopNodes(t, removed)
+	removed.Options.StaysRemoved, removed.Options.MetricsAddress = true, testenv.AllocateAddresses(t, 1)[0]
+	removed.Start()
+	waitForStates(t, cluster, "up", "up", "up", "up", "up", "up")
+	_, err := cluster.RemoveNode(t.Context(), &varvev1.RemoveNodeRequest{Node: "a-5"})
+	require.NoError(t, err)
+	removed.WaitUntilStopped(t)
+
+	removed.Start()
+	require.Eventually(t, func() bool {
+		response, err := http.Get("http://" + removed.Options.MetricsAddress + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, time.Minute, 10*time.Millisecond)
+	waitForStates(t, cluster, "up", "up", "up", "up", "up")
+
+	nodetest.StopNodes(t, removed)
+	require.NoError(t, os.Remove(filepath.Join(removed.Options.DataDirectory, "removed")))
+	removed.Start()
+	waitForStates(t, cluster, "up", "up", "up", "up", "up", "up")
 }
 
 func TestNodeCredentialIsRotatedAndRevokedWithoutInterruption(t *testing.T) {

@@ -26,7 +26,7 @@ func (p *process) openBlockStore() (err error) {
 	}
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		FS: p.environment.FS, PackBytes: p.environment.PackBytes,
-		Directories: directories, CapacityBytes: p.options.CapacityBytes, OnLoss: p.reportLoss,
+		Directories: directories, CapacityBytes: p.options.CapacityBytes, KeepFreePercent: p.options.KeepFreePercent, OnLoss: p.reportLoss,
 		CountNodeRequests: scheduling.CountRequests, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {

@@ -70,6 +70,7 @@ func (c *testCluster) startGuests(nodeNames ...string) {
 	}
 	for _, name := range nodeNames {
 		c.RunKubectl("wait", "node/"+name, "--for=create", waitFlag)
+		c.RunKubectl("label", "node/"+name, "topology.kubernetes.io/zone=rack-"+name)
 		c.RunKubectl("wait", "node/"+name, "--for=condition=Ready", waitFlag)
 	}
 }

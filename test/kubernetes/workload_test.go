@@ -40,6 +40,7 @@ func TestWorkloads(t *testing.T) {
 	c.startGuests("first", "second")
 	logStep("install the chart")
 	c.installVarve()
+	require.Contains(t, c.varve.Run(t, "cluster", "status", "--json"), "rack-second")
 
 	logStep("a pod writes to a claim")
 	c.ApplyManifest(claimFormat, "orders", "", "null")

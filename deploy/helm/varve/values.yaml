@@ -23,6 +23,7 @@ logLevel: info
 # Every selected machine runs a Varve node and the driver's node service. Only those can mount volumes.
 nodeSelector:
   kubernetes.io/os: linux
+# The pods of each machine also tolerate every NoExecute taint.
 tolerations: []
 kubeletDirectory: /var/lib/kubelet
 
@@ -32,6 +33,11 @@ node:
   # Directories on the machine.
   dataDirectory: /var/lib/varve
   extraDisks: []
+  # The block pool leaves this share of the file system of dataDirectory free, because the kubelet evicts pods
+  # when less than 15% of its own is. Set 0 if dataDirectory has a disk to itself.
+  keepFreePercent: 20
+  # The label of a machine that names its zone. Copies are spread over zones. "" sets no zones.
+  zoneLabel: topology.kubernetes.io/zone
   # Further arguments of `varve node run`, such as --capacity=2Ti.
   extraArguments: []
   # How long a restarted node has to catch up before a rolling update continues.

@@ -62,7 +62,7 @@ func (c *Client) GetBinding(ctx context.Context, claim *Claim, driverName string
 // each change, and periodically while visit fails. It returns when ctx ends.
 func (c *Client) WatchBindings(ctx context.Context, driverName string, visit func(Binding) error) {
 	visited := map[string]Binding{}
-	watchResource(ctx, c, volumeResource, &corev1.PersistentVolume{}, func(volume *corev1.PersistentVolume) {
+	watchResource(ctx, c, volumeResource, Scope{}, &corev1.PersistentVolume{}, func(volume *corev1.PersistentVolume) {
 		binding, exists := parseBinding(volume, driverName)
 		if !exists || binding == visited[volume.Name] {
 			return

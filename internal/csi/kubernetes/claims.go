@@ -28,7 +28,7 @@ func (c *Client) GetClaim(ctx context.Context, namespace, name string) (*Claim, 
 // WatchClaims calls visit for every claim: at the start, after each change and
 // periodically, until ctx ends. visit must not modify the claim.
 func (c *Client) WatchClaims(ctx context.Context, visit func(*Claim)) {
-	watchResource(ctx, c, claimResource, &Claim{}, visit, func(string) {})
+	watchResource(ctx, c, claimResource, Scope{}, &Claim{}, visit, func(string) {})
 }
 
 // AnnotateIfUnchanged applies patch only if the claim still has the resource version of the argument.

@@ -12,7 +12,7 @@ import (
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	"k8s.io/apimachinery/pkg/fields"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
@@ -56,13 +56,20 @@ func newGroupClient(config rest.Config, apiPath string, version schema.GroupVers
 	return rest.RESTClientFor(&config)
 }
 
+// Scope selects objects. The zero value selects all.
+type Scope struct {
+	Namespace, LabelSelector string
+}
+
 // watchResource calls visit for every object of a core resource: at the start, after each change and
 // periodically. It calls forget with the name of a deleted object. The calls are sequential.
-func watchResource[Object runtime.Object](ctx context.Context, c *Client, resource string, prototype Object, visit func(Object), forget func(name string)) {
+func watchResource[Object runtime.Object](ctx context.Context, c *Client, resource string, scope Scope, prototype Object, visit func(Object), forget func(name string)) {
 	_, informer := cache.NewInformerWithOptions(cache.InformerOptions{
-		ListerWatcher: cache.NewListWatchFromClient(c.core, resource, corev1.NamespaceAll, fields.Everything()),
-		ObjectType:    prototype,
-		ResyncPeriod:  resyncInterval,
+		ListerWatcher: cache.NewFilteredListWatchFromClient(c.core, resource, scope.Namespace, func(options *metav1.ListOptions) {
+			options.LabelSelector = scope.LabelSelector
+		}),
+		ObjectType:   prototype,
+		ResyncPeriod: resyncInterval,
 		Handler: cache.ResourceEventHandlerFuncs{
 			AddFunc:    func(object any) { visit(object.(Object)) },
 			UpdateFunc: func(_, object any) { visit(object.(Object)) },

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,10 +85,18 @@ func Start(t testing.TB) *ControlPlane {
 
 // StartControllers runs kube-controller-manager and kube-scheduler.
 func (c *ControlPlane) StartControllers() {
-	common := []string{"--kubeconfig", c.KubeconfigPath, "--leader-elect=false", "--secure-port=0"}
-	harness.StartDaemon(c.t, "kube-scheduler", common...)
-	harness.StartDaemon(c.t, "kube-controller-manager", append(common,
-		"--root-ca-file", c.getCertificatePath(), "--flex-volume-plugin-dir", filepath.Join(c.directory, "plugins"))...)
+	harness.StartDaemon(c.t, "kube-scheduler", c.getComponentFlags()...)
+	c.StartControllerManager()
+}
+
+// StartControllerManager runs kube-controller-manager.
+func (c *ControlPlane) StartControllerManager(flags ...string) {
+	harness.StartDaemon(c.t, "kube-controller-manager", slices.Concat(c.getComponentFlags(), flags,
+		[]string{"--root-ca-file", c.getCertificatePath(), "--flex-volume-plugin-dir", filepath.Join(c.directory, "plugins")})...)
+}
+
+func (c *ControlPlane) getComponentFlags() []string {
+	return []string{"--kubeconfig", c.KubeconfigPath, "--leader-elect=false", "--secure-port=0"}
 }
 
 // TryKubectl runs kubectl as the administrator and returns its output.
@@ -108,6 +117,12 @@ func (c *ControlPlane) RunKubectl(arguments ...string) string {
 func (c *ControlPlane) ApplyManifest(format string, arguments ...any) {
 	c.t.Helper()
 	c.RunKubectl("apply", "--filename", c.writeFile("manifest.yaml", fmt.Sprintf(format, arguments...)))
+}
+
+// CreateObject is ApplyManifest for an object that cannot be read, such as a Binding.
+func (c *ControlPlane) CreateObject(format string, arguments ...any) {
+	c.t.Helper()
+	c.RunKubectl("create", "--filename", c.writeFile("manifest.yaml", fmt.Sprintf(format, arguments...)))
 }
 
 // DownloadSnapshotModule returns the directory of the snapshot API in the module cache. Only

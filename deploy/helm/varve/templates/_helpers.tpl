@@ -14,8 +14,13 @@ labels: {{- include "varve.selectorLabels" . | nindent 2 }}
 
 {{- define "varve.podSettings" -}}
 nodeSelector: {{ toJson .Values.nodeSelector }}
-tolerations: {{ toJson .Values.tolerations }}
 imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
+{{- end }}
+
+{{/* An evicted pod needs the node, the holder and the driver of its machine until it has unmounted its volumes. */}}
+{{- define "varve.daemonPodSettings" -}}
+{{ include "varve.podSettings" . }}
+tolerations: {{ append (.Values.tolerations | default list) (dict "operator" "Exists" "effect" "NoExecute") | toJson }}
 {{- end }}
 
 {{- define "varve.credentialVolume" -}}

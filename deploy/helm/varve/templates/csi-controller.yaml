@@ -14,6 +14,7 @@ spec:
       labels: {{- include "varve.selectorLabels" (list . "csi-controller") | nindent 8 }}
     spec:
       {{- include "varve.podSettings" . | nindent 6 }}
+      tolerations: {{ toJson .Values.tolerations }}
       priorityClassName: system-cluster-critical
       serviceAccountName: {{ .Release.Name }}-csi-controller
       hostNetwork: {{ .Values.controller.hostNetwork }}
@@ -33,6 +34,8 @@ spec:
             - --endpoint=unix:///csi/csi.sock
             - --takeover-delay={{ .Values.driver.takeoverDelay }}
             - --restart-timeout={{ .Values.driver.restartTimeout }}
+            - --daemon-namespace={{ .Release.Namespace }}
+            - --daemon-selector=app.kubernetes.io/name=varve,app.kubernetes.io/instance={{ .Release.Name }},app.kubernetes.io/component in (node,csi-node)
             - --log-level={{ .Values.logLevel }}
           {{- include "varve.unprivilegedContainer" . | nindent 10 }}
           volumeMounts:

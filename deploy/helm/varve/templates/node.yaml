@@ -13,8 +13,9 @@ spec:
       annotations:
         checksum/credential: {{ sha256sum .Values.credentials.node.content }}
     spec:
-      {{- include "varve.podSettings" . | nindent 6 }}
+      {{- include "varve.daemonPodSettings" . | nindent 6 }}
       priorityClassName: system-node-critical
+      serviceAccountName: {{ .Release.Name }}-node
       automountServiceAccountToken: false
       hostNetwork: true
       initContainers:
@@ -24,6 +25,18 @@ spec:
           securityContext: {privileged: true}
           volumeMounts:
             - {name: modules, mountPath: /lib/modules, readOnly: true}
+        {{- if .Values.node.zoneLabel }}
+        - name: save-zone
+          image: {{ quote .Values.images.varve }}
+          args: [node, save-zone, $(NODE_NAME), {{ printf "--label=%s" .Values.node.zoneLabel | quote }}, --out=/var/lib/varve/zone]
+          env:
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+          # The data directory may belong to another user than root.
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL], add: [DAC_OVERRIDE]}}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/varve}
+            - {name: service-account, mountPath: /var/run/secrets/kubernetes.io/serviceaccount, readOnly: true}
+        {{- end }}
       containers:
         - name: node
           image: {{ quote .Values.images.varve }}
@@ -36,6 +49,11 @@ spec:
             - --advertise=[$(NODE_IP)]:{{ .Values.node.port }}
             - --metrics-address=[$(NODE_IP)]:{{ .Values.node.metricsPort }}
             - --log-level={{ .Values.logLevel }}
+            - --keep-free-percent={{ int .Values.node.keepFreePercent }}
+            - --stay-removed
+            {{- if .Values.node.zoneLabel }}
+            - --zone-file=/var/lib/varve/zone
+            {{- end }}
             {{- if .Values.deviceHolder.enabled }}
             - --device-holder=/run/varve-devices/holder.sock
             {{- end }}
@@ -71,6 +89,9 @@ spec:
         - {name: devices, hostPath: {path: /dev, type: Directory}}
         - {name: device-state, hostPath: {path: /run/varve-devices, type: DirectoryOrCreate}}
         - {name: modules, hostPath: {path: /lib/modules}}
+        - name: service-account
+          projected:
+            sources: [{serviceAccountToken: {path: token}}, {configMap: {name: kube-root-ca.crt}}]
         {{- range $index, $path := .Values.node.extraDisks }}
         - {name: disk-{{ $index }}, hostPath: {path: {{ quote $path }}, type: Directory}}
         {{- end }}

@@ -60,3 +60,36 @@ roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ .Release.Nam
 subjects:
   - {kind: ServiceAccount, name: {{ $controller }}, namespace: {{ .Release.Namespace }}}
   - {kind: ServiceAccount, name: {{ .Release.Name }}-csi-node, namespace: {{ .Release.Namespace }}}
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {{- include "varve.metadata" (list . "node") | nindent 2 }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: {{ .Release.Name }}-zone-reader
+rules:
+  - {apiGroups: [""], resources: [nodes], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: {{ .Release.Name }}-zone-reader
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: {{ .Release.Name }}-zone-reader}
+subjects:
+  - {kind: ServiceAccount, name: {{ .Release.Name }}-node, namespace: {{ .Release.Namespace }}}
+---
+# The controller deletes the pods of a dead machine, which would block a rolling update.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {{- include "varve.metadata" (list . "pod-deleter") | nindent 2 }}
+rules:
+  - {apiGroups: [""], resources: [pods], verbs: [list, watch, delete]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {{- include "varve.metadata" (list . "pod-deleter") | nindent 2 }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ .Release.Name }}-pod-deleter}
+subjects:
+  - {kind: ServiceAccount, name: {{ $controller }}, namespace: {{ .Release.Namespace }}}

@@ -7,8 +7,11 @@ import (
 	"io"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/node/nodetest"
 )
 
 // presentAge is a relative time with a no-break space, so that it stays one argument.
@@ -99,4 +102,16 @@ func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 		runner.requireFailure(ExitFailure, line, "already exists")
 	}
 	runner.requireFailure(ExitFailure, "volume clone other past --at "+presentAge, "already exists")
+}
+
+func TestRestoreReadsALocalTimeInTheZoneOfTZ(t *testing.T) {
+	runner := testRunner{t: t, configPath: nodetest.StartCluster(t, 5).ConfigPath}
+	created := runner.requireObject("volume create data --size 1Mi")["created_time"].(string)
+	instant, err := time.Parse(time.RFC3339Nano, created)
+	require.NoError(t, err)
+	line := "volume restore data --to " + instant.Add(9*time.Hour).Format("2006-01-02T15:04:05.999999999")
+	t.Setenv("TZ", "JST-9")
+	require.Equal(t, created, runner.requireObject(line)["restored_to"])
+	t.Setenv("TZ", "Asia/Tokio")
+	runner.requireFailure(ExitUsage, line, "Asia/Tokio")
 }

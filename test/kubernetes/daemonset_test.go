@@ -1,0 +1,126 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	corev1 "k8s.io/api/core/v1"
+
+	"github.com/varve-storage/varve/test/e2e/harness"
+	"github.com/varve-storage/varve/test/kubernetes/controlplane"
+)
+
+// machineFormat takes the name and the renewal time of the kubelet's lease.
+const machineFormat = `
+apiVersion: v1
+kind: Node
+metadata: {name: %[1]s, labels: {kubernetes.io/os: linux, topology.kubernetes.io/zone: Rack_%[1]s}}
+---
+apiVersion: coordination.k8s.io/v1
+kind: Lease
+metadata: {namespace: kube-node-lease, name: %[1]s}
+spec: {renewTime: "%[2]d-01-01T00:00:00.000000Z"}
+`
+
+const bindingFormat = `{"apiVersion": "v1", "kind": "Binding", "metadata": {"namespace": %q, "name": %q}, "target": {"name": %q}}`
+
+// daemonFixture has the real DaemonSet controller. The test acts as the scheduler and the kubelets.
+type daemonFixture struct {
+	*controlplane.ControlPlane
+	t           *testing.T
+	deadMachine string
+}
+
+func (f *daemonFixture) runKubectl(arguments ...string) string {
+	return f.RunKubectl(append(arguments, "--namespace", controlplane.Namespace)...)
+}
+
+// advancePods performs one step for each pod, and returns the number of ready pods by image.
+func (f *daemonFixture) advancePods() map[string]int {
+	var pods corev1.PodList
+	require.NoError(f.t, json.Unmarshal([]byte(f.runKubectl("get", "pods", "--selector=app.kubernetes.io/component=node", "--output=json")), &pods))
+	readyCounts := map[string]int{}
+	for _, pod := range pods.Items {
+		switch machine := pod.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchFields[0].Values[0]; {
+		case machine == f.deadMachine:
+		case pod.Spec.NodeName == "":
+			f.CreateObject(bindingFormat, pod.Namespace, pod.Name, machine)
+		case pod.DeletionTimestamp != nil:
+			f.runKubectl("delete", "pod", pod.Name, "--force")
+		case pod.Status.Phase == corev1.PodPending:
+			f.runKubectl("patch", "pod", pod.Name, "--subresource=status", "--patch",
+				`{"status": {"phase": "Running", "startTime": "2026-01-01T00:00:00Z", "conditions": [{"type": "Ready", "status": "True"}]}}`)
+		default:
+			readyCounts[pod.Spec.Containers[0].Image]++
+		}
+	}
+	return readyCounts
+}
+
+func (f *daemonFixture) waitForReadyPods(expected map[string]int) {
+	harness.WaitUntil(f.t, fmt.Sprint("the ready node pods are ", expected), func() bool { return maps.Equal(expected, f.advancePods()) })
+}
+
+// getArguments returns the arguments of a container of the chart on machine.
+func (f *daemonFixture) getArguments(object, container, machine string) (arguments []string) {
+	encoded := f.runKubectl("get", object, fmt.Sprintf(`--output=jsonpath={.spec.template.spec.%s.args}`, container))
+	require.NoError(f.t, json.Unmarshal([]byte(strings.ReplaceAll(encoded, "$(NODE_NAME)", machine)), &arguments))
+	return arguments
+}
+
+func TestDaemonSetsOnFailingMachines(t *testing.T) {
+	f, cluster := &daemonFixture{ControlPlane: controlplane.Start(t), t: t}, harness.StartCluster(t)
+	f.StartControllerManager("--controllers=daemonset-controller,serviceaccount-controller,taint-eviction-controller")
+	const flags = "--set=credentials.node.existingSecret=unused,credentials.csi.existingSecret=unused,node.minReadySeconds=0"
+	f.InstallChart(flags, "--set=images.varve=old")
+	for _, machine := range []string{"a-0", "a-1", "a-2"} {
+		f.ApplyManifest(machineFormat, machine, time.Now().Year()+2)
+	}
+	f.runKubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
+	f.waitForReadyPods(map[string]int{"old": 3})
+
+	t.Log("the zone comes from the label, and from the saved file without the API server")
+	saveZone := append(f.getArguments("daemonset/varve-node", "initContainers[1]", "a-1"), "--out", filepath.Join(t.TempDir(), "zone"), "--kubeconfig")
+	cluster.RequireFailure(t, 1, append(saveZone, filepath.Join(t.TempDir(), "absent"))...)
+	for _, kubeconfig := range []string{f.CreateKubeconfig("varve-node"), filepath.Join(t.TempDir(), "absent")} {
+		require.Contains(t, cluster.Run(t, append(saveZone, kubeconfig)...), "rack-a-1")
+	}
+
+	t.Log("a NoExecute taint evicts only the workload")
+	listPods := func() []string { return strings.Fields(f.runKubectl("get", "pods", "--output=name")) }
+	harness.WaitUntil(t, "every DaemonSet has its pods", func() bool { return len(listPods()) == 9 })
+	chartPods := listPods()
+	f.runKubectl("run", "workload", "--image=unused", `--overrides={"spec": {"nodeName": "a-1"}}`)
+	f.runKubectl("taint", "node", "a-1", "maintenance:NoExecute")
+	f.runKubectl("wait", "pod/workload", "--for=jsonpath={.metadata.deletionTimestamp}", "--timeout=2m")
+	f.runKubectl("delete", "pod/workload", "--force")
+	require.Equal(t, map[string]int{"old": 3}, f.advancePods())
+	require.Equal(t, chartPods, listPods())
+
+	t.Log("an upgrade passes a dead machine")
+	f.deadMachine = "a-0"
+	cluster.KillNodes(t, f.deadMachine)
+	harness.WaitUntil(t, "the node is down", func() bool { return strings.Contains(cluster.Run(t, "cluster", "status"), "a-0 is down") })
+	f.ApplyManifest(machineFormat, f.deadMachine, 2020)
+	f.runKubectl("taint", "node", f.deadMachine, "node.kubernetes.io/unreachable:NoSchedule", "node.kubernetes.io/unreachable:NoExecute")
+	deadPod := f.runKubectl("get", "pods", "--field-selector=spec.nodeName="+f.deadMachine, "--output=name")
+	f.runKubectl("patch", deadPod, "--subresource=status", "--patch", `{"status": {"conditions": [{"type": "Ready", "status": "False"}]}}`)
+	_, err := f.TryHelm("upgrade", flags, "--set=images.varve=new")
+	require.NoError(t, err)
+	socketDirectory, err := os.MkdirTemp("/tmp", "varve-csi-") // TMPDIR can be too long for a socket path.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
+	harness.StartDaemon(t, harness.GetBinary(t), slices.Concat(f.getArguments("deployment/varve-csi-controller", "containers[0]", ""), []string{
+		"--config", cluster.ConfigPath, "--endpoint", "unix://" + filepath.Join(socketDirectory, "csi.sock"), "--kubeconfig", f.CreateKubeconfig("varve-csi-controller"),
+	})...)
+	f.waitForReadyPods(map[string]int{"new": 2})
+	f.runKubectl("rollout", "status", "daemonset/varve-node", "--timeout=1m")
+}
