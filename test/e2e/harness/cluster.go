@@ -66,11 +66,17 @@ func StartCluster(t testing.TB, upArguments ...string) *Cluster {
 // StartClusterWithEnvironment is StartCluster with additional variables for all commands and nodes.
 func StartClusterWithEnvironment(t testing.TB, environment []string, upArguments ...string) *Cluster {
 	t.Helper()
-	binary := GetBinary(t)
+	return StartClusterWithCLI(t, CLI{Environment: environment}, upArguments...)
+}
+
+// StartClusterWithCLI is StartCluster with the binary and the additional variables of cli.
+func StartClusterWithCLI(t testing.TB, cli CLI, upArguments ...string) *Cluster {
+	t.Helper()
+	binary := cli.getBinary(t)
 	directory, err := os.MkdirTemp(testenv.GetClusterParentDirectory(), "varve-test-")
 	require.NoError(t, err)
-	c := &Cluster{Directory: directory, ConfigPath: filepath.Join(directory, "config.yaml")}
-	c.Environment = append([]string{"VARVE_CONFIG=" + c.ConfigPath}, environment...)
+	c := &Cluster{CLI: cli, Directory: directory, ConfigPath: filepath.Join(directory, "config.yaml")}
+	c.Environment = append([]string{"VARVE_CONFIG=" + c.ConfigPath}, cli.Environment...)
 	runtimeDirectory, err := os.MkdirTemp("/tmp", "varve-test-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(t, err)
 

@@ -116,12 +116,22 @@ type Result struct {
 type CLI struct {
 	// Environment holds additional KEY=VALUE entries.
 	Environment []string
+	// Binary defaults to GetBinary. The nodes that a `dev` command starts run it too.
+	Binary string
+}
+
+func (c CLI) getBinary(t testing.TB) string {
+	t.Helper()
+	if c.Binary != "" {
+		return c.Binary
+	}
+	return GetBinary(t)
 }
 
 // NewCommand returns a varve command that is not yet started.
 func (c CLI) NewCommand(ctx context.Context, t testing.TB, arguments ...string) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(ctx, GetBinary(t), arguments...)
+	command := exec.CommandContext(ctx, c.getBinary(t), arguments...)
 	command.Env = slices.Concat(os.Environ(), []string{"VARVE_CONFIG=", "VARVE_CLUSTER="}, c.Environment)
 	return command
 }
@@ -129,7 +139,7 @@ func (c CLI) NewCommand(ctx context.Context, t testing.TB, arguments ...string) 
 // Execute runs a varve command, whatever its exit status. It also works in a cleanup function.
 func (c CLI) Execute(t testing.TB, arguments ...string) Result {
 	t.Helper()
-	GetBinary(t) // The timeout does not include the build.
+	c.getBinary(t) // The timeout does not include the build.
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
 	return runCommand(ctx, t, c.NewCommand(ctx, t, arguments...))

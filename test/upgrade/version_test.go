@@ -1,0 +1,71 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+func (f fixture) getNodeArguments(name, address, dataDirectory string) []string {
+	return []string{
+		"node", "run", "--join", filepath.Join(f.current.Directory, "clusters", "a", "join.yaml"),
+		"--name", name, "--advertise", address, "--data-dir", dataDirectory,
+	}
+}
+
+func computeTreeDigest(t *testing.T, directory string) string {
+	return harness.RunProgram(t, "sh", "-c", `tar -c --sort=name -C "$0" . | sha256sum`, directory)
+}
+
+// requireRefusal starts the previous release as a stopped node: on its own disk, an empty one, and oldDisk.
+func (f fixture) requireRefusal(t *testing.T, node harness.Node, oldDisk string) {
+	t.Helper()
+	expectedDigest := computeTreeDigest(t, node.DataDirectory)
+	for directory, expectedError := range map[string]string{
+		node.DataDirectory: "its layout has version 2",
+		t.TempDir():        "unknown catalog format version 2",
+		oldDisk:            "unknown catalog format version 2",
+	} {
+		require.Contains(t, f.previous.RequireFailure(t, 1, f.getNodeArguments(node.Name, node.Address, directory)...), expectedError)
+	}
+	require.Equal(t, expectedDigest, computeTreeDigest(t, node.DataDirectory))
+	status := f.waitForStatus(t, func(clusterStatus) bool { return true })
+	require.Contains(t, status.Nodes, nodeStatus{Name: node.Name, State: "down", MaxClusterVersion: 2}, "the previous release must not register")
+}
+
+func TestVersionRisesWithTheLastNodeAndThenRefusesThePreviousRelease(t *testing.T) {
+	const voter, nonVoter, garbageBytes = "a-1", "a-5", 4 << 20
+	f := startPreviousRelease(t, "--nodes", "6")
+	oldDisks := t.TempDir()
+	for _, name := range []string{voter, nonVoter} {
+		f.stopNode(t, name)
+		harness.RunProgram(t, "cp", "-a", f.current.GetNode(t, name).DataDirectory, filepath.Join(oldDisks, name))
+		f.current.StartNode(t, name)
+		f.waitForStatus(t, clusterStatus.isReadyForNextNode)
+	}
+	f.previous.CreateAndAttachVolume(t, "garbage", garbageBytes).WriteBytes(t, 0, harness.GenerateBytes(garbageBytes))
+	f.previous.Run(t, "volume", "detach", "garbage")
+	f.previous.Run(t, "volume", "delete", "garbage")
+	f.previous.Run(t, "volume", "purge", "garbage")
+	f.previous.RequireFailure(t, 1, "cluster", "gc", "--timeout", "3s")
+	require.GreaterOrEqual(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
+
+	f.installRelease(t, f.current, "a-0", "a-2", "a-3")
+	status := f.waitForStatus(t, func(status clusterStatus) bool { return status.ClusterVersion != 0 }) // An upgraded node has answered.
+	require.Equal(t, 1, status.ClusterVersion)
+	require.Contains(t, strings.Join(status.Warnings, "\n"), "until these nodes are upgraded or removed: a-4")
+
+	require.Equal(t, 2, f.installRelease(t, f.current, "a-4").ClusterVersion)
+	f.previous.Run(t, "cluster", "gc")
+	require.Less(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
+	for _, name := range []string{voter, nonVoter} {
+		f.stopNode(t, name)
+		f.requireRefusal(t, f.current.GetNode(t, name), filepath.Join(oldDisks, name))
+		f.current.StartNode(t, name)
+		f.waitForStatus(t, clusterStatus.isSettled)
+	}
+}
