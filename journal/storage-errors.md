@@ -4,7 +4,7 @@
 
 etcd reports a failed write by a panic on its own goroutines, with locks held. Stopping only the member would leak those goroutines and
 their files. So the process exits, which the cluster tolerates, and its service manager restarts it. The new process copies the leader's
-database, or serves its blocks without a member while that copy fails.
+database, or serves its blocks without a member while that copy fails. A [full disk](voter-identity.md#full-disks) stops the member before a write fails.
 
 One path did not exit. The handler that sends the database to a restarting voter commits it first, and `net/http` recovers panics. By
 etcd's source, the transaction lock then stays held, so the leader would send heartbeats and apply nothing. That panic now ends the process.

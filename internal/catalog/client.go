@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 )
 
@@ -36,15 +36,20 @@ const (
 type ClientConfig struct {
 	// ListVoters returns the newest known voter addresses. It must not block.
 	ListVoters func() []string
-	// Dial opens an authenticated connection to the catalog service at address.
-	Dial       func(ctx context.Context, address string) (net.Conn, error)
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// GetCatalogID returns the catalog that a voter must serve, or the empty ID to accept any.
+	// It must not block, and may be nil.
+	GetCatalogID func() id.Catalog
+	// OnUnreachable is called whenever no listed voter has answered. It must not block, and may be nil.
+	OnUnreachable func()
+	Dial          DialFunc
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Client is a Store on the voters' etcd members. All calls and watches use one voter.
 // A slow or failed call starts a probe, and if another voter answers that first, the
 // client fails over. Only probes are hedged, so a slow catalog gets no duplicate writes.
+// No call uses a connection before a probe has verified the catalog ID on it.
 type Client struct {
 	config        ClientConfig
 	stop          context.CancelFunc
@@ -54,8 +59,9 @@ type Client struct {
 	// hasRecentReply suppresses the next periodic probe.
 	hasRecentReply atomic.Bool
 	recentLatency  latencyTracker
-	// connections belongs to the monitor goroutine.
-	connections map[string]*grpc.ClientConn
+
+	connectionsMutex sync.Mutex
+	connections      map[string]*voterConnection
 
 	callSeconds   *prometheus.HistogramVec
 	failoverCount prometheus.Counter
@@ -72,13 +78,19 @@ type session struct {
 // Connect returns a client at once and selects a voter in the background.
 func Connect(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.GetCatalogID == nil {
+		config.GetCatalogID = func() id.Catalog { return "" }
+	}
+	if config.OnUnreachable == nil {
+		config.OnUnreachable = func() {}
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	metrics := promauto.With(config.Registerer)
 	c := &Client{
 		config:        config,
 		stop:          stop,
 		probeRequests: make(chan struct{}, 1),
-		connections:   map[string]*grpc.ClientConn{},
+		connections:   map[string]*voterConnection{},
 		callSeconds: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "varve_catalog_call_seconds", Help: "Latency of successful catalog calls.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 4, 8),

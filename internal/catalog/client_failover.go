@@ -2,17 +2,11 @@ package catalog
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
 )
 
 const (
@@ -50,21 +44,22 @@ func (c *Client) selectVoter(ctx context.Context) {
 	previous := c.session.Load()
 	addresses := c.listProbeOrder(previous)
 	c.closeConnectionsExcept(addresses)
-	address, isFound := c.findResponsiveVoter(ctx, addresses)
-	if !isFound {
+	connection := c.findResponsiveVoter(ctx, addresses)
+	if connection == nil {
+		c.config.OnUnreachable()
 		c.requestProbe()
 		return
 	}
-	if previous != nil && previous.connection == c.connections[address] && previous.ctx.Err() == nil {
+	if previous != nil && previous.connection == connection.ClientConn && previous.ctx.Err() == nil {
 		return
 	}
-	next := &session{address: address, connection: c.connections[address]}
+	next := &session{address: connection.address, connection: connection.ClientConn}
 	next.ctx, next.cancel = context.WithCancel(ctx)
 	c.session.Store(next)
 	if previous != nil {
 		previous.cancel()
 		c.failoverCount.Inc()
-		c.config.Logger.Debug("catalog client failed over", "from", previous.address, "to", address)
+		c.config.Logger.Debug("catalog client failed over", "from", previous.address, "to", next.address)
 	}
 }
 
@@ -85,71 +80,69 @@ func (c *Client) listProbeOrder(current *session) []string {
 	return addresses
 }
 
-func (c *Client) findResponsiveVoter(ctx context.Context, addresses []string) (address string, isFound bool) {
+// findResponsiveVoter returns nil if no voter of the expected catalog answers in time.
+func (c *Client) findResponsiveVoter(ctx context.Context, addresses []string) *voterConnection {
 	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), probeRoundTimeout+time.Duration(len(addresses))*c.recentLatency.getHedgeDelay())
 	defer cancel()
-	responsive := make(chan string, len(addresses))
+	responsive := make(chan *voterConnection, len(addresses))
 	for _, address := range addresses {
-		connection, err := c.getConnection(address)
-		if err != nil {
-			c.config.Logger.Error("invalid voter address", "address", address, "error", err)
-			continue
-		}
 		hedgeTimer, hedgeNow := context.WithTimeout(ctx, c.recentLatency.getHedgeDelay())
-		go func() {
-			if c.probeUntilResponsive(ctx, connection, hedgeNow) {
-				responsive <- address
-			}
-		}()
+		go c.probeUntilResponsive(ctx, address, responsive, hedgeNow)
 		select {
-		case address := <-responsive:
-			return address, true
+		case connection := <-responsive:
+			return connection
 		case <-hedgeTimer.Done():
 		}
 	}
 	select {
-	case address := <-responsive:
-		return address, true
+	case connection := <-responsive:
+		return connection
 	case <-ctx.Done():
-		return "", false
+		return nil
 	}
 }
 
-func (c *Client) probeUntilResponsive(ctx context.Context, connection *grpc.ClientConn, onFailure func()) bool {
+func (c *Client) probeUntilResponsive(ctx context.Context, address string, responsive chan<- *voterConnection, onFailure func()) {
 	for ctx.Err() == nil {
 		start := time.Now()
-		if _, err := etcdserverpb.NewKVClient(connection).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte("probe")}); err == nil {
+		connection, err := c.getConnection(ctx, address)
+		if err == nil {
+			err = connection.verifyCatalog(ctx, c.config.GetCatalogID())
+		}
+		if err == nil {
 			c.recentLatency.recordLatency(time.Since(start))
-			return true
+			responsive <- connection
+			return
 		}
 		onFailure()
 		time.Sleep(probeRetryDelay)
 	}
-	return false
 }
 
-func (c *Client) getConnection(address string) (*grpc.ClientConn, error) {
-	if connection, exists := c.connections[address]; exists {
-		return connection, nil
+func (c *Client) getConnection(ctx context.Context, address string) (*voterConnection, error) {
+	c.connectionsMutex.Lock()
+	defer c.connectionsMutex.Unlock()
+	if err := ctx.Err(); err != nil { // Nothing would close a connection that is created after Close.
+		return nil, err
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithContextDialer(c.config.Dial),
-		grpc.WithTransportCredentials(insecure.NewCredentials()), // Dial has completed the TLS handshake.
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: silenceTimeout,
-		}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: KeepaliveInterval, Timeout: silenceTimeout}),
-		grpc.WithIdleTimeout(KeepaliveInterval),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)
-	if err == nil {
-		c.connections[address] = connection
+	previous, exists := c.connections[address]
+	if exists && previous.isUsable() {
+		return previous, nil
 	}
-	return connection, err
+	connection, err := newVoterConnection(c.config.Dial, address)
+	if err != nil {
+		return nil, err
+	}
+	if exists {
+		_ = previous.Close()
+	}
+	c.connections[address] = connection
+	return connection, nil
 }
 
 func (c *Client) closeConnectionsExcept(addresses []string) {
+	c.connectionsMutex.Lock()
+	defer c.connectionsMutex.Unlock()
 	for address, connection := range c.connections {
 		if !slices.Contains(addresses, address) {
 			_ = connection.Close() // Close fails only when it is called twice.

@@ -13,8 +13,6 @@ const (
 	ClusterVersionKey = "version"
 	// MemberCollection is the name of that collection.
 	MemberCollection = "member"
-	// firstReadKey is the record that a node of release 0.1.0 reads before it registers.
-	firstReadKey = "identity/catalog"
 )
 
 type clusterVersionRecord struct {
@@ -40,7 +38,7 @@ func (tx *Transaction) ReadClusterVersion() (version.Cluster, error) {
 // checked that the nodes support it.
 //
 // Release 0.1.0 does not read the version, but stops at a value in fencedFormatVersion.
-// The version record stops its running nodes, and firstReadKey its starting ones.
+// The version record stops its running nodes, and IdentityKey its starting ones.
 func RaiseClusterVersion(target version.Cluster) Option {
 	return func(tx *Transaction) error {
 		current, err := tx.ReadClusterVersion()
@@ -60,7 +58,7 @@ func RaiseClusterVersion(target version.Cluster) Option {
 }
 
 func fenceFirstRead(tx *Transaction) error {
-	firstRead, err := tx.readEntry(firstReadKey)
+	firstRead, err := tx.readEntry(IdentityKey)
 	if err != nil || firstRead.Value == nil {
 		return err
 	}

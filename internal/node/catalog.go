@@ -18,15 +18,16 @@ import (
 func (p *process) openCatalog() (err error) {
 	p.voters, err = p.environment.OpenVoters(voter.Config{
 		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath(catalogDirectoryName), Credential: p.join.Credential,
-		PeerListener:   p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
-		ClientListener: p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
-		Logger:         p.logger, Registerer: p.registry,
+		GetDirectoryCatalogID: p.directories.GetCatalogID,
+		PeerListener:          p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
+		ClientListener:        p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
+		Logger:                p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
 	}
 	client := p.environment.ConnectCatalog(catalog.ClientConfig{
-		ListVoters: p.voters.ListAddresses,
+		ListVoters: p.voters.ListAddresses, GetCatalogID: p.voters.GetCatalogID, OnUnreachable: p.voters.RequestDiscovery,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return p.dialService(ctx, address, pki.ServiceCatalogClient)
 		},

@@ -60,6 +60,8 @@ type Voters interface {
 	Run(ctx context.Context, metadata *catalog.Catalog, members membership.View) error
 	Ready() <-chan struct{}
 	ListAddresses() []string
+	GetCatalogID() id.Catalog
+	RequestDiscovery()
 	GetStatus(ctx context.Context) voter.Status
 	DeclareDestroyed(ctx context.Context, name id.Node, nodes *membership.Snapshot) error
 	SetCredential(credential pki.Credential) error

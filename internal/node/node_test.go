@@ -144,6 +144,10 @@ func TestStatusWithoutQuorumNamesTheAwaitedNode(t *testing.T) {
 	_, err = cluster.RemoveNode(t.Context(), &varvev1.RemoveNodeRequest{Node: "a-4", Destroyed: true})
 	require.NoError(t, err)
 	requireContent(t, dialExport(t, uri), content)
+	cluster.WaitForStatus(t, func(status *varvev1.ClusterStatus) bool {
+		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "the catalog has 4 running voters")
+	})
+	cluster.Nodes[4].Start()
 	cluster.WaitForStatus(t, (*varvev1.ClusterStatus).GetHealthy)
 }
 

@@ -99,6 +99,7 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 }
 
 func (o *observation) addCatalogStatus(status *varvev1.ClusterStatus) {
+	status.Problems, status.Warnings = append(status.Problems, o.voters.Problems...), append(status.Warnings, o.voters.Warnings...)
 	if status.CatalogAvailable = o.volumes != nil; status.CatalogAvailable {
 		return
 	}

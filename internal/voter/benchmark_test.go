@@ -104,7 +104,7 @@ func BenchmarkThousandHeartbeats(b *testing.B) {
 	c := startCluster(b, 5, 5, 0)
 	var group errgroup.Group
 	for range 1000 {
-		client, err := connectClient(c.settings[0].Credential, c.service.ListAddresses)
+		client, err := connectClient(c.settings[0].Credential, catalog.ClientConfig{ListVoters: c.service.ListAddresses})
 		require.NoError(b, err)
 		group.Go(func() error {
 			defer client.Close()

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -66,6 +67,7 @@ func runNodeProcess(encoded string) error {
 type nodeSettings struct {
 	Name               id.Node
 	Address, Directory string
+	ListenAddress      string
 	InitialVoters      []string
 	Credential         pki.Credential
 	ReplacementDelay   time.Duration
@@ -80,19 +82,20 @@ type testNode struct {
 	agent   *membership.Agent
 }
 
-func connectClient(credential pki.Credential, listVoters func() []string) (*catalog.Client, error) {
+func connectClient(credential pki.Credential, config catalog.ClientConfig) (*catalog.Client, error) {
 	tlsConfig, err := credential.NewClientConfig(pki.ServiceCatalogClient)
 	if err != nil {
 		return nil, err
 	}
-	return catalog.Connect(catalog.ClientConfig{ListVoters: listVoters, Dial: func(ctx context.Context, address string) (net.Conn, error) {
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		return transport.DialTLS(ctx, address, tlsConfig)
-	}}), nil
+	}
+	return catalog.Connect(config), nil
 }
 
 func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err error) {
 	logger := slog.New(slog.NewTextHandler(logOutput, nil)).With("node", settings.Name)
-	listener, listenErr := net.Listen("tcp", settings.Address)
+	listener, listenErr := net.Listen("tcp", cmp.Or(settings.ListenAddress, settings.Address))
 	serverConfig, err := settings.Credential.NewServerConfig()
 	if err := errors.Join(listenErr, err); err != nil {
 		return nil, err
@@ -107,7 +110,10 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 	if err != nil {
 		return nil, err
 	}
-	if node.client, err = connectClient(settings.Credential, node.service.ListAddresses); err != nil {
+	node.client, err = connectClient(settings.Credential, catalog.ClientConfig{
+		ListVoters: node.service.ListAddresses, GetCatalogID: node.service.GetCatalogID, OnUnreachable: node.service.RequestDiscovery,
+	})
+	if err != nil {
 		return nil, err
 	}
 	node.catalog = catalog.New(node.client)
@@ -119,8 +125,12 @@ func (n *testNode) run(ctx context.Context) error {
 	serviceContext, stopService := context.WithCancel(context.Background())
 	var serviceErr, agentErr error
 	var group sync.WaitGroup
-	group.Go(func() { serviceErr = n.service.Run(serviceContext, n.catalog, n.agent) })
+	group.Go(func() {
+		defer stopService()
+		serviceErr = n.service.Run(serviceContext, n.catalog, n.agent)
+	})
 	select {
+	case <-serviceContext.Done():
 	case <-n.service.Ready():
 		agentErr = n.agent.Run(ctx)
 	case <-ctx.Done():
@@ -240,6 +250,7 @@ func (c *testCluster) killNodes(indexes ...int) {
 func (c *testCluster) waitForExit(index int) (exitCode int) {
 	command := c.processes[index]
 	delete(c.processes, index)
+	defer time.AfterFunc(testTimeout, func() { _ = command.Process.Kill() }).Stop()
 	_ = command.Wait() // The exit code carries the result.
 	return command.ProcessState.ExitCode()
 }

@@ -41,12 +41,20 @@ func (c configuration) isNewerThan(other configuration) bool {
 	return c.isEstablished() && cmp.Or(cmp.Compare(c.Incarnation, other.Incarnation), cmp.Compare(c.Index, other.Index)) > 0
 }
 
-func (c configuration) findMember(address string) (found member, exists bool) {
-	index := slices.IndexFunc(c.Members, func(m member) bool { return m.Address == address })
+func (c configuration) findMember(isMatch func(member) bool) (found member, exists bool) {
+	index := slices.IndexFunc(c.Members, isMatch)
 	if index < 0 {
 		return member{}, false
 	}
 	return c.Members[index], true
+}
+
+func (c configuration) findMemberAt(address string) (found member, exists bool) {
+	return c.findMember(func(m member) bool { return m.Address == address })
+}
+
+func (c configuration) hasNode(name id.Node) bool {
+	return slices.ContainsFunc(c.Members, func(m member) bool { return m.Process.Node == name })
 }
 
 func (c configuration) listVoters() []member {
@@ -68,15 +76,13 @@ func listAddresses(members []member) []string {
 // getLabel returns the member's node name or, if that is unknown, its address.
 func (m member) getLabel() string { return cmp.Or(string(m.Process.Node), m.Address) }
 
-func getMemberAddress(m *etcdmembership.Member) string {
-	return strings.TrimPrefix(m.PeerURLs[0], "https://")
-}
+func parsePeerURL(peerURL string) (address string) { return strings.TrimPrefix(peerURL, "https://") }
 
 func convertMembers(etcdMembers []*etcdmembership.Member) []member {
 	members := make([]member, len(etcdMembers))
 	for index, m := range etcdMembers {
 		members[index] = member{
-			ID: m.ID, Address: getMemberAddress(m), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
+			ID: m.ID, Address: parsePeerURL(m.PeerURLs[0]), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
 		}
 	}
 	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.Address, b.Address) })

@@ -14,10 +14,15 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
+func newMember(index int) member {
+	return member{ID: types.ID(index + 1), Address: fmt.Sprint(index), Process: catalog.Member{Node: id.Node(fmt.Sprint("n-", index))}}
+}
+
 func newSurvey(reports ...report) *survey {
 	result := &survey{reports: map[string]report{}}
 	for index, r := range reports {
 		r.Address, r.Process.Node = fmt.Sprint(index), id.Node(fmt.Sprint("n-", index))
+		r.endpoint, r.StatesIdentity = r.Address, true
 		if r.Phase != PhaseUnreachable {
 			result.addReport(r)
 		}
@@ -28,14 +33,14 @@ func newSurvey(reports ...report) *survey {
 func TestColdStartFormsMinimalQuorumWithMostCompleteLog(t *testing.T) {
 	var state storedState
 	for index := range 5 {
-		state.Configuration.Members = append(state.Configuration.Members, member{ID: types.ID(index), Address: fmt.Sprint(index)})
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
 	}
 	state.Configuration.Index = 1
 	phases := append(slices.Repeat([]Phase{PhaseWaiting}, 12), PhaseRunning, PhaseJoining, PhaseStarting, PhaseUnreachable)
 	rapid.Check(t, func(t *rapid.T) {
 		reports, counts := make([]report, 5), map[Phase]int{}
 		for index := range reports {
-			position := &logPosition{MemberID: types.ID(index), Term: rapid.Uint64Max(2).Draw(t, "term"), Index: rapid.Uint64Max(3).Draw(t, "index")}
+			position := &logPosition{MemberID: newMember(index).ID, Term: rapid.Uint64Max(2).Draw(t, "term"), Index: rapid.Uint64Max(3).Draw(t, "index")}
 			reports[index] = report{Phase: rapid.SampledFrom(phases).Draw(t, "phase"), State: state, Log: position}
 			counts[reports[index].Phase]++
 		}
@@ -83,14 +88,14 @@ func TestMemberNameRoundTrip(t *testing.T) {
 func TestColdStartReplacesFailedStarterUnlessItsLogIsNeeded(t *testing.T) {
 	state := storedState{Configuration: configuration{Index: 1}}
 	for index := range 5 {
-		state.Configuration.Members = append(state.Configuration.Members, member{ID: types.ID(index), Address: fmt.Sprint(index)})
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		reports, runningCount := make([]report, 5), rapid.IntRange(0, 2).Draw(t, "running_count")
 		failed := rapid.IntRange(runningCount, 4).Draw(t, "failed")
 		var highestOther, highestInQuorum uint64
 		for index := range reports {
-			reports[index] = report{Phase: PhaseWaiting, State: state, Log: &logPosition{MemberID: types.ID(index), Index: rapid.Uint64Max(3).Draw(t, "index")}}
+			reports[index] = report{Phase: PhaseWaiting, State: state, Log: &logPosition{MemberID: newMember(index).ID, Index: rapid.Uint64Max(3).Draw(t, "index")}}
 			if index < runningCount {
 				reports[index].Phase, highestInQuorum = PhaseRunning, max(highestInQuorum, reports[index].Log.Index)
 			}

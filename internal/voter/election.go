@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"reflect"
 	"slices"
 	"time"
 
@@ -55,16 +54,6 @@ func (b *electionBackoff) addObservation(current raftObservation, now time.Time)
 		b.electionCount, b.stableSince = max(0, b.electionCount-1), now
 	}
 	b.previous = current
-}
-
-// getRaftInternals returns two private fields of etcd, which has no API to read the Raft term or
-// to change the tick interval of a running member. It panics if an upgrade has renamed them.
-func getRaftInternals(etcd *etcdserver.EtcdServer) (raft.Node, *time.Ticker) {
-	getField := func(name string) any {
-		field := reflect.ValueOf(etcd).Elem().FieldByName("r").FieldByName(name)
-		return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface()
-	}
-	return getField("Node").(raft.Node), getField("ticker").(*time.Ticker)
 }
 
 // adaptElectionTimeout applies an electionBackoff until ctx ends. Raft's safety does not depend on ticks.

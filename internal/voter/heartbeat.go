@@ -72,15 +72,16 @@ func (s *Service) sendHeartbeats(ctx context.Context, running *server, boots []i
 	defer cancelAtLeaderChange()
 	ctx, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
 	defer cancel()
-	leader := running.etcd.Cluster().Member(running.getLeader())
-	if leader == nil {
+	leaderID := running.getLeader()
+	leader, exists := running.getConfiguration().findMember(func(m member) bool { return m.ID == leaderID })
+	if !exists {
 		return errNoLeader
 	}
 	body, err := json.Marshal(boots)
 	if err != nil {
 		return err
 	}
-	return s.callPeer(ctx, http.MethodPost, getMemberAddress(leader), heartbeatsPath, body, func(io.Reader) error { return nil })
+	return s.callPeer(ctx, http.MethodPost, s.addresses.getEndpoint(leader), heartbeatsPath, body, func(io.Reader) error { return nil })
 }
 
 func (s *server) serveHeartbeats(writer http.ResponseWriter, request *http.Request) {

@@ -5,12 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -37,24 +42,79 @@ const firstElectedTerm = 2
 type databaseSummary struct {
 	term, index uint64
 	members     []member
+	// catalogID is empty until the database includes the catalog's first commits.
+	catalogID id.Catalog
+	sizeBytes int64
+}
+
+// replicaSummary describes the files of a stopped member.
+type replicaSummary struct {
+	database      databaseSummary
+	log           *logPosition
+	configuration configuration
+}
+
+var errDamagedReplica = errors.New("the replica is damaged")
+
+func isReplicaLost(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedReplica)
+}
+
+// classifyInspection adds errDamagedReplica to an error of inspect that is due to the content of directory.
+// etcd and bbolt report some failed system calls as text or as a memory fault, so it first reads
+// every file and repeats the inspection.
+func classifyInspection(directory string, inspect func() error) error {
+	if err := inspect(); !suggestsDamage(err) {
+		return err
+	}
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, file)
+		return errors.Join(err, file.Close())
+	})
+	if err == nil {
+		err = inspect()
+	}
+	if !suggestsDamage(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errDamagedReplica, err)
+}
+
+func suggestsDamage(err error) bool {
+	return err != nil && !errors.As(err, new(syscall.Errno)) && !errors.Is(err, bolterrors.ErrTimeout) && !errors.Is(err, catalog.ErrUnknownFormat)
 }
 
 // inspectReplica verifies the files of a stopped member without changing them.
-func inspectReplica(directory string, logger *slog.Logger) (position *logPosition, stored configuration, err error) {
-	defer convertPanic(&err)
-	summary, err := inspectDatabase(datadir.ToBackendFileName(directory), func(catalog.Entry) {})
-	if err != nil {
-		return nil, configuration{}, err
-	}
+// An error for which isReplicaLost is false says nothing about their content.
+func inspectReplica(directory string, logger *slog.Logger) (summary replicaSummary, err error) {
 	var incarnation clock.Timestamp
-	if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
-		return nil, configuration{}, err
+	err = classifyInspection(directory, func() (err error) {
+		defer convertPanic(&err)
+		if summary.database, err = inspectDatabase(datadir.ToBackendFileName(directory), func(catalog.Entry) {}); err != nil {
+			return err
+		}
+		if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
+			return err
+		}
+		summary.log, _, err = readLog(directory, summary.database.index)
+		return err
+	})
+	if err != nil {
+		return replicaSummary{}, err
 	}
-	position, _, err = readLog(directory, summary.index)
-	if err != nil || summary.term < firstElectedTerm {
-		return position, configuration{}, err
+	if summary.database.term >= firstElectedTerm {
+		summary.configuration = configuration{
+			Incarnation: incarnation, ClusterID: summary.log.ClusterID, Index: summary.database.index, Members: summary.database.members,
+		}
 	}
-	return position, configuration{Incarnation: incarnation, ClusterID: position.ClusterID, Index: summary.index, Members: summary.members}, nil
+	return summary, nil
 }
 
 // readLog returns the end of the log, and its entries since the last Raft snapshot.
@@ -102,7 +162,10 @@ func findReceivedDatabase(directory string, index uint64) (string, error) {
 // for each stored change in commit order, with a nil Value for a deletion.
 func inspectDatabase(path string, visit func(catalog.Entry)) (summary databaseSummary, err error) {
 	defer convertPanic(&err)
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // A damaged page number can point outside the mapping.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))        // A damaged page number can point outside the mapping.
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 { // bbolt would fail to initialize it, with EBADF.
+		return summary, fmt.Errorf("%s is empty", path)
+	}
 	database, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
 		return summary, err
@@ -113,10 +176,20 @@ func inspectDatabase(path string, visit func(catalog.Entry)) (summary databaseSu
 		err = tx.ForEach(func(_ []byte, bucket *bolt.Bucket) error {
 			return bucket.ForEach(func(_, _ []byte) error { return nil })
 		})
-		if err := errors.Join(err, visitChanges(tx, visit)); err != nil {
+		var identity []catalog.Entry
+		err = errors.Join(err, visitChanges(tx, func(change catalog.Entry) {
+			if change.Key == catalog.IdentityKey {
+				identity = []catalog.Entry{change}
+			}
+			visit(change)
+		}))
+		catalogID, identityErr := findCatalogID(identity)
+		summary.catalogID = catalogID // It identifies a damaged database too.
+		if err := errors.Join(err, identityErr); err != nil {
 			return err
 		}
 		summary, err = readDatabaseSummary(tx)
+		summary.catalogID, summary.sizeBytes = catalogID, tx.Size()
 		for checkErr := range tx.Check() {
 			err = checkErr
 		}

@@ -40,11 +40,14 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 	for isReady := false; ; {
 		membersChanged := m.members.Changed()
 		interval := manageInterval
-		if isReady = isReady || m.confirmReady(ctx, running); !isReady {
+		occupant, _ := running.getConfiguration().findMemberAt(m.service.config.Self.Address)
+		if !isReady || occupant.ID != running.etcd.MemberID() {
+			isReady = m.confirmReady(ctx, running)
+		}
+		if !isReady {
 			interval = minPollInterval
 		}
-		current := running.getConfiguration()
-		m.service.adoptConfiguration(current)
+		current := m.service.adoptMemberState(running)
 		// A cold start reads the members from the database, and only a commit updates its size in use.
 		if !slices.EqualFunc(current.Members, committedMembers, hasSameRole) || running.isOverQuota() {
 			running.commitDatabase()
@@ -71,9 +74,44 @@ func (m *manager) confirmReady(ctx context.Context, running *server) bool {
 	if running.etcd.Lead() == 0 || running.etcd.LinearizableReadNotify(ctx) != nil {
 		return false
 	}
-	m.service.adoptConfiguration(running.getConfiguration())
+	if err := running.commitOwnAddress(ctx, m.service.config.Self.Address); err != nil {
+		return false
+	}
+	m.service.adoptMemberState(running)
+	m.service.removeFiles(seedFileName, partialDirectoryName)
+	running.hasCaughtUp.Store(true)
 	m.service.markReady()
 	return true
+}
+
+// commitOwnAddress updates the configuration after a cold start at a new address.
+func (s *server) commitOwnAddress(ctx context.Context, address string) error {
+	current := s.getConfiguration()
+	if occupant, _ := current.findMemberAt(address); occupant.ID == s.etcd.MemberID() {
+		return nil
+	}
+	// Raft drops a change of the configuration without a reply while another is pending.
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout+rand.N(electionTimeout))
+	defer cancel()
+	if err := s.releaseAddress(ctx, current, address); err != nil {
+		return err
+	}
+	return s.setMemberAddress(ctx, s.etcd.MemberID(), address)
+}
+
+// releaseAddress gives the member at address, if there is one, a unique address
+// with port 0, because etcd refuses two members at one address.
+func (s *server) releaseAddress(ctx context.Context, current configuration, address string) error {
+	occupant, exists := current.findMemberAt(address)
+	if !exists {
+		return nil
+	}
+	return s.setMemberAddress(ctx, occupant.ID, occupant.ID.String()+"@127.0.0.1:0")
+}
+
+func (s *server) setMemberAddress(ctx context.Context, memberID types.ID, address string) error {
+	_, err := s.etcd.UpdateMember(ctx, etcdmembership.Member{ID: memberID, RaftAttributes: etcdmembership.RaftAttributes{PeerURLs: []string{"https://" + address}}})
+	return err
 }
 
 func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
@@ -84,6 +122,7 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 	input := planInput{
 		current: running.getConfiguration(), nodes: m.members.GetSnapshot(), now: time.Now(), leaderSince: m.leaderSince,
 		targetCount: len(m.service.config.InitialVoters), replacementDelay: m.service.config.ReplacementDelay,
+		connected: append(running.streams.listConnectedMembers(), running.etcd.MemberID()),
 	}
 	if err := m.publishConfiguration(ctx, input.current); err != nil {
 		return err
@@ -94,7 +133,7 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 	if err := m.updateNodeRecords(ctx, input); err != nil {
 		return err
 	}
-	return m.applyChange(ctx, running, input.planChange())
+	return m.applyChange(ctx, running, input.current, input.planChange())
 }
 
 func (m *manager) publishConfiguration(ctx context.Context, current configuration) error {
@@ -119,7 +158,7 @@ func (m *manager) updateNodeRecords(ctx context.Context, input planInput) error 
 	destroyed := m.service.getState().Destroyed
 	var errs []error
 	for _, node := range input.nodes.ListNodes() {
-		found, isMember := input.current.findMember(node.Address)
+		found, isMember := input.current.findMemberAt(node.Address)
 		if isVoter := isMember && !found.IsLearner && found.Process.Node == node.Name; isVoter != node.Voter {
 			errs = append(errs, m.registry.SetVoter(ctx, node.Name, isVoter))
 		}
@@ -130,11 +169,14 @@ func (m *manager) updateNodeRecords(ctx context.Context, input planInput) error 
 	return errors.Join(errs...)
 }
 
-func (m *manager) applyChange(ctx context.Context, running *server, next change) (err error) {
+func (m *manager) applyChange(ctx context.Context, running *server, planned configuration, next change) (err error) {
 	switch next.kind {
 	case noChange:
 		return nil
 	case addLearner:
+		if err := running.releaseAddress(ctx, planned, next.member.Address); err != nil {
+			return err
+		}
 		learner := etcdmembership.NewMemberAsLearner(formatMemberName(next.member.Process), buildPeerURLs(next.member.Address), "", nil)
 		learner.ID = types.ID(rand.Uint64() | 1) // etcd derives the ID from the address, and refuses one that was removed.
 		_, err = running.etcd.AddMember(ctx, *learner)

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -43,6 +44,9 @@ func (s *Service) SetCredential(credential pki.Credential) error {
 	if err != nil {
 		return err
 	}
+	clientTLSConfig := tlsConfig.Clone()
+	clientTLSConfig.ServerName = string(pki.ServiceCatalogClient)
+	s.clientTLSConfig.Store(clientTLSConfig)
 	s.peerClient.Store(&http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: peerSilenceTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig,
@@ -65,7 +69,8 @@ func writeFileIfChanged(path, content string) error {
 
 func (s *Service) newPeerHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+reportPath, func(writer http.ResponseWriter, request *http.Request) {
+		s.recordCaller(request)
 		_ = json.NewEncoder(writer).Encode(s.buildReport()) // The poller detects a truncated reply.
 	})
 	mux.HandleFunc("POST "+destroyedPath, func(writer http.ResponseWriter, request *http.Request) {
@@ -81,14 +86,22 @@ func (s *Service) newPeerHandler() http.Handler {
 		case running == nil:
 			http.Error(writer, "no catalog member is running", http.StatusServiceUnavailable)
 		case request.URL.Path == databasePath:
-			running.serveDatabase(writer, request)
+			s.serveDatabase(running, writer, request)
 		case request.URL.Path == heartbeatsPath:
 			running.serveHeartbeats(writer, request)
 		default:
-			running.peerHandler.ServeHTTP(writer, request)
+			s.serveRaft(running, writer, request)
 		}
 	})
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		own := s.getIdentity()
+		own.writeHeader(writer.Header())
+		if caller, _ := parseIdentity(request.Header); request.URL.Path != reportPath && areDifferentCatalogs(caller.CatalogID, own.CatalogID) {
+			http.Error(writer, fmt.Sprintf("node %s belongs to catalog %s", own.Process.Node, own.CatalogID), http.StatusMisdirectedRequest)
+			return
+		}
+		mux.ServeHTTP(writer, request)
+	})
 }
 
 // limitToOwnLeadership returns a context that ends within resignationTimeout once this member is not the leader.
@@ -106,16 +119,27 @@ func (s *server) limitToOwnLeadership(ctx context.Context) (context.Context, con
 
 // serveDatabase commits a barrier and sends a database that includes it. The requester
 // runs no member, so the barrier follows everything that it ever acknowledged.
-func (s *server) serveDatabase(writer http.ResponseWriter, request *http.Request) {
-	ctx, cancel := s.limitToOwnLeadership(request.Context())
+func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, request *http.Request) {
+	caller, isPresent := parseIdentity(request.Header)
+	if !isPresent && !s.acceptsLegacyPeers() {
+		http.Error(writer, errLegacyPeer.Error(), http.StatusUpgradeRequired)
+		return
+	}
+	// A process that has registered under the node's name replaces a predecessor that is only paused.
+	node, _ := s.getNodes().GetNode(caller.Process.Node)
+	if slices.Contains(running.streams.listConnectedMembers(), caller.MemberID) && node.Boot != caller.Process.Boot {
+		http.Error(writer, fmt.Sprintf("another process still runs the member of node %s", caller.Process.Node), http.StatusConflict)
+		return
+	}
+	ctx, cancel := running.limitToOwnLeadership(request.Context())
 	defer cancel()
 	// Deleting an absent key appends a log entry and changes no record.
-	if _, err := s.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
+	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	defer s.escalatePanic() // Snapshot commits the database.
-	snapshot := s.etcd.Backend().Snapshot()
+	defer running.escalatePanic() // Snapshot commits the database.
+	snapshot := running.etcd.Backend().Snapshot()
 	defer func() { _ = snapshot.Close() }()
 	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
 	_, _ = snapshot.WriteTo(writer) // The requester detects a truncated reply.
@@ -124,13 +148,18 @@ func (s *server) serveDatabase(writer http.ResponseWriter, request *http.Request
 func (s *Service) buildReport() report {
 	running := s.running.Load()
 	if running != nil {
-		s.adoptConfiguration(running.getConfiguration())
+		s.adoptMemberState(running)
 	}
+	catalogID, hints := s.GetCatalogID(), s.addresses.collectHints()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	result := report{Address: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state, Log: s.log, StartFailure: s.startFailure}
+	result := report{
+		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
+		Log: s.log, StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints,
+	}
+	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running != nil {
-		result.Phase = PhaseRunning
+		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && running.getLeader() != 0
 		if running.isLeader() {
 			result.Phase = PhaseLeader
 		}
@@ -138,63 +167,12 @@ func (s *Service) buildReport() report {
 	return result
 }
 
-// pollVoters collects reports from the initial voters and from the members of every
-// newer configuration that it learns of, and adopts what they know.
-func (s *Service) pollVoters(ctx context.Context, stopAtLeader bool) *survey {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	own := s.buildReport()
-	result := &survey{reports: map[string]report{}, newest: own.State.Configuration}
-	result.addReport(own)
-	isPolled, replies, pendingCount := map[string]bool{own.Address: true}, make(chan *report), 0
-	for ctx.Err() == nil {
-		for _, address := range slices.Concat(s.config.InitialVoters, listAddresses(result.newest.Members)) {
-			if !isPolled[address] {
-				isPolled[address] = true
-				pendingCount++
-				go s.forwardReport(ctx, address, replies)
-			}
-		}
-		if _, hasLeader := result.findLeader(); pendingCount == 0 || hasLeader && stopAtLeader || result.isComplete() {
-			break
-		}
-		select {
-		case reply := <-replies:
-			pendingCount--
-			if reply != nil {
-				result.addReport(*reply)
-			}
-		case <-ctx.Done():
-		}
-	}
-	s.adoptConfiguration(result.newest)
-	if err := s.recordDestroyed(result.destroyed); err != nil {
-		s.config.Logger.Warn("cannot save the list of destroyed nodes", "error", err)
-	}
-	return result
-}
-
-// forwardReport sends nil if address does not answer.
-func (s *Service) forwardReport(ctx context.Context, address string, replies chan<- *report) {
-	// The request outlives ctx, because canceling it would close a reusable connection.
-	requestContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
-	defer cancel()
-	reply := &report{}
-	err := s.callPeer(requestContext, http.MethodGet, address, reportPath, nil, func(body io.Reader) error { return decodeMessage(body, reply) })
-	if err != nil || reply.Address != address {
-		reply = nil
-	}
-	select {
-	case replies <- reply:
-	case <-ctx.Done():
-	}
-}
-
 func (s *Service) callPeer(ctx context.Context, method, address, path string, body []byte, readReply func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	s.getIdentity().writeHeader(request.Header)
 	response, err := s.peerClient.Load().Do(request)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -54,9 +55,40 @@ func TestReplacementPrefersZoneWithFewestVoters(t *testing.T) {
 func newPlanInput(nodes []membership.Node, voterCount int) planInput {
 	input := planInput{nodes: membership.NewSnapshot(nodes), now: time.Now(), targetCount: voterCount, replacementDelay: time.Minute}
 	for _, node := range nodes[:voterCount] {
-		input.current.Members = append(input.current.Members, member{Address: node.Address, Process: catalog.Member{Node: node.Name, Boot: 1}})
+		input.addStartedMember(member{Address: node.Address, Process: catalog.Member{Node: node.Name}})
 	}
 	return input
+}
+
+func (p *planInput) addStartedMember(m member) {
+	m.ID, m.Process.Boot = types.ID(id.NewRandom[id.Boot]()), 1
+	p.current.Members = append(p.current.Members, m)
+	if p.isUp(m) {
+		p.connected = append(p.connected, m.ID)
+	}
+}
+
+// applyAllChanges calls checkVoters before each change, and after the last.
+func (p *planInput) applyAllChanges(t require.TestingT, checkVoters func(voters []member)) {
+	for range 30 {
+		checkVoters(p.current.listVoters())
+		next, members := p.planChange(), p.current.Members
+		switch index := slices.Index(members, next.member); next.kind {
+		case addLearner:
+			if occupant := slices.Index(listAddresses(members), next.member.Address); occupant >= 0 {
+				members[occupant].Address = members[occupant].ID.String()
+			}
+			next.member.IsLearner = true
+			p.addStartedMember(next.member)
+		case promoteLearner:
+			members[index].IsLearner = false
+		case removeMember:
+			p.current.Members = slices.Delete(members, index, index+1)
+		case noChange:
+			return
+		}
+	}
+	require.FailNow(t, "the changes do not end")
 }
 
 func TestReplacementConvergesAndKeepsQuorum(t *testing.T) {
@@ -73,25 +105,56 @@ func TestReplacementConvergesAndKeepsQuorum(t *testing.T) {
 			}
 		}
 		input := newPlanInput(nodes, 5)
-		for step := 0; ; step++ {
-			require.Less(t, step, 30)
-			voters := input.current.listVoters()
-			require.Contains(t, []int{4, 5}, len(voters))
-			voters = slices.DeleteFunc(voters, func(m member) bool { return !input.isUp(m) })
-			require.GreaterOrEqual(t, len(voters), 3)
-			next, members := input.planChange(), input.current.Members
-			switch index := slices.Index(members, next.member); next.kind {
-			case addLearner:
-				next.member.IsLearner, next.member.Process.Boot = true, 1
-				input.current.Members = append(input.current.Members, next.member)
-			case promoteLearner:
-				members[index].IsLearner = false
-			case removeMember:
-				input.current.Members = slices.Delete(members, index, index+1)
-			case noChange:
-				require.Len(t, slices.DeleteFunc(voters, input.isRetired), min(5, healthyCount))
-				return
+		input.applyAllChanges(t, func(voters []member) {
+			require.Contains(t, []int{4, 5, 6}, len(voters))
+			require.GreaterOrEqual(t, input.countRunning(voters), 3)
+			require.True(t, len(voters) < 6 || input.countRunning(voters) == 6, "a sixth voter requires that all run")
+		})
+		voters := slices.DeleteFunc(input.current.listVoters(), input.isRetired)
+		require.Equal(t, min(5, healthyCount), input.countRunning(voters))
+	})
+}
+
+func TestVotersLeaveCrowdedZoneAndStayRedundant(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var nodes []membership.Node
+		nodeCounts, maxVoterCount := map[string]int{}, 0
+		for index, zone := range rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a", "b", "c", "d"}), 5, 9).Draw(t, "zones") {
+			nodes = append(nodes, membership.Node{Name: id.Node(fmt.Sprint(index)), Address: fmt.Sprint(index), Zone: zone, Up: true})
+			nodeCounts[zone]++
+		}
+		for _, nodeCount := range nodeCounts {
+			maxVoterCount += min(nodeCount, toleratedLossCount)
+		}
+		input := newPlanInput(nodes, 5)
+		input.applyAllChanges(t, func(voters []member) {
+			require.GreaterOrEqual(t, input.countRunning(voters), computeQuorum(len(voters))+toleratedLossCount)
+		})
+		require.Len(t, input.current.Members, 5)
+		require.Equal(t, maxVoterCount < 5 && len(nodeCounts) > 1, len(listZoneWarnings(input.current, input.nodes)) > 0)
+	})
+}
+
+func TestVotersAtOtherAddressesAreReplacedByThemselves(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := make([]membership.Node, rapid.IntRange(5, 7).Draw(t, "nodeCount"))
+		for index := range nodes {
+			nodes[index] = membership.Node{Name: id.Node(fmt.Sprint(index)), Address: fmt.Sprint(index), Up: true}
+		}
+		input := newPlanInput(nodes, 5)
+		addresses := rapid.Permutation([]string{"3", "4", "new-0", "new-1"}).Draw(t, "addresses")
+		nodes[3].Address, nodes[4].Address = addresses[0], addresses[1]
+		input.nodes, input.connected = membership.NewSnapshot(nodes), nil
+		for _, m := range input.current.Members {
+			if input.isUp(m) {
+				input.connected = append(input.connected, m.ID)
 			}
 		}
+		input.applyAllChanges(t, func(voters []member) {
+			require.GreaterOrEqual(t, input.countRunning(voters), computeQuorum(len(voters)))
+		})
+		require.Len(t, input.current.Members, 5)
+		require.Equal(t, 5, input.countRunning(input.current.listVoters()))
+		require.True(t, input.current.hasNode("3") && input.current.hasNode("4"))
 	})
 }

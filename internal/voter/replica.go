@@ -81,6 +81,20 @@ func completeReplacement(parent string) error {
 	return atomicfile.Rename(complete, replica)
 }
 
+// renewReplicaFiles replaces the replica with a copy of itself. After a failed
+// start, etcd keeps the old files locked and may still write to them.
+func (s *Service) renewReplicaFiles() error {
+	source := s.getPath(replicaDirectoryName)
+	var incarnation clock.Timestamp
+	if err := catalog.LoadCacheFile(filepath.Join(source, incarnationFileName), &incarnation, s.config.Logger); err != nil {
+		return err
+	}
+	return replaceReplica(s.config.Directory, incarnation, func(directory string) error {
+		_, err := vfs.Clone(vfs.Default, vfs.Default, datadir.ToMemberDir(source), datadir.ToMemberDir(directory), vfs.CloneSync)
+		return err
+	})
+}
+
 // copyReplica replaces this member's replica with the leader's state after a barrier.
 func (s *Service) copyReplica(ctx context.Context, leaderAddress string, current configuration, self member) error {
 	return replaceReplica(s.config.Directory, current.Incarnation, func(directory string) error {
@@ -92,10 +106,14 @@ func (s *Service) copyReplica(ctx context.Context, leaderAddress string, current
 		if err != nil {
 			return err
 		}
+		if summary.catalogID != s.GetCatalogID() {
+			return fmt.Errorf("the leader at %s has catalog %q, expected %q", leaderAddress, summary.catalogID, s.GetCatalogID())
+		}
 		// Member IDs differ between incarnations, so this also verifies the cluster ID.
-		if !slices.ContainsFunc(summary.members, func(m member) bool { return m.ID == self.ID }) {
+		if !slices.ContainsFunc(summary.members, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) }) {
 			return fmt.Errorf("member %s is not in the configuration of the leader at %s", self.ID, leaderAddress)
 		}
+		s.databaseBytes = summary.sizeBytes
 		return createLog(datadir.ToWALDir(directory), current.ClusterID, self.ID, summary)
 	})
 }

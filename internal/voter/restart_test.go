@@ -221,7 +221,7 @@ func TestColdStartSkipsTermsThatOnlyAStoppedVoterKnows(t *testing.T) {
 }
 
 func (c *testCluster) readLogPosition(index int) *logPosition {
-	position, _, err := inspectReplica(filepath.Join(c.settings[index].Directory, replicaDirectoryName), slog.Default())
+	summary, err := inspectReplica(filepath.Join(c.settings[index].Directory, replicaDirectoryName), slog.Default())
 	require.NoError(c.t, err)
-	return position
+	return summary.log
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,9 +22,14 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
 )
 
-const seedFileName = "backup"
+const (
+	seedFileName = "backup"
+	// seedRuleVersion rises whenever Backup.ListRestoredEntries changes its result.
+	seedRuleVersion = 2
+)
 
 // StageRestore prepares the directory of a stopped node to create a new catalog from the
 // content of a backup file. The voters create it once all initial voters have staged the
@@ -33,7 +39,8 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 	if err == nil {
 		_, err = backup.ListRestoredEntries(now)
 	}
-	if err != nil {
+	catalogID, identityErr := findCatalogID(backup.Entries)
+	if err := errors.Join(err, identityErr); err != nil {
 		return catalog.Backup{}, fmt.Errorf("the file is not a valid catalog backup: %w", err)
 	}
 	statePath, replicaPath := filepath.Join(directory, stateFileName), filepath.Join(directory, replicaDirectoryName)
@@ -50,10 +57,22 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 	if err := os.Rename(replicaPath, fmt.Sprintf("%s.before-%d", replicaPath, incarnation)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return catalog.Backup{}, err
 	}
-	return backup, catalog.SaveCacheFile(statePath, storedState{Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content)})
+	staged := storedState{CatalogID: catalogID, Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content), FirstVoters: previous.FirstVoters}
+	return backup, catalog.SaveCacheFile(statePath, staged)
 }
 
-func computeDigest(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+func findCatalogID(entries []catalog.Entry) (id.Catalog, error) {
+	index := slices.IndexFunc(entries, func(entry catalog.Entry) bool { return entry.Key == catalog.IdentityKey })
+	if index < 0 {
+		return "", nil
+	}
+	return catalog.DecodeCatalogID(&mvccpb.KeyValue{Value: entries[index].Value})
+}
+
+// computeDigest includes seedRuleVersion, because voters must build identical databases from content.
+func computeDigest(content []byte) string {
+	return fmt.Sprintf("v%d:%x", seedRuleVersion, sha256.Sum256(content))
+}
 
 func (s *Service) readSeed(digest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
 	if digest == "" {

@@ -2,15 +2,16 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
 	"go.uber.org/zap"
@@ -27,7 +29,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/id"
 )
 
 const (
@@ -64,19 +66,21 @@ type server struct {
 	grpcServer  *grpc.Server
 	clients     *handoffListener
 	heartbeats  heartbeatRelay
+	streams     streamTracker
+	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
+	firstSnapshotIndex uint64
+	// confirmedIndex is peerIdentity.ConfirmedIndex.
+	confirmedIndex atomic.Uint64
+	hasCaughtUp    atomic.Bool
 }
 
 func (s *Service) buildEtcdConfig() config.ServerConfig {
 	logger, urls := newEtcdLogger(s.config.Logger), buildPeerURLs(s.config.Self.Address)
 	return config.ServerConfig{
-		Name:       formatMemberName(s.getProcess()),
-		PeerURLs:   urls,
-		ClientURLs: urls,
-		DataDir:    s.getPath(replicaDirectoryName),
-		PeerTLSInfo: transport.TLSInfo{
-			CertFile: s.getPath(credentialFileName), KeyFile: s.getPath(credentialFileName),
-			TrustedCAFile: s.getPath(authorityFileName), ServerName: string(pki.ServiceCatalogPeer),
-		},
+		Name:                        formatMemberName(s.getProcess()),
+		PeerURLs:                    urls,
+		ClientURLs:                  urls,
+		DataDir:                     s.getPath(replicaDirectoryName),
 		TickMs:                      uint(heartbeatInterval.Milliseconds()),
 		ElectionTicks:               int(electionTimeout / heartbeatInterval),
 		InitialElectionTickAdvance:  true,
@@ -114,16 +118,21 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	if err != nil {
 		return nil, err
 	}
-	if err := raiseTerm(etcd, minTerm); err != nil {
+	running = &server{
+		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes,
+		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
+		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
+	}
+	firstIndex, err := (*getPrivateField[*raft.MemoryStorage](etcd, "r", "raftStorage")).FirstIndex()
+	running.firstSnapshotIndex = firstIndex - 1
+	s.setPhase(PhaseJoining, etcd.MemberID())
+	if err := errors.Join(err, raiseTerm(etcd, minTerm), s.connectPeers(running)); err != nil {
+		running.raftNode.Stop()
 		etcd.Cleanup()
 		return nil, err
 	}
 	etcd.Start()
-	running = &server{
-		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes,
-		peerHandler: etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd), clients: newHandoffListener(s.config.ClientListener.Addr()),
-	}
-	running.raftNode, running.raftTicker = getRaftInternals(etcd)
+	running.peerHandler = etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd)
 	running.heartbeats.monitor, running.heartbeats.hasPending = s.monitor, make(chan struct{}, 1)
 	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
 		grpc.ChainUnaryInterceptor(running.enforceQuota),
@@ -181,18 +190,33 @@ func (s *server) limitToCurrentLeader(ctx context.Context) (context.Context, con
 	return ctx, cancel
 }
 
-// commitDatabase has no effect once the member is stopping. A commit panics on a closed database, and etcd closes
-// it by itself: at a removal, which waits for GoAttach, and after installing a snapshot, which KV().Commit excludes.
-func (s *server) commitDatabase() {
-	committed := make(chan struct{})
-	s.etcd.GoAttach(func() {
-		defer close(committed)
-		s.etcd.KV().Commit()
-	})
+// useDatabase returns the zero value once the member is stopping. Any access to a closed database panics, and etcd closes
+// it by itself: at a removal, which waits for GoAttach, and after installing a snapshot, which the store's lock excludes.
+func useDatabase[T any](s *server, use func(mvcc.KV) T) (result T) {
+	results := make(chan T, 1)
+	s.etcd.GoAttach(func() { results <- use(s.etcd.KV()) })
 	select {
-	case <-committed:
+	case result = <-results:
 	case <-s.etcd.StoppingNotify():
 	}
+	return result
+}
+
+func (s *server) commitDatabase() {
+	useDatabase(s, func(store mvcc.KV) struct{} {
+		store.Commit()
+		return struct{}{}
+	})
+}
+
+// readCatalogID returns the empty ID unless the member has applied a valid one.
+func (s *server) readCatalogID() id.Catalog {
+	return useDatabase(s, func(store mvcc.KV) (catalogID id.Catalog) {
+		if result, err := store.Range(context.Background(), []byte(catalog.IdentityKey), nil, mvcc.RangeOptions{}); err == nil {
+			catalogID, _ = catalog.DecodeCatalogID(result.KVs...) // Clients report a corrupt record.
+		}
+		return catalogID
+	})
 }
 
 // getLeader asks Raft, because etcd's own value does not change while a sync hangs.

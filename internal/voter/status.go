@@ -23,16 +23,60 @@ type Status struct {
 	WaitingFor []string
 	// Message explains why the catalog is unavailable, and what to do.
 	Message string
+	// Problems is empty if an available catalog keeps its quorum after the loss of any two machines.
+	Problems []string
+	Warnings []string
 }
 
 // GetStatus polls the voters. It needs no quorum, and waits a second for a silent voter.
 func (s *Service) GetStatus(ctx context.Context) Status {
 	result := s.pollVoters(ctx, false)
-	if _, hasLeader := result.findLeader(); hasLeader {
-		return Status{Available: true}
+	var status Status
+	for _, r := range result.foreignReports {
+		status.Warnings = append(status.Warnings, fmt.Sprintf(
+			"node %s at %s belongs to another catalog (%s) of the same cluster name; stop it, and mount its disk or empty its data directory",
+			r.Process.Node, r.endpoint, r.State.CatalogID))
+	}
+	status.Warnings = append(status.Warnings, listZoneWarnings(result.newest, s.getNodes())...)
+	slices.Sort(status.Warnings)
+	_, status.Available = result.findLeader()
+	if status.Available {
+		status.Problems = result.listRedundancyProblems()
+		return status
 	}
 	plan := result.planColdStart(s.config.InitialVoters)
-	return Status{WaitingFor: plan.waitingFor, Message: plan.message}
+	status.WaitingFor, status.Message = plan.waitingFor, plan.message
+	return status
+}
+
+// listRedundancyProblems counts a voter only if its own process says that it runs that member under a leader.
+func (s *survey) listRedundancyProblems() []string {
+	voters := s.newest.listVoters()
+	stopped := slices.DeleteFunc(slices.Clone(voters), func(m member) bool {
+		r, _ := s.findReport(m)
+		return r.Process == m.Process && r.isRunning() && r.MemberID == m.ID && (r.IsFollowing || !r.StatesIdentity)
+	})
+	runningCount, requiredCount := len(voters)-len(stopped), computeQuorum(len(voters))+toleratedLossCount
+	if runningCount >= requiredCount {
+		return nil
+	}
+	advice := "another node becomes a voter as soon as one is available"
+	if _, text := s.describeMembers(stopped); text != "" {
+		advice = fmt.Sprintf("it waits for %s, or for another node to take over", text)
+	}
+	return []string{fmt.Sprintf("the catalog has %d running voters, but surviving the loss of two machines takes %d; %s", runningCount, requiredCount, advice)}
+}
+
+func listZoneWarnings(current configuration, nodes *membership.Snapshot) (warnings []string) {
+	for zone, voterCount := range countVotersByZone(current, nodes, member{}) {
+		isInOtherZone := func(node membership.Node) bool { return node.Zone != zone && node.State != membership.Destroyed }
+		if zone != "" && voterCount > toleratedLossCount && slices.ContainsFunc(nodes.ListNodes(), isInOtherZone) {
+			warnings = append(warnings, fmt.Sprintf(
+				"%d voters are in zone %s, so its loss would stop the catalog; a voter moves once a zone with fewer than %d has a node to spare",
+				voterCount, zone, toleratedLossCount))
+		}
+	}
+	return warnings
 }
 
 // ErrRunning reports an attempt to declare a node destroyed that still answers.
@@ -49,14 +93,16 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 		processes = append(processes, catalog.Member{Node: name, Boot: node.Boot})
 	}
 	var recipients []string
-	for _, m := range result.newest.Members {
-		if reply, hasAnswered := result.reports[m.Address]; hasAnswered && reply.Process.Node == name {
+	for _, reply := range result.reports {
+		if reply.Process.Node == name {
 			return fmt.Errorf("node %s %w", name, ErrRunning)
 		}
+	}
+	for _, m := range result.newest.Members {
 		if m.Process.Node == name {
 			processes = append(processes, m.Process)
-		} else if _, hasAnswered := result.reports[m.Address]; hasAnswered {
-			recipients = append(recipients, m.Address)
+		} else if reply, hasAnswered := result.findReport(m); hasAnswered {
+			recipients = append(recipients, reply.endpoint)
 		}
 	}
 	if len(processes) == 0 {

@@ -1,15 +1,20 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -21,16 +26,30 @@ const (
 	// copyFailuresBeforeReady lets a node whose replica cannot be written, as on a full
 	// disk, serve its blocks while the other voters hold the quorum.
 	copyFailuresBeforeReady = 5
-	// rediscoveryInterval lets a non-voter find the voters if all were replaced while it was cut off.
-	rediscoveryInterval = 5 * time.Minute
 	// waitLogDelay keeps the waits of an ordinary start out of the log.
-	waitLogDelay = 2 * time.Second
+	waitLogDelay = creationDelay + time.Second
+	// minRestartDelay is the first delay after a failure within etcd's start. Each
+	// such failure leaks open files, so the delay doubles up to maxRestartDelay.
+	minRestartDelay = time.Second
+	maxRestartDelay = time.Hour
 )
+
+// supervisorState belongs to the goroutine of superviseMember.
+type supervisorState struct {
+	// replyTimeoutExtension doubles the wait for a database after each timeout, because the
+	// leader syncs several times before it replies.
+	replyTimeoutExtension time.Duration
+	// databaseBytes is the size of the replica's pages at its last inspection.
+	databaseBytes int64
+	// hasLeakedFiles means that a failed start of etcd holds the replica's files open.
+	hasLeakedFiles  bool
+	restartDelay    time.Duration
+	earliestRestart time.Time
+}
 
 // superviseMember starts this node's member whenever that is due and safe.
 func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 	for ctx.Err() == nil {
-		s.setPhase(PhaseStarting)
 		running, err := s.waitAndStartMember(ctx)
 		if err != nil {
 			return err
@@ -38,38 +57,36 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 		s.running.Store(running)
 		s.runMemberTasks(ctx, running, manager)
 		running.stop()
+		s.setPhase(PhaseStarting, 0)
 		s.running.Store(nil)
 	}
 	return ctx.Err()
 }
 
-// runMemberTasks returns when ctx ends or the member stops, as a removed one does.
+// runMemberTasks returns when ctx ends, the member stops as a removed one does, or a task requires it to stop.
 func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *manager) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	tasks.Go(func() { manager.manageVoters(ctx, running) })
-	tasks.Go(func() { s.forwardHeartbeats(ctx, running) })
-	tasks.Go(func() { s.monitorWhileLeader(ctx, running) })
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
+	tasks.Go(func() { s.announceCatalog(ctx) })
+	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve} {
+		tasks.Go(func() {
+			defer cancel()
+			task(ctx, running)
+		})
+	}
 	select {
 	case <-running.etcd.StoppingNotify():
 	case <-ctx.Done():
 	}
 }
 
-func (s *Service) inspectOwnReplica() error {
-	if err := completeReplacement(s.config.Directory); err != nil {
-		return err
-	}
-	position, stored, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.config.Logger.Warn("catalog replica is corrupt and counts as empty", "error", err)
-	}
-	s.adoptConfiguration(stored)
-	s.setWaiting(position)
-	return nil
+func (s *Service) setPhase(phase Phase, memberID types.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.phase, s.memberID = phase, memberID
 }
 
 func (s *Service) setWaiting(position *logPosition) {
@@ -78,32 +95,82 @@ func (s *Service) setWaiting(position *logPosition) {
 	s.phase, s.log = PhaseWaiting, position
 }
 
+// recordFailure sets the reported start failure, or clears it if err is nil.
+func (s *Service) recordFailure(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startFailure = ""
+	if err != nil {
+		s.startFailure = err.Error()
+	}
+}
+
+// inspectOwnReplica enters PhaseWaiting, unless the replica exists and cannot be read now.
+func (s *Service) inspectOwnReplica() error {
+	if err := completeReplacement(s.config.Directory); err != nil {
+		return err
+	}
+	if s.hasLeakedFiles {
+		if err := s.renewReplicaFiles(); err != nil {
+			return err
+		}
+		s.hasLeakedFiles = false
+	}
+	summary, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
+	switch {
+	case errors.Is(err, errDamagedReplica):
+		s.config.Logger.Warn("catalog replica is corrupt and counts as empty", "error", err)
+	case err != nil && !isReplicaLost(err):
+		return fmt.Errorf("read the replica: %w", err)
+	case areDifferentCatalogs(summary.database.catalogID, s.GetCatalogID()):
+		return fmt.Errorf("the replica is of catalog %s, expected %s", summary.database.catalogID, s.GetCatalogID())
+	}
+	s.databaseBytes = summary.database.sizeBytes
+	s.adoptConfiguration(summary.configuration)
+	s.setWaiting(summary.log)
+	return nil
+}
+
+// isOwnMember reports whether this process may join a running quorum as m. At another
+// address it joins as a new member, so that Raft refuses any process that still runs m.
+func (s *Service) isOwnMember(m member) bool {
+	return m.Process.Node == s.config.Self.Name && m.Address == s.config.Self.Address
+}
+
 func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 	waitStart, loggedReason, failedCopyCount := time.Now(), "", 0
 	for {
 		result := s.pollVoters(ctx, true)
-		self, isMember := result.newest.findMember(s.config.Self.Address)
-		if _, hasLeader := result.findLeader(); hasLeader && !isMember {
+		leader, hasLeader := result.findLeader()
+		self, isMember := result.newest.findMember(s.isOwnMember)
+		isNamed := result.newest.hasNode(s.config.Self.Name)
+		var running *server
+		var err error
+		switch {
+		case ctx.Err() != nil:
+		case !hasLeader:
+			running, err = s.startWithoutLeader(ctx, result)
+		case isMember:
+			running, err = s.startFromLeader(ctx, leader.endpoint, result.newest, self)
+			failedCopyCount++
+		case isNamed: // The leader replaces the member once the node has registered its new address.
+			s.markReady()
+		default:
 			s.idleAsNonVoter(ctx)
-			waitStart = time.Now()
-		} else if ctx.Err() == nil {
-			running, err := s.tryStartMember(ctx, result, self)
-			if err == nil {
-				return running, nil
-			}
-			if hasLeader {
-				failedCopyCount++
-			}
-			if failedCopyCount >= copyFailuresBeforeReady {
-				s.markReady()
-			}
-			if time.Since(waitStart) > waitLogDelay && err.Error() != loggedReason {
-				loggedReason = err.Error()
-				s.config.Logger.Warn("waiting for the catalog", "reason", err)
-			}
+			waitStart, failedCopyCount = time.Now(), 0
+		}
+		if running != nil || errors.Is(err, membership.ErrNameInUse) {
+			return running, err
+		}
+		if failedCopyCount >= copyFailuresBeforeReady {
+			s.markReady()
+		}
+		if err != nil && time.Since(waitStart) > waitLogDelay && err.Error() != loggedReason {
+			loggedReason = err.Error()
+			s.config.Logger.Warn("waiting for the catalog", "reason", err)
 		}
 		limit := maxPollInterval
-		if failedCopyCount >= copyFailuresBeforeReady || !isMember && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
+		if failedCopyCount >= copyFailuresBeforeReady || !isNamed && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
 			limit = slowPollInterval
 		}
 		if err := retry.Sleep(ctx, min(minPollInterval+time.Since(waitStart)/8, limit)); err != nil {
@@ -112,57 +179,97 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 	}
 }
 
+// idleAsNonVoter requires a leader of this node's catalog whose configuration does not name the node.
 func (s *Service) idleAsNonVoter(ctx context.Context) {
 	s.markReady()
 	s.setWaiting(nil)
-	if err := os.RemoveAll(s.getPath(replicaDirectoryName)); err != nil {
-		s.config.Logger.Warn("cannot remove the catalog replica of a former voter", "error", err)
-	}
-	select {
-	case <-s.becameMember:
-	case <-time.After(rediscoveryInterval):
-	case <-ctx.Done():
+	s.recordFailure(nil)
+	s.supervisorState = supervisorState{}
+	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName)
+	var discoveryRequests <-chan struct{}
+	for minimumIdle := time.After(minRediscoveryInterval); ; {
+		select {
+		case <-minimumIdle:
+			discoveryRequests = s.discoveryRequests
+			continue
+		case <-discoveryRequests:
+		case <-s.becameMember:
+		case <-ctx.Done():
+		}
+		return
 	}
 }
 
-// tryStartMember returns the running member, or the reason why it cannot start yet.
-func (s *Service) tryStartMember(ctx context.Context, result *survey, self member) (*server, error) {
-	leader, hasLeader := result.findLeader()
-	if !hasLeader {
-		// Only a cold start reads the node's own replica.
-		if result.reports[s.config.Self.Address].Phase == PhaseStarting {
-			return nil, errors.Join(errors.New("no catalog leader answered"), s.inspectOwnReplica())
-		}
-		if plan := result.planColdStart(s.config.InitialVoters); !slices.Contains(plan.starters, s.config.Self.Address) {
-			return nil, errors.New(plan.message)
+func (s *Service) removeFiles(names ...string) {
+	for _, name := range names {
+		if err := os.RemoveAll(s.getPath(name)); err != nil {
+			s.config.Logger.Warn("cannot remove an obsolete catalog file", "error", err)
 		}
 	}
-	// From here on, other voters' cold starts count this member as running.
-	s.setPhase(PhaseJoining)
-	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
-	var err error
-	var minTerm uint64
-	switch {
-	case hasLeader:
-		err = s.copyReplica(ctx, leader.Address, result.newest, self)
-	case !result.newest.isEstablished():
-		incarnation, err = s.prepareCreation(result, &etcdConfig)
-	case !s.confirmColdStart(ctx, result.reports[s.config.Self.Address]):
-		s.setPhase(PhaseWaiting)
-		return nil, errors.New("another voter has changed its phase during the cold start")
-	default:
-		minTerm = result.findUnusedTerm()
+}
+
+// checkStartable returns the reason why this process must not start a member now, if there is one.
+func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error {
+	if time.Now().Before(s.earliestRestart) {
+		return errors.New(s.buildReport().StartFailure)
+	}
+	err := s.checkOwnAddress(ctx)
+	if err == nil && usesOwnReplica {
+		err = prepareForWrites(s.getPath(replicaDirectoryName), s.databaseBytes)
+	}
+	return err
+}
+
+func (s *Service) startFromLeader(ctx context.Context, leaderAddress string, current configuration, self member) (*server, error) {
+	err := s.checkStartable(ctx, false)
+	if err == nil {
+		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
+		err = s.copyReplica(ctx, leaderAddress, current, self)
 	}
 	if err != nil {
-		s.setPhase(PhaseStarting)
-		return nil, fmt.Errorf("prepare the catalog replica: %w", err)
+		s.setPhase(PhaseStarting, 0)
+		s.recordFailure(err)
+		return nil, err
 	}
-	running, err := s.startServer(etcdConfig, incarnation, minTerm)
-	if s.recordStartResult(err); err != nil {
-		return nil, fmt.Errorf("start the catalog member: %w", err)
+	s.hasLeakedFiles = false
+	return s.startMember(s.buildEtcdConfig(), current.Incarnation, 0)
+}
+
+// startWithoutLeader returns the running member, or the reason why it cannot start yet.
+func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*server, error) {
+	own := result.reports[s.config.Self.Address]
+	if own.Phase == PhaseStarting { // Only a cold start reads the node's own replica.
+		err := s.inspectOwnReplica()
+		if err != nil {
+			s.recordFailure(err)
+		}
+		return nil, errors.Join(errors.New("no catalog leader answered"), err)
 	}
-	s.config.Logger.Info("catalog member started", "copied_from_leader", hasLeader)
-	return running, nil
+	plan := result.planColdStart(s.config.InitialVoters)
+	isStarter, isCreation := slices.Contains(plan.starters, own.endpoint), !result.newest.isEstablished()
+	err := s.checkStartable(ctx, own.Log != nil)
+	s.recordFailure(err)
+	if err != nil {
+		return nil, err
+	}
+	if !isStarter || isCreation && own.State.SeedDigest == "" && time.Now().Before(*s.earliestCreation.Load()) {
+		return nil, errors.New(plan.message)
+	}
+	etcdConfig := s.buildEtcdConfig()
+	s.setPhase(PhaseJoining, cmp.Or(own.Log, &logPosition{}).MemberID)
+	if isCreation {
+		incarnation, err := s.prepareCreation(result, &etcdConfig)
+		if err != nil {
+			s.setPhase(PhaseStarting, 0)
+			return nil, fmt.Errorf("prepare the catalog replica: %w", err)
+		}
+		return s.startMember(etcdConfig, incarnation, 0)
+	}
+	if !s.confirmColdStart(ctx, own) {
+		s.setPhase(PhaseWaiting, 0)
+		return nil, errors.New("another voter has changed its phase during the cold start")
+	}
+	return s.startMember(etcdConfig, result.newest.Incarnation, result.findUnusedTerm())
 }
 
 // confirmColdStart repeats the survey once this node reports PhaseJoining. Of any members that
@@ -170,13 +277,25 @@ func (s *Service) tryStartMember(ctx context.Context, result *survey, self membe
 func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report) bool {
 	result := s.pollVoters(ctx, true)
 	result.addReport(ownWaiting)
-	return slices.Contains(result.planColdStart(s.config.InitialVoters).starters, ownWaiting.Address)
+	return slices.Contains(result.planColdStart(s.config.InitialVoters).starters, ownWaiting.endpoint)
 }
 
-func (s *Service) recordStartResult(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.startFailure = ""; err != nil {
-		s.phase, s.startFailure = PhaseStarting, err.Error()
+func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, minTerm uint64) (running *server, err error) {
+	err = prepareForWrites(etcdConfig.DataDir, s.databaseBytes)
+	if err == nil {
+		running, err = s.startServer(etcdConfig, incarnation, minTerm)
+		s.hasLeakedFiles = err != nil
 	}
+	s.recordFailure(err)
+	if s.hasLeakedFiles {
+		s.restartDelay = min(max(2*s.restartDelay, minRestartDelay), maxRestartDelay)
+		s.earliestRestart = time.Now().Add(s.restartDelay)
+	}
+	if err != nil {
+		s.setPhase(PhaseStarting, 0)
+		return nil, fmt.Errorf("start the catalog member: %w", err)
+	}
+	s.restartDelay = 0
+	s.config.Logger.Info("catalog member started", "member", running.etcd.MemberID())
+	return running, nil
 }

@@ -9,18 +9,22 @@
 //   - Without a quorum, a voter starts only after hearing from every member that is not
 //     declared destroyed, and only as part of a minimal quorum that includes the most
 //     complete log. That log's vote is then necessary for any election.
-//   - The group is never more than one voter short of its initial size.
+//   - The group never differs from its initial size by more than one voter.
+//   - A member is a catalog ID and a node name. An address is a hint: a report, a log or a Raft
+//     message counts only for the identity that sent it, and one process runs a member at a time.
+//   - A replica or state file is replaced only by one of the same catalog. A replica counts as
+//     lost only if it is absent, or its content was read and is damaged.
 package voter
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,21 +32,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pki"
 )
 
-const (
-	stateFileName    = "state"
-	configurationKey = "configuration"
-	// maxDestroyedCount bounds the remembered declarations. The oldest are dropped.
-	maxDestroyedCount = 256
-)
+const configurationKey = "configuration"
 
 // Config configures Open.
 type Config struct {
@@ -52,7 +52,9 @@ type Config struct {
 	// number of voters and helps to find the current ones.
 	InitialVoters []string
 	Directory     string
-	Credential    pki.Credential
+	// GetDirectoryCatalogID returns the catalog that the node's other data belongs to, or the empty ID. It may be nil.
+	GetDirectoryCatalogID func() id.Catalog
+	Credential            pki.Credential
 	// PeerListener and ClientListener yield authenticated connections of other nodes.
 	// Run closes them.
 	PeerListener, ClientListener net.Listener
@@ -66,37 +68,36 @@ type Config struct {
 
 // Service follows the set of voters, and runs an etcd member while this node is one.
 type Service struct {
-	config     Config
-	peerClient atomic.Pointer[http.Client]
+	config          Config
+	peerClient      atomic.Pointer[http.Client]
+	clientTLSConfig atomic.Pointer[tls.Config]
 	// running is nil unless an etcd member runs.
 	running   atomic.Pointer[server]
 	ready     chan struct{}
 	markReady func()
-	// becameMember wakes an idle non-voter. It holds one pending signal.
-	becameMember chan struct{}
-	// monitor is set by Run.
+	// becameMember and discoveryRequests wake an idle non-voter. Each holds one pending signal.
+	becameMember, discoveryRequests chan struct{}
+	// monitor and members are set by Run.
 	monitor *membership.Monitor
-	// replyTimeoutExtension doubles the wait for a database after each timeout, because the
-	// leader syncs several times before it replies. It belongs to the supervisor goroutine.
-	replyTimeoutExtension time.Duration
+	members atomic.Pointer[membership.View]
+
+	addresses addressBook
+	// isSearching means that the last poll found no leader and missed members.
+	isSearching      atomic.Bool
+	earliestCreation atomic.Pointer[time.Time]
+	supervisorState
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
-	saveMutex sync.Mutex
-	mutex     sync.Mutex
-	state     storedState
-	phase     Phase
-	log       *logPosition
-	// startFailure is the error of the last start of the member, or empty.
+	saveMutex       sync.Mutex
+	hasUnsavedState atomic.Bool
+	mutex           sync.Mutex
+	state           storedState
+	phase           Phase
+	// memberID is zero unless this process runs a member or is about to.
+	memberID types.ID
+	log      *logPosition
+	// startFailure is the error that keeps the member from starting, or empty.
 	startFailure string
-}
-
-// storedState is the content of the state file.
-type storedState struct {
-	Configuration configuration
-	// Destroyed lists processes whose disks an administrator has declared lost.
-	Destroyed []catalog.Member
-	// SeedDigest identifies the staged backup until the restored catalog is established.
-	SeedDigest string
 }
 
 // Open loads the last known voters. It does not use the network.
@@ -107,7 +108,13 @@ func Open(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, defaultReplacementDelay)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, defaultQuotaBytes)
-	s := &Service{config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), phase: PhaseStarting}
+	if config.GetDirectoryCatalogID == nil {
+		config.GetDirectoryCatalogID = func() id.Catalog { return "" }
+	}
+	s := &Service{
+		config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), discoveryRequests: make(chan struct{}, 1), phase: PhaseStarting,
+		addresses: addressBook{hints: map[string]time.Time{}},
+	}
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := fileio.CreateDirectory(vfs.Default, config.Directory); err != nil {
 		return nil, err
@@ -115,9 +122,12 @@ func Open(config Config) (*Service, error) {
 	if err := catalog.LoadCacheFile(s.getPath(stateFileName), &s.state, config.Logger); err != nil {
 		return nil, err
 	}
-	// Any other error makes the replica count as empty, and a start replaces it.
+	// Any other error concerns only a cold start, which reports it.
 	incarnationPath := filepath.Join(s.getPath(replicaDirectoryName), incarnationFileName)
 	if err := catalog.LoadCacheFile(incarnationPath, new(any), config.Logger); errors.Is(err, catalog.ErrUnknownFormat) {
+		return nil, err
+	}
+	if err := s.identifyFiles(); err != nil {
 		return nil, err
 	}
 	if err := s.SetCredential(config.Credential); err != nil {
@@ -128,9 +138,12 @@ func Open(config Config) (*Service, error) {
 }
 
 // Run serves until ctx ends, then hands over leadership and returns nil. metadata is a
-// catalog whose client uses ListAddresses.
+// catalog whose client uses ListAddresses, GetCatalogID and RequestDiscovery. Run returns
+// membership.ErrNameInUse if this node's address reaches another process of its name.
 func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members membership.View) error {
 	s.monitor = membership.NewMonitor(metadata)
+	s.members.Store(&members)
+	s.postponeCreation()
 	defer s.serveListeners()()
 	manager := &manager{
 		service: s, catalog: metadata, members: members, registry: membership.NewRegistry(metadata),
@@ -156,72 +169,23 @@ func (s *Service) Ready() <-chan struct{} { return s.ready }
 // ListAddresses returns the addresses of the newest known voters.
 func (s *Service) ListAddresses() []string {
 	if current := s.getState().Configuration; current.isEstablished() {
-		return listAddresses(current.listVoters())
+		return s.addresses.listEndpoints(current.listVoters())
 	}
 	return s.config.InitialVoters
+}
+
+// getNodes returns an empty snapshot before Run.
+func (s *Service) getNodes() *membership.Snapshot {
+	if view := s.members.Load(); view != nil {
+		return (*view).GetSnapshot()
+	}
+	return membership.NewSnapshot(nil)
 }
 
 func (s *Service) getPath(name string) string { return filepath.Join(s.config.Directory, name) }
 
 func (s *Service) getProcess() catalog.Member {
 	return catalog.Member{Node: s.config.Self.Name, Boot: s.config.Self.Boot}
-}
-
-func (s *Service) getState() storedState {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.state
-}
-
-func (s *Service) setPhase(phase Phase) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.phase = phase
-}
-
-// updateState applies mutate, and saves the state if mutate asks for it.
-func (s *Service) updateState(mutate func(*storedState) (mustSave bool)) error {
-	s.mutex.Lock()
-	mustSave := mutate(&s.state)
-	s.mutex.Unlock()
-	if !mustSave {
-		return nil
-	}
-	s.saveMutex.Lock()
-	defer s.saveMutex.Unlock()
-	return catalog.SaveCacheFile(s.getPath(stateFileName), s.getState())
-}
-
-// adoptConfiguration records candidate if it is the newest known.
-func (s *Service) adoptConfiguration(candidate configuration) {
-	err := s.updateState(func(state *storedState) bool {
-		previous := state.Configuration
-		if !candidate.isNewerThan(previous) {
-			return false
-		}
-		state.Configuration, state.SeedDigest = candidate, ""
-		if _, isMember := candidate.findMember(s.config.Self.Address); isMember {
-			notify.Send(s.becameMember)
-		}
-		return !slices.Equal(candidate.Members, previous.Members)
-	})
-	if err != nil {
-		s.config.Logger.Warn("cannot save the voter list", "error", err)
-	}
-}
-
-func (s *Service) recordDestroyed(processes []catalog.Member) error {
-	return s.updateState(func(state *storedState) bool {
-		merged := slices.Clone(state.Destroyed)
-		for _, process := range processes {
-			if !slices.Contains(merged, process) {
-				merged = append(merged, process)
-			}
-		}
-		isChanged := len(merged) > len(state.Destroyed)
-		state.Destroyed = merged[max(0, len(merged)-maxDestroyedCount):]
-		return isChanged
-	})
 }
 
 func (s *Service) registerMetrics() {

@@ -1,0 +1,191 @@
+package voter
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/varve-storage/varve/internal/testenv"
+)
+
+// newAddress stands for an unused address in the argument of changeAddresses.
+const newAddress = -1
+
+// changeAddresses gives node i the previous address of node sources[i].
+func (c *testCluster) changeAddresses(sources ...int) {
+	previous := slices.Clone(c.settings)
+	for index, source := range sources {
+		if source == newAddress {
+			c.settings[index].Address = testenv.AllocateAddresses(c.t, 1)[0]
+		} else {
+			c.settings[index].Address = previous[source].Address
+		}
+	}
+}
+
+func (c *testCluster) waitUntilRedundant() {
+	c.t.Helper()
+	c.waitUntil("the catalog can lose two voters", func() bool {
+		status := c.service.GetStatus(c.ctx)
+		return status.Available && len(status.Problems) == 0
+	})
+}
+
+// startClone starts a copy of a running node's directory under a new index. It listens at an unused address.
+func (c *testCluster) startClone(source int, advertisesOwnAddress bool) (index int) {
+	clone := c.settings[source]
+	clone.Directory, clone.ListenAddress = c.t.TempDir(), testenv.AllocateAddresses(c.t, 1)[0]
+	if advertisesOwnAddress {
+		clone.Address = clone.ListenAddress
+	}
+	c.signalNodes(syscall.SIGSTOP, source)
+	c.waitUntil("the directory has stopped changing and is copied", func() bool {
+		return os.RemoveAll(clone.Directory) == nil && os.CopyFS(clone.Directory, os.DirFS(c.settings[source].Directory)) == nil
+	})
+	c.signalNodes(syscall.SIGCONT, source)
+	index = len(c.settings) - 1
+	c.settings = slices.Insert(c.settings, index, clone)
+	c.startNodes(index)
+	return index
+}
+
+func TestVotersRestartAtOtherAddresses(t *testing.T) {
+	t.Parallel()
+	for name, sources := range map[string][]int{
+		"warm/two new":  {newAddress, newAddress},
+		"warm/swapped":  {1, 0},
+		"cold/majority": {1, 2, newAddress},
+		"cold/one new":  {newAddress, 1, 2, 3, 4},
+		"cold/rotated":  {1, 2, 3, 4, 0},
+		"cold/only the observer keeps its address": slices.Repeat([]int{newAddress}, 5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 5, 5, time.Hour)
+			c.createVolume("before")
+			restarted := c.listIndexes()[:len(sources)]
+			for _, index := range restarted {
+				c.waitUntil("the node has saved the observer's address", func() bool {
+					content, _ := os.ReadFile(filepath.Join(c.settings[index].Directory, "members"))
+					return bytes.Contains(content, []byte(c.settings[5].Address))
+				})
+			}
+			c.killNodes(restarted...)
+			c.changeAddresses(sources...)
+			c.startNodes(restarted...)
+			c.waitUntilUp(restarted...)
+			c.waitForVoters(c.listIndexes()...)
+			c.waitUntilRedundant()
+			c.killNodes(3, 4)
+			c.createVolume("after")
+			c.requireVolumes("before", "after")
+		})
+	}
+}
+
+func TestColdStartFindsOnlyHolderOfCommitAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	c := startMajorityWithoutCommit(t)
+	c.killNodes(1)
+	c.changeAddresses(newAddress, 0)
+	c.startNodes(1)
+	c.waitUntilBlockedBy(0)
+	require.Contains(t, c.service.GetStatus(c.ctx).Message, "node n-1 answers at its address")
+	c.startNodes(0)
+	c.requireVolumes("committed")
+}
+
+func TestNodeAtAddressOfLostVoterReplacesIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.killNodes(4)
+	c.eraseDisks(4)
+	c.settings[4].Name = "n-4-successor"
+	c.startNodes(4)
+	c.waitForVoters(c.listIndexes()...)
+	c.waitUntilRedundant()
+}
+
+func TestCloneOfRunningVoterExitsAndLeavesOriginalUndisturbed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	expected := c.service.pollVoters(c.ctx, false).newest.Members
+	for _, clone := range []int{c.startClone(0, false), c.startClone(1, true)} {
+		require.Equal(t, 1, c.waitForExit(clone))
+	}
+	require.Equal(t, expected, c.service.pollVoters(c.ctx, false).newest.Members)
+	c.killNodes(3, 4)
+	c.createVolume("needs-both-originals")
+}
+
+func TestOnlyOneProcessRunsAMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	current := c.service.pollVoters(c.ctx, false).newest
+	sender, recipient := current.Members[0], current.Members[1]
+	postAs := func(identity peerIdentity, path string) (statusCode int) {
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+recipient.Address+path, nil)
+		require.NoError(t, err)
+		identity.writeHeader(request.Header)
+		request.Header.Set("X-Server-From", sender.ID.String())
+		response, err := c.service.peerClient.Load().Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode
+	}
+	original := peerIdentity{CatalogID: c.service.GetCatalogID(), Process: sender.Process, MemberID: sender.ID, ConfirmedIndex: 1}
+	other, foreign := original, original
+	other.Process.Boot++
+	foreign.CatalogID = "another"
+	require.Equal(t, http.StatusPreconditionFailed, postAs(original, "/raft"), "etcd receives the request, which lacks its cluster ID")
+	require.Equal(t, http.StatusMisdirectedRequest, postAs(other, "/raft"))
+	require.Equal(t, http.StatusMisdirectedRequest, postAs(foreign, "/raft"))
+	c.waitUntil("a second process gets no replica", func() bool { return postAs(other, databasePath) == http.StatusConflict })
+}
+
+func TestColdStartCountsEachReportForItsOwnMemberOnly(t *testing.T) {
+	state := storedState{Configuration: configuration{Index: 1}}
+	for index := range 5 {
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		// Any endpoint may reach any process, as after swaps and wrong name resolutions.
+		var reports []report
+		reachedIndexes := rapid.SliceOfN(rapid.IntRange(0, 4), 5, 12).Draw(t, "reached_indexes")
+		for endpoint, index := range reachedIndexes {
+			m := newMember(index)
+			reports = append(reports, report{
+				endpoint: fmt.Sprint(endpoint), Address: m.Address, Process: m.Process, Phase: PhaseWaiting, State: state,
+				Log: &logPosition{MemberID: m.ID, Index: uint64(index)}, StatesIdentity: true,
+			})
+		}
+		var expectedSilent, starters []string
+		for index, m := range state.Configuration.Members {
+			if !slices.Contains(reachedIndexes, index) {
+				expectedSilent = append(expectedSilent, m.getLabel())
+			}
+		}
+		result := buildSurvey(reports, true)
+		plan := result.planColdStart(nil)
+		for _, endpoint := range plan.starters {
+			starters = append(starters, string(result.reports[endpoint].Process.Node))
+		}
+		require.Equal(t, expectedSilent, plan.waitingFor)
+		if len(expectedSilent) == 0 {
+			require.Equal(t, []string{"n-4", "n-3", "n-2"}, starters)
+		} else {
+			require.Empty(t, starters)
+		}
+	})
+}

@@ -1,0 +1,126 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+func (c *testCluster) fetchNodeReport(index int) report {
+	return *cmp.Or(c.service.fetchReport(c.ctx, c.settings[index].Address), &report{})
+}
+
+func TestIntactDisksReturnOneByOneAfterBootWithoutThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.createVolume("original")
+	originalID := c.fetchNodeReport(c.findLeader()).State.CatalogID
+	client, err := connectClient(c.settings[0].Credential, catalog.ClientConfig{
+		ListVoters: c.service.ListAddresses, GetCatalogID: func() id.Catalog { return originalID },
+	})
+	require.NoError(t, err)
+	defer client.Close()
+	_, err = catalog.New(client).ListVolumes(c.ctx)
+	require.NoError(t, err)
+
+	c.stopObserver()
+	c.killNodes(0, 1, 2)
+	mountDisks := []func(){c.copyDisks(0), c.copyDisks(1), c.copyDisks(2)}
+	c.eraseDisks(0, 1, 2, 3)
+	c.startObserver()
+	c.startNodes(0, 1, 2)
+	c.waitUntilUp(0, 1, 2)
+	for index := range 50 { // The accidental catalog gets the longer log.
+		c.createVolume(fmt.Sprint("accidental-", index))
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	_, err = catalog.New(client).ListVolumes(ctx)
+	require.ErrorIs(t, err, catalog.ErrUnavailable, "a client must not reconnect to another catalog")
+
+	for index, mountDisk := range mountDisks {
+		c.killNodes(index)
+		mountDisk()
+		c.startNodes(index)
+		c.waitUntil("the node has read its own replica", func() bool { return c.fetchNodeReport(index).Log != nil })
+		require.Equal(t, originalID, c.fetchNodeReport(index).State.CatalogID)
+		require.Len(t, c.service.GetStatus(c.ctx).Warnings, index+1)
+	}
+	volumes, err := catalog.New(client).ListVolumes(c.ctx)
+	require.NoError(t, err)
+	require.Len(t, volumes, 1)
+	require.Equal(t, "original", volumes[0].Name)
+}
+
+func TestReimagedInitialVotersJoinTheCatalogThatRetiredThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 6, time.Hour)
+	for index := range 3 {
+		require.NoError(t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
+	}
+	c.waitForVoters(3, 4, 5)
+	c.killNodes(0, 1, 2)
+	c.eraseDisks(0, 1, 2)
+
+	// The remaining voters get a join file without the retired addresses.
+	c.killNodes(3, 4, 5)
+	for _, index := range []int{3, 4, 5} {
+		c.settings[index].InitialVoters = c.service.ListAddresses()
+	}
+	c.startNodes(3, 4, 5)
+	c.waitUntilUp(3, 4, 5)
+
+	c.startNodes(0, 1, 2)
+	c.waitUntilUp(0, 1, 2)
+}
+
+func TestNoEmptyCatalogIsCreatedForExistingData(t *testing.T) {
+	reports := []report{{Address: "0", endpoint: "0", Phase: PhaseWaiting, State: storedState{CatalogID: "original"}}}
+	plan := buildSurvey(reports, true).planColdStart([]string{"0"})
+	require.Empty(t, plan.starters)
+	require.Contains(t, plan.message, "catalog original")
+}
+
+func TestReplicaIdentifiesItsCatalogWithoutStateFile(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, time.Hour)
+	expectedID := c.fetchNodeReport(0).State.CatalogID
+	require.NotEmpty(t, expectedID)
+	c.stopObserver()
+	c.signalNodes(syscall.SIGTERM, 0) // A graceful stop flushes the database.
+	require.Zero(t, c.waitForExit(0))
+	settings := c.settings[0]
+	require.NoError(t, os.Remove(filepath.Join(settings.Directory, stateFileName)))
+
+	config := Config{InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential}
+	service, err := Open(config)
+	require.NoError(t, err)
+	require.Equal(t, expectedID, service.GetCatalogID())
+	config.GetDirectoryCatalogID = func() id.Catalog { return "another" }
+	_, err = Open(config)
+	require.ErrorIs(t, err, membership.ErrForeignCatalog)
+}
+
+func FuzzIdentityHeaderRoundTrip(f *testing.F) {
+	f.Add(`{"CatalogID":"A","Process":{"Node":"n-0","Boot":7},"Address":"host:7400","MemberID":3,"ConfirmedIndex":9}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		header := http.Header{identityHeader: {text}}
+		expected, _ := parseIdentity(header)
+		expected.writeHeader(header)
+		actual, isPresent := parseIdentity(header)
+		require.True(t, isPresent)
+		require.Equal(t, expected, actual)
+	})
+}

@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/varve-storage/varve/internal/pki"
+)
+
+// getPrivateField returns a field of etcd that has no API. It panics if an upgrade has changed the field.
+func getPrivateField[T any](owner any, path ...string) *T {
+	field := reflect.ValueOf(owner).Elem()
+	for _, name := range path {
+		field = field.FieldByName(name)
+	}
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
+}
+
+// connectPeers restarts the Raft transport of a member that has not started yet, with a raftRoundTripper.
+// Until then the transport has no credential, so no message precedes the identity checks.
+func (s *Service) connectPeers(running *server) error {
+	peers := (*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport")).(*rafthttp.Transport)
+	peers.Stop()
+	peers.TLSInfo = transport.TLSInfo{
+		CertFile: s.getPath(credentialFileName), KeyFile: s.getPath(credentialFileName),
+		TrustedCAFile: s.getPath(authorityFileName), ServerName: string(pki.ServiceCatalogPeer),
+	}
+	if err := peers.Start(); err != nil {
+		return err
+	}
+	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
+	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
+	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
+	for _, m := range running.etcd.Cluster().Members() {
+		if m.ID != running.etcd.MemberID() {
+			peers.AddPeer(m.ID, m.PeerURLs)
+		}
+	}
+	return nil
+}
+
+// raftRoundTripper sends etcd's requests to the address at which a member last answered, and checks who replies.
+type raftRoundTripper struct {
+	service *Service
+	running *server
+	next    http.RoundTripper
+}
+
+func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	if recipient, exists := t.running.getConfiguration().findMemberAt(request.URL.Host); exists {
+		request.URL.Host = t.service.addresses.getEndpoint(recipient)
+	}
+	t.service.getIdentity().writeHeader(request.Header)
+	response, err := t.next.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	switch response.StatusCode {
+	case http.StatusServiceUnavailable: // No member runs there.
+	case http.StatusForbidden: // See misdirectionWriter.
+		err = fmt.Errorf("the member at %s refused the message", request.URL.Host)
+	default:
+		err = t.service.checkRaftPeer(request.Context(), t.running, response.Header, request.URL.Host)
+	}
+	if err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	}
+	return response, nil
+}
+
+// checkRaftPeer refuses a process of another catalog, and one whose member another process has taken over.
+func (s *Service) checkRaftPeer(ctx context.Context, running *server, header http.Header, address string) (err error) {
+	peer, isPresent := parseIdentity(header)
+	if !isPresent {
+		if peer.CatalogID, err = s.fetchLegacyCatalogID(ctx, address); err != nil {
+			return err
+		}
+	}
+	if ownID := s.GetCatalogID(); areDifferentCatalogs(peer.CatalogID, ownID) {
+		return fmt.Errorf("the voter at %s belongs to catalog %s, expected %s", address, peer.CatalogID, ownID)
+	}
+	if peer.isSupersededIn(running.getConfiguration()) {
+		return fmt.Errorf("another process of node %s has taken over member %s", peer.Process.Node, peer.MemberID)
+	}
+	return nil
+}
+
+func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request *http.Request) {
+	// etcd names the sender of every request that carries or asks for Raft messages.
+	if sender, err := types.IDFromString(request.Header.Get("X-Server-From")); err == nil {
+		if err := s.checkRaftPeer(request.Context(), running, request.Header, parsePeerURL(request.Header.Get("X-PeerURLs"))); err != nil {
+			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
+			return
+		}
+		if strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
+			running.streams.trackStream(request.Context(), sender)
+		}
+	}
+	running.peerHandler.ServeHTTP(misdirectionWriter{writer, writer.(http.Flusher)}, request)
+}
+
+// misdirectionWriter replaces status 403. etcd sends it for a message to another member, and the sender
+// then stops as if it had been removed. A member that was removed learns so from its streams too.
+type misdirectionWriter struct {
+	http.ResponseWriter
+	http.Flusher
+}
+
+func (w misdirectionWriter) WriteHeader(statusCode int) {
+	if statusCode == http.StatusForbidden {
+		statusCode = http.StatusMisdirectedRequest
+	}
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+// streamTracker counts the Raft streams that other members have open to this one.
+type streamTracker struct {
+	mutex  sync.Mutex
+	counts map[types.ID]int
+}
+
+// trackStream counts a stream until ctx ends.
+func (t *streamTracker) trackStream(ctx context.Context, receiver types.ID) {
+	t.addCount(receiver, 1)
+	context.AfterFunc(ctx, func() { t.addCount(receiver, -1) })
+}
+
+func (t *streamTracker) addCount(receiver types.ID, change int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts[receiver] += change
+	if t.counts[receiver] == 0 {
+		delete(t.counts, receiver)
+	}
+}
+
+func (t *streamTracker) listConnectedMembers() []types.ID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.counts))
+}

@@ -1,0 +1,154 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+// etcd ends the process when a write fails. A member therefore writes to space that is
+// allocated in advance, and stops before it needs any that a full disk cannot supply.
+const (
+	databaseReserveBytes = 8 << 20
+	// logReserveBytes holds the entry that crosses the end of a preallocated log segment.
+	logReserveBytes = 2 << 20
+	// minFreeBytes covers the small files that etcd creates.
+	minFreeBytes = 256 << 10
+	// snapshotMarginEntries exceeds the commits between two checks.
+	snapshotMarginEntries = 3000
+	// logPreallocationTimeout exceeds the time that etcd takes to allocate its next log segment.
+	logPreallocationTimeout = 10 * time.Second
+	// spareSegmentName is the file that etcd first uses for its next log segment.
+	spareSegmentName = "0.tmp"
+)
+
+// prepareForWrites returns an error if a member could not write to the replica in directory.
+func prepareForWrites(directory string, databaseBytes int64) error {
+	logDirectory := datadir.ToWALDir(directory)
+	for _, path := range []string{directory, datadir.ToMemberDir(directory), logDirectory} {
+		if err := fileutil.IsDirWriteable(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := checkFreeSpace(directory); err != nil {
+		return err
+	}
+	if err := reserveSpace(directory, databaseBytes); err != nil || !wal.Exist(logDirectory) {
+		return err
+	}
+	sparePath := filepath.Join(logDirectory, spareSegmentName)
+	if existingPath, exists := findSpareSegment(directory); exists {
+		return os.Rename(existingPath, sparePath)
+	}
+	return allocateFile(sparePath, wal.SegmentSizeBytes)
+}
+
+// checkFreeSpace allocates a file, because the free space that statfs reports ignores quotas and root's reserve.
+func checkFreeSpace(directory string) error {
+	path := filepath.Join(directory, "probe.tmp")
+	if err := allocateFile(path, minFreeBytes); err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+// allocateFile leaves no file after an error.
+func allocateFile(path string, sizeBytes int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(fileutil.Preallocate(file, sizeBytes, true), file.Close()); err != nil {
+		return errors.Join(fmt.Errorf("allocate %s: %w", path, err), os.Remove(path))
+	}
+	return nil
+}
+
+// reserveSpace allocates space after the last page of the sparse database file, and after the last log segment.
+func reserveSpace(directory string, databaseBytes int64) error {
+	err := allocateAfter(datadir.ToBackendFileName(directory), databaseBytes, databaseReserveBytes)
+	entries, _ := os.ReadDir(datadir.ToWALDir(directory)) // A new group has no log yet.
+	for _, entry := range slices.Backward(entries) {
+		if err == nil && filepath.Ext(entry.Name()) == ".wal" {
+			return allocateAfter(filepath.Join(datadir.ToWALDir(directory), entry.Name()), wal.SegmentSizeBytes, logReserveBytes)
+		}
+	}
+	return err
+}
+
+// allocateAfter allocates reserveBytes, or at least half of that, at offset. It keeps the file's size.
+func allocateAfter(path string, offset, reserveBytes int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	for _, length := range []int64{reserveBytes, reserveBytes / 2} {
+		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
+		if !isOutOfSpace(err) {
+			return nil // Some file systems cannot allocate in advance.
+		}
+	}
+	return fmt.Errorf("allocate space for %s: %w", path, err)
+}
+
+func isOutOfSpace(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func findSpareSegment(directory string) (path string, exists bool) {
+	entries, _ := os.ReadDir(datadir.ToWALDir(directory)) // etcd cannot use an unreadable directory either.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == ".tmp" && info.Size() >= wal.SegmentSizeBytes {
+			return filepath.Join(datadir.ToWALDir(directory), entry.Name()), true
+		}
+	}
+	return "", false
+}
+
+// findSnapshotIndex returns the log index of the newest Raft snapshot file, or zero.
+func findSnapshotIndex(directory string) (newestIndex uint64) {
+	entries, _ := os.ReadDir(datadir.ToSnapDir(directory)) // Zero makes the next snapshot seem due.
+	for _, entry := range entries {
+		var term, index uint64
+		if _, err := fmt.Sscanf(entry.Name(), "%016x-%016x.snap", &term, &index); err == nil {
+			newestIndex = max(newestIndex, index)
+		}
+	}
+	return newestIndex
+}
+
+// maintainReserve returns when ctx ends or the member must stop for lack of space.
+func (s *Service) maintainReserve(ctx context.Context, running *server) {
+	directory := s.getPath(replicaDirectoryName)
+	for lastSpareTime := time.Now(); retry.Sleep(ctx, manageInterval) == nil; {
+		err := reserveSpace(directory, running.etcd.Backend().Size())
+		if _, hasSpare := findSpareSegment(directory); hasSpare {
+			lastSpareTime = time.Now()
+		} else if time.Since(lastSpareTime) > logPreallocationTimeout { // etcd does not retry.
+			err = fmt.Errorf("allocate the next log segment: %w", unix.ENOSPC)
+		} else {
+			err = errors.Join(err, checkFreeSpace(directory))
+		}
+		nextSnapshotIndex := max(running.firstSnapshotIndex, findSnapshotIndex(directory)) + etcdserver.DefaultSnapshotCount
+		if running.etcd.AppliedIndex()+snapshotMarginEntries > nextSnapshotIndex {
+			err = errors.Join(err, checkFreeSpace(directory))
+		}
+		if isOutOfSpace(err) {
+			s.config.Logger.Error("stopping the catalog member until its disk has free space", "error", err)
+			s.recordFailure(err)
+			return
+		}
+	}
+}

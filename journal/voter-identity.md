@@ -1,0 +1,57 @@
+# Who a voter is
+
+## Problem
+
+Release 0.1.0 took a voter to be whatever answered at its address, and a catalog to be etcd's cluster ID. That ID is a hash of the join
+file's addresses, so every catalog that one join file creates has the same one.
+
+- Five voters booted once without their disks and created an empty catalog. Each intact disk that returned copied that leader over its replica.
+- A clone ran under the member ID of its original, which panicked.
+- A cold start waited for good for a voter at a new address, and so did that voter.
+- A failed start leaked bbolt's lock. The next inspection timed out, called the replica corrupt, and the status advised a restore.
+- `healthy` did not count voters.
+
+## Catalog identity
+
+The existing record `identity/catalog` is the identity. A random etcd cluster ID would protect only new catalogs, so it was not built.
+
+etcd has no hook for a header on Raft requests, and its transport dials from within `NewServer`. It is therefore created without a
+credential, stopped, and started again with a wrapper in its private fields. A local proxy per peer would add a hop to every commit.
+
+Release 0.1.0 states no identity, but any running member answers a read of the record. The catalog client uses the same read as its probe, and
+never lets gRPC reconnect a verified channel. A *waiting* 0.1.0 voter cannot be identified: its report counts in the plan, but is not saved,
+and its Raft connections are checked once it runs.
+
+Reading etcd's transport showed another fault. A message that reaches the wrong member gets status 403, which the sender takes for its own
+removal. One swapped address could thus stop every member that wrote to it. Both ends now replace that status.
+
+## Addresses
+
+| Case | Choice | Rejected |
+| --- | --- | --- |
+| A quorum runs | The node registers, and the leader replaces its member with a new ID | Updating the member in place. A paused original, or a 0.1.0 node at the old address, could run the same ID. Raft itself refuses a removed ID. |
+| Cold start | Reports are matched by name, and Raft traffic follows the address that answered. Each starter then commits its address. | Editing the member list in the stopped replicas, which makes them differ at one log index |
+
+A wrong guess: that committing the address once is enough. For 3 s after a cold start the old liveness records remain. The leader added a learner at such
+a stale address, and took it from the voter that had just moved there, which then counted as down for good. A member now restores its address whenever it
+differs, and the leader removes a voter only if a quorum remains among those with open Raft streams.
+
+## A second catalog
+
+Five reimaged first voters know only each other, so the living catalog has to call them. Its voters poll the retired addresses every 0.5 s, and a new catalog
+waits for 1.5 s of silence, which every first start pays. A partition during that time still gives two catalogs. They never exchange data, and the status warns.
+
+## Full disks
+
+etcd panics on its own goroutines when a write fails. Stopping the member as soon as the disk is full would be simple, but deleting a volume to free
+space needs the catalog. A member instead allocates 8 MiB after its database, and stops only when that, its next log segment or its next snapshot file is due.
+The first version still panicked on all voters: etcd cuts a segment only *after* the write that passes its end, so that needs 2 MiB too.
+
+etcd returns no handle after a failed start. Unlocking the leaked descriptor was rejected, because the leaked backend may still commit to the
+file. The voter checks space and permissions first, and after a failure within etcd it copies the replica to new files, with a doubling delay.
+
+## Healthy
+
+The status counts voters that answer as their committed process and have a leader. With eight nodes and two voters lost, `healthy` returned after 125 s
+(one run), which is the replacement delay. A drain used to pass through four voters. If all run, it now passes through six, which also tolerate two losses.
+That made it safe to move a voter out of a crowded zone unasked.

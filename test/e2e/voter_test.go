@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+// createDetachedVolume returns the content of the new volume "db".
+func createDetachedVolume(t *testing.T, cluster *harness.Cluster) []byte {
+	content := harness.GenerateBytes(1 << 20)
+	cluster.CreateAndAttachVolume(t, "db", len(content)).WriteBytes(t, 0, content)
+	cluster.Run(t, "volume", "detach", "db")
+	return content
+}
+
+func TestCatalogSurvivesBootOfAllVotersWithoutDisks(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	expected, nodes := createDetachedVolume(t, cluster), cluster.ListNodes(t)
+	cluster.KillNodes(t, allNodes...)
+	for _, node := range nodes {
+		require.NoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".unmounted"))
+	}
+	cluster.StartAllNodes(t)
+	for index, node := range nodes {
+		cluster.KillNodes(t, node.Name)
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.Rename(node.DataDirectory+".unmounted", node.DataDirectory))
+		process := startNodeProcess(t, cluster, node.Name, filepath.Join("nodes", node.Name, "data"), node.Address)
+		if index < len(nodes)-1 {
+			process.waitForLog(t, "a data directory of another catalog")
+		}
+	}
+	cluster.WaitUntilHealthy(t)
+	cluster.AttachVolume(t, "db").RequireContent(t, 0, expected)
+}
+
+func TestHealthyCatalogSurvivesTwoMoreLostVoters(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--nodes", "7")
+	cluster.CreateVolume(t, "before", 1<<20)
+	cluster.KillNodes(t, "a-0", "a-1")
+	harness.WaitUntil(t, "only the catalog lacks redundancy", func() bool {
+		status := cluster.GetStatus(t)
+		require.False(t, status.Healthy)
+		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "3 running voters")
+	})
+	cluster.Run(t, "node", "remove", "a-0", "--destroyed")
+	cluster.Run(t, "node", "remove", "a-1", "--destroyed")
+	cluster.WaitUntilHealthy(t)
+
+	cluster.KillNodes(t, "a-2", "a-3")
+	cluster.CreateVolume(t, "after", 1<<20)
+	cluster.ShowVolume(t, "before")
+}
+
+func TestColdStartWithVotersAtNewAndSwappedAddresses(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	expected, nodes := createDetachedVolume(t, cluster), cluster.ListNodes(t)
+	cluster.KillNodes(t, allNodes...)
+	addresses := append(testenv.AllocateAddresses(t, 2), nodes[3].Address, nodes[2].Address, nodes[0].Address)
+	for index, node := range nodes {
+		startNodeProcess(t, cluster, node.Name, filepath.Join("nodes", node.Name, "data"), addresses[index])
+	}
+	waitForHealthyNodes(t, cluster, len(nodes))
+	cluster.AttachVolume(t, "db").RequireContent(t, 0, expected)
+}
+
+func TestCloneOfVoterIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	original := cluster.GetNode(t, "a-0")
+	cluster.SignalNodes(t, syscall.SIGSTOP, original.Name)
+	harness.RunProgram(t, "cp", "-a", original.DataDirectory, filepath.Join(cluster.Directory, "clone"))
+	cluster.SignalNodes(t, syscall.SIGCONT, original.Name)
+
+	clone := startNodeProcess(t, cluster, original.Name, "clone", original.Address, "--listen", testenv.AllocateAddresses(t, 1)[0])
+	clone.waitForLog(t, "node name is in use")
+	require.Error(t, clone.Wait())
+	require.False(t, clone.hasLogged(t, "catalog member started"))
+	cluster.KillNodes(t, "a-3", "a-4")
+	cluster.CreateVolume(t, "needs-the-original", 1<<20)
+}
