@@ -26,6 +26,8 @@ type backlog struct {
 	self    id.Node
 	tables  *placement.Cache
 	members membership.View
+	// isStoreEmpty describes the start of the process.
+	isStoreEmpty bool
 	// hasWork and hasProgress wake the scheduler and the publisher of releases.
 	hasWork, hasProgress chan struct{}
 	// hasNewRecountStage and hasRestart wake driveRecount and notifySuccessors.
@@ -57,13 +59,15 @@ type workItem struct {
 	blockedIn *view
 	// isUncounted is set by requestRecount, and cleared by the success of a task that started later.
 	isUncounted bool
+	// mayHaveStrays is set from a start on a non-empty store until the first task has succeeded.
+	mayHaveStrays bool
 	// awaitsDrop means that the owners have all that was offered, and that the handoff resumes after the pause of drops.
 	awaitsDrop bool
 }
 
-func newBacklog(self id.Node, tables *placement.Cache, members membership.View) *backlog {
+func newBacklog(self id.Node, tables *placement.Cache, members membership.View, isStoreEmpty bool) *backlog {
 	return &backlog{
-		self: self, tables: tables, members: members,
+		self: self, tables: tables, members: members, isStoreEmpty: isStoreEmpty,
 		hasWork: make(chan struct{}, 1), hasProgress: make(chan struct{}, 1),
 		hasNewRecountStage: make(chan struct{}, 1), hasRestart: make(chan struct{}, 1),
 		items: map[id.Partition]*workItem{}, unnotified: map[id.Node]id.Boot{},
@@ -116,6 +120,7 @@ func (b *backlog) applyChange(previous *view, partition id.Partition) {
 	}
 	item := b.requestWork(partition, isDegraded, 0)
 	item.notBefore, item.retryDelay, item.awaitsDrop = time.Time{}, 0, false
+	item.mayHaveStrays = item.mayHaveStrays || previous == nil && !b.isStoreEmpty
 	if item.cancel != nil {
 		item.cancel()
 	}
@@ -214,7 +219,9 @@ func (b *backlog) getProgress() (current progress) {
 	current.Pending = slices.Sorted(maps.Keys(b.items))
 	for _, partition := range current.Pending {
 		item := b.items[partition]
-		if item.isDegraded || item.isUncounted {
+		// After a catalog restore, all copies of a block can be on nodes that no get asks.
+		hasStrays := item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
+		if item.isDegraded || item.isUncounted || hasStrays {
 			current.Degraded = append(current.Degraded, partition)
 		}
 		if item.failure != nil && current.Failure == "" {

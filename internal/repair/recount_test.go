@@ -101,6 +101,23 @@ func TestRecountIsRepeatedWhenTheSourceOfAMoveReturns(t *testing.T) {
 	})
 }
 
+func TestPoolIsUnhealthyUntilANodeHasOfferedTheBlocksThatItIsNoHolderOf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 8})
+		blocks := slices.DeleteFunc(pooltest.GenerateBlocks(1, 50), func(stored block.Block) bool {
+			return slices.Contains(f.GetNode("n7").ListHolders(stored.Hash), "n7")
+		})
+		f.storeBlocks("n7", blocks, 0)
+		node := f.GetNode("n7")
+		started := newBacklog(node.Name, node.Tables, node.Members, false)
+		require.Contains(t, started.getProgress().Degraded, node.Tables.GetTable().GetPartition(blocks[0].Hash))
+
+		f.StartNode("n7", f.CrashNode("n7"))
+		f.waitUntilHealthy()
+		f.requireOnlyOnOwners(blocks, 0)
+	})
+}
+
 func TestFullNodeEndsThePauseOfDeletionsButNotTheRecount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, ConfigureStore: func(name id.Node, config *blockstore.Config) {

@@ -239,7 +239,7 @@ func TestThreeDownOwnersStayListed(t *testing.T) {
 
 func TestPartitionsWithFewestCopiesStartFirst(t *testing.T) {
 	f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 128})
-	work := newBacklog("n0", f.GetNode("n0").Tables, f.Members)
+	work := newBacklog("n0", f.GetNode("n0").Tables, f.Members, true)
 	f.killNode("n3")
 	f.killNode("n4")
 	startedCount := 0

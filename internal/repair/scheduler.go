@@ -153,8 +153,8 @@ func (b *backlog) finishTask(finished task, err error) {
 	b.runningCount--
 	notify.Send(b.hasWork)
 	hasKeptCopies := errors.Is(err, errCopiesKept)
-	if finished.isRecount && (err == nil || hasKeptCopies) {
-		item.isUncounted = false
+	if err == nil || hasKeptCopies {
+		item.isUncounted, item.mayHaveStrays = item.isUncounted && !finished.isRecount, false
 	}
 	switch {
 	case hasKeptCopies:

@@ -116,14 +116,15 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
+	isStoreEmpty := config.Store.GetUsage().BlockCount == 0
 	s := &Service{
 		config:    config,
 		startTime: time.Now(),
 		self:      config.Endpoint.GetSelf(),
-		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members),
+		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members, isStoreEmpty),
 		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
 	}
-	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store.GetUsage().BlockCount == 0)
+	s.diskLosses = newDiskLosses(s.self, config.Catalog, isStoreEmpty)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
 	s.hasUnreadableCopy = make(chan struct{}, 1)
 	s.extraCopySlots = semaphore.NewWeighted(extraCopySlotCount)
