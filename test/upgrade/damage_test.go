@@ -160,7 +160,15 @@ func (c *damagedCluster) replaceOnlyHolders(t *testing.T, release *harness.Clust
 
 func TestUpgradeRepairsTheCopiesThatSwappedAddressesCost(t *testing.T) {
 	c := startDamagedCluster(t)
-	c.installRelease(t, c.current, voterNames...)
+	unpublished := c.current.AttachVolume(t, "data", "--node", "a-0")
+	for offset := 0; offset < 16*block.Size; offset += block.Size {
+		copy(c.content[offset:], harness.GenerateBytes(block.Size))
+		unpublished.WriteBytes(t, block.Offset(offset), c.content[offset:][:block.Size])
+	}
+	c.previous.KillNodes(t, "a-0") // The log is recovered from the nodes that its segment names.
+	c.current.StartNode(t, "a-0")
+	c.waitForStatus(t, clusterStatus.isReadyForNextNode)
+	c.installRelease(t, c.current, voterNames[1:]...)
 	for _, name := range extraNames {
 		c.extraNodes[name].stopProcess(t, syscall.SIGTERM)
 		c.startExtraNode(t, c.current, c.extraNodes[name])

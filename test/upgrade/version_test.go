@@ -41,17 +41,21 @@ func TestVersionRisesWithTheLastNodeAndThenRefusesThePreviousRelease(t *testing.
 	const voter, nonVoter, garbageBytes = "a-1", "a-5", 4 << 20
 	f := startPreviousRelease(t, "--nodes", "6")
 	oldDisks := t.TempDir()
-	for _, name := range []string{voter, nonVoter} {
+	copyDiskAndUpgrade := func(name string) {
 		f.stopNode(t, name)
 		harness.RunProgram(t, "cp", "-a", f.current.GetNode(t, name).DataDirectory, filepath.Join(oldDisks, name))
 		f.current.StartNode(t, name)
 		f.waitForStatus(t, clusterStatus.isReadyForNextNode)
 	}
+	copyDiskAndUpgrade(nonVoter)
 	f.previous.CreateAndAttachVolume(t, "garbage", garbageBytes).WriteBytes(t, 0, harness.GenerateBytes(garbageBytes))
 	f.previous.Run(t, "volume", "detach", "garbage")
 	f.previous.Run(t, "volume", "delete", "garbage")
 	f.previous.Run(t, "volume", "purge", "garbage")
-	f.previous.RequireFailure(t, 1, "cluster", "gc", "--timeout", "3s")
+	failure := f.previous.RequireFailure(t, 1, "cluster", "gc", "--timeout", "3s")
+	require.NotContains(t, failure, "paused", "the coordinator must run the previous release")
+	copyDiskAndUpgrade(voter) // It is the coordinator.
+	require.Contains(t, f.previous.RequireFailure(t, 1, "cluster", "gc"), "paused until every node is upgraded")
 	require.GreaterOrEqual(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
 
 	f.installRelease(t, f.current, "a-0", "a-2", "a-3")
@@ -68,4 +72,28 @@ func TestVersionRisesWithTheLastNodeAndThenRefusesThePreviousRelease(t *testing.
 		f.current.StartNode(t, name)
 		f.waitForStatus(t, clusterStatus.isSettled)
 	}
+}
+
+func TestRestoreOfABackupFromBeforeTheRiseKeepsTheVersion(t *testing.T) {
+	const sizeBytes, lostNode = 1 << 20, "a-5"
+	f := startPreviousRelease(t, "--nodes", "6")
+	content, backupPath := harness.GenerateBytes(sizeBytes), filepath.Join(t.TempDir(), "catalog.backup")
+	f.previous.CreateAndAttachVolume(t, "data", sizeBytes).WriteBytes(t, 0, content)
+	f.previous.Run(t, "volume", "detach", "data")
+	f.previous.Run(t, "cluster", "backup", "--out", backupPath)
+	f.previous.StopAllNodes(t)
+	f.current.StartAllNodes(t)
+	require.Equal(t, 2, f.waitForStatus(t, clusterStatus.isSettled).ClusterVersion)
+
+	// In the restored catalog, the node that stays down still runs the previous release.
+	for _, node := range f.current.StopAllNodes(t) {
+		if node.Name != lostNode {
+			f.current.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--no-peers")
+			harness.StartDaemon(t, f.current.Binary, append(f.getNodeArguments(node.Name, node.Address, node.DataDirectory), "--log-preallocation", "4MiB")...)
+		}
+	}
+	harness.WaitUntil(t, "the restored catalog answers", func() bool { return f.current.Execute(t, "volume", "show", "data").ExitStatus == 0 })
+	f.current.AttachVolume(t, "data").RequireContent(t, 0, content)
+	arguments := f.getNodeArguments(lostNode, f.current.GetNode(t, lostNode).Address, t.TempDir())
+	require.Contains(t, f.previous.RequireFailure(t, 1, arguments...), "unknown catalog format version 2")
 }

@@ -1,0 +1,62 @@
+# Counting copies after 0.1.0, and across restarts
+
+## Problem
+
+In 0.1.0, a put to one name could be confirmed by another process. After three of eight nodes rotated their addresses, `test/upgrade` found a block
+with two copies in a 16 MiB volume under a healthy status. Such copies and their GC stamps can be on nodes that are no holders of the partition.
+
+## The recount
+
+The restarts of a rolling upgrade already compare every partition, but a remaining 0.1.0 node can miscount after them, and no comparison shows
+a block without any copy. A full scrub would show both, but reads every pack. The recount instead repeats the work of a start on all nodes
+after the rise, counts it as degraded, and then walks the roots.
+
+Unpublished log records needed no new step. Every segment from before the rise with a 0.1.0 member has a member that has restarted, so the
+status already waits until it is published. Up to two misdirected members of a segment act as lost disks, which a recovery tolerates. With three and
+a dead writer, the log counts as lost: no recovery asks nodes that are no members.
+
+## Pausing nodes that cannot be told to pause
+
+| Way to stop a 0.1.0 coordinator | Drawback |
+| --- | --- |
+| Write `restore/unconfirmed` | A 0.1.0 node that starts takes it for a restore, aborts moves and clears it |
+| A false volume with a GC hold | Visible to users, and stays after a rollback |
+| A report with a huge duration | Does not stop `cluster gc`, and stays after a rollback |
+| Upgraded nodes refuse `gc.begin` | The coordinator excludes them and sweeps the others |
+| They refuse it with "stale table" | None found: the coordinator abandons the cycle, and no state remains. Chosen. |
+
+That refusal is delayed by 2 s, because each new attempt raises the floor, which makes slow publishers put again.
+
+For handoff, an upgraded owner stores what a 0.1.0 node offers and then answers with an error, so the sender keeps its copies. Three cases would
+have blocked the upgrade itself and are exempt: a 0.1.0 sender with a degraded partition, which stays unhealthy until its offers succeed; a
+draining node, which may be the last old one; and, after the rise, a full node, which cannot take a copy until garbage is deleted.
+
+## What failed
+
+The first version stayed unhealthy until a walk was conclusive. The stored 0.1.0 cluster of `test/formats`, which has an open move whose source
+is down, then never became healthy. All local blocks have three copies at that point, so this is now a warning, and the walk is repeated each
+minute. The first walk waits 2 s for a source, instead of the scrub's 30 s.
+
+## Other counts
+
+The transport guarantees that a reply comes from the process that the caller's view names. Each count was then reread for a node that
+restarts between two steps with an empty, older or cloned disk.
+
+| Count | Result |
+| --- | --- |
+| Put | **Gap.** A client with an outdated view reaches a replaced process that still runs, after its successor has compared. See below. |
+| Stamp raise | **Gap.** It counted an owner that was known to have restarted since its reply. It no longer does. |
+| Status | **Gap.** After a catalog restore, all copies of a block can be on nodes that are no holders, and the status was healthy before they were offered. They now count as degraded. |
+| Absence | A process has no table, and so answers no search, until it has registered. A wrong result needs all three copies gone. |
+| Marks | A session ID is random and in memory, so no other process can sweep with it. |
+| Sweep on an older disk | It may delete a copy with an old stamp, but the partition is degraded until a comparison has copied it again. |
+| Handoff | An owner that loses a confirmed copy compares with the sender before the other owners, so it misses none. |
+| Delisting | It needs all three owners or the empty holder itself. A holder that returns with an older disk offers what it has. |
+| Scrub | Lookups only select the blocks to put again. Only a search reports a loss. |
+
+For puts, I considered sending the boot IDs of all targets with each put, which the other targets cannot check if they are cut off too. Making a
+successor wait for all nodes would keep the pool unhealthy while any node is down. Instead, a node that learns of a restart sends the successor
+the age of its last counted put under that name, and the successor compares again if it is younger than the process.
+
+Two gaps remain. A client that crashes between such a put and its message leaves two copies until the next periodic comparison. And the reports
+of a status are not one snapshot, so a loss on a spare that reaches the owners during the query can be missed by that one status.
