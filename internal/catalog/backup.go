@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -84,26 +85,43 @@ func (c *Catalog) ReleaseBackups(ctx context.Context, before clock.Timestamp) (b
 
 // ListBackupPins returns the roots that backups retain. A root of several backups may have only the time of the newest.
 func (c *Catalog) ListBackupPins(ctx context.Context) ([]Pin, error) {
-	roots, err := c.ListRoots(ctx)
-	return slices.DeleteFunc(roots.Pins, func(pin Pin) bool { return pin.Purpose != PinBackup }), err
+	pins, pinsErr := c.ListPins(ctx)
+	sets, setsErr := c.rootSets.List(ctx, "")
+	pins, err := c.appendRootSets(ctx, pins, sets, 0)
+	return slices.DeleteFunc(pins, func(pin Pin) bool { return pin.Purpose != PinBackup }), errors.Join(pinsErr, setsErr, err)
 }
 
-// FindNewestBackupTime includes the backups in progress. It returns zero if all are released.
-func (c *Catalog) FindNewestBackupTime(ctx context.Context) (newest clock.Timestamp, err error) {
-	sets, err := c.rootSets.List(ctx, "")
+// GetBackupTimes returns the times of the oldest and the newest backup, which may be in progress. Both are zero if all are released.
+func (c *Catalog) GetBackupTimes(ctx context.Context) (times clock.Interval, err error) {
+	addTime := func(backupTime clock.Timestamp) {
+		times = clock.Interval{Earliest: min(cmp.Or(times.Earliest, backupTime), backupTime), Latest: max(times.Latest, backupTime)}
+	}
+	sets, setsErr := c.rootSets.List(ctx, "")
 	for _, set := range sets {
 		if set.Value.State != rootSetReleased {
-			newest = max(newest, set.Value.BackupTime)
+			addTime(set.Value.BackupTime)
 		}
 	}
-	if err != nil || newest != 0 {
-		return newest, err
-	}
-	pins, err := c.ListPins(ctx)
+	pins, pinsErr := c.ListPins(ctx)
 	for _, pin := range pins {
-		newest = max(newest, pin.BackupTime)
+		if pin.Purpose == PinBackup {
+			addTime(pin.BackupTime)
+		}
 	}
-	return newest, err
+	return times, errors.Join(setsErr, pinsErr)
+}
+
+// ReleaseBackupImport removes from all backups the roots that read through an aborted move. They would stop every GC cycle.
+func (c *Catalog) ReleaseBackupImport(ctx context.Context, moveID id.Move) error {
+	if _, _, err := c.listSettledRootSets(ctx); err != nil {
+		return err
+	}
+	pins, err := c.pins.List(ctx, "")
+	pins = slices.DeleteFunc(pins, func(pin Record[Pin]) bool {
+		return pin.Value.Purpose != PinBackup || !slices.Contains(pin.Value.Imports, moveID)
+	})
+	return errors.Join(err, c.pins.DeleteListed(ctx, pins),
+		c.removeBackupRoots(ctx, "", func(root backupRoot) bool { return slices.Contains(root.Imports, moveID) }))
 }
 
 // ConfirmCommitsThrough records that a salvaged backup has every commit that preceded instant.

@@ -24,20 +24,26 @@ func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
 		return nil, err
 	}
 	copies := make([][]Entry, len(entries))
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	for index, entry := range entries {
 		group.Go(func() (err error) {
 			var pin Pin
 			copies[index], pin, err = b.copyEntry(entry)
 			if err == nil && !pin.Root.IsZero() {
-				copies[index], err = b.copyAndPinEntry(ctx, entry.Key)
+				copies[index], err = b.copyAndPinEntry(groupContext, entry.Key)
 			}
 			return err
 		})
 	}
 	err = group.Wait()
-	return slices.Concat(copies...), err
+	if err != nil || slices.ContainsFunc(copies, func(copyAndPin []Entry) bool { return len(copyAndPin) > 1 }) {
+		return slices.Concat(copies...), err
+	}
+	// GetBackupTimes must also find a backup without roots.
+	pin, pinErr := b.catalog.CreatePin(ctx, Pin{Purpose: PinBackup, BackupTime: b.time})
+	pinEntry, err := newEntry(b.catalog.pins.prefix+pin.ID.String(), pin)
+	return append(slices.Concat(copies...), pinEntry), cmp.Or(pinErr, err)
 }
 
 // copyAndPinEntry reads a record and pins its root in one transaction. The result is the copy and the pin.

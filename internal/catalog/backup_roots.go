@@ -150,20 +150,30 @@ func (c *Catalog) shrinkPreviousRootSet(ctx context.Context, setTime clock.Times
 	for _, root := range roots {
 		volumeByRoot[root.Root] = root.Volume
 	}
-	chunks, err := c.rootChunks.List(ctx, sets[len(sets)-1].Key+"/")
-	for index := 0; index < len(chunks) && err == nil; index++ {
-		remaining := slices.DeleteFunc(chunks[index].Value, func(root backupRoot) bool {
-			volume, isRetained := volumeByRoot[root.Root]
-			return isRetained && volume == root.Volume
-		})
-		update := c.rootChunks.PutRecord(chunks[index].Key, remaining)
-		if len(remaining) == 0 {
-			update = c.rootChunks.DeleteRecord(chunks[index].Key)
-		}
-		_, err = c.Transact(ctx, c.requireRootSet(setTime, rootSetComplete), c.requireRootSet(sets[len(sets)-1].Value.BackupTime, rootSetComplete), update)
-	}
+	err = c.removeBackupRoots(ctx, sets[len(sets)-1].Key+"/", func(root backupRoot) bool {
+		volume, isRetained := volumeByRoot[root.Root]
+		return isRetained && volume == root.Volume
+	}, c.requireRootSet(setTime, rootSetComplete))
 	if errors.Is(err, ErrNotFound) {
-		return nil // One of the sets was released.
+		return nil // The set was released.
+	}
+	return err
+}
+
+// removeBackupRoots removes roots from the chunks under keyPrefix, in one transaction with conditions for each chunk.
+func (c *Catalog) removeBackupRoots(ctx context.Context, keyPrefix string, isRemoved func(backupRoot) bool, conditions ...Option) error {
+	chunks, err := c.rootChunks.List(ctx, keyPrefix)
+	for _, chunk := range chunks {
+		if err != nil || !slices.ContainsFunc(chunk.Value, isRemoved) {
+			continue
+		}
+		_, err = c.Transact(ctx, append(slices.Clip(conditions), func(tx *Transaction) error {
+			current, _, err := c.rootChunks.Read(tx, chunk.Key)
+			if remaining := slices.DeleteFunc(current.Value, isRemoved); len(remaining) > 0 {
+				return errors.Join(err, c.rootChunks.Write(tx, chunk.Key, remaining))
+			}
+			return errors.Join(err, c.rootChunks.Remove(tx, chunk.Key))
+		})...)
 	}
 	return err
 }

@@ -128,7 +128,11 @@ func TestRestoredCatalogStartsNoCycleBeforeItsPeersAnswer(t *testing.T) {
 
 	_, err = restored.RaiseGeneration(ctx)
 	require.ErrorIs(t, err, catalog.ErrOwnershipUnconfirmed)
-	require.NoError(t, restored.ConfirmOwnership(ctx))
+	restore, err := restored.GetRestore(ctx)
+	require.NoError(t, err)
+	restore.IsUnconfirmed = false
+	_, err = restored.Transact(ctx, catalog.SetRestore(restore))
+	require.NoError(t, err)
 	_, err = restored.RaiseGeneration(ctx)
 	require.NoError(t, err)
 }

@@ -26,6 +26,9 @@ const (
 	maxRetryDelay = time.Second
 )
 
+// VolumeCollection holds the records of type Volume.
+const VolumeCollection = "volume"
+
 // Catalog is typed access to a Store. It is safe for concurrent use.
 type Catalog struct {
 	store Store
@@ -40,6 +43,7 @@ type Catalog struct {
 	pins        *Collection[Pin]
 	snapshots   *Collection[Snapshot]
 	gcState     *Collection[GCState]
+	restores    *Collection[Restore]
 	rootSets    *Collection[rootSet]
 	rootChunks  *Collection[[]backupRoot]
 
@@ -50,12 +54,13 @@ type Catalog struct {
 // New returns a Catalog on store.
 func New(store Store) *Catalog {
 	c := &Catalog{store: store}
-	c.volumes = NewCollection[Volume](c, "volume")
+	c.volumes = NewCollection[Volume](c, VolumeCollection)
 	c.volumeNames = NewCollection[id.Volume](c, "volume-name")
 	c.attachments = NewCollection[AttachedVolume](c, "attachment")
 	c.pins = NewCollection[Pin](c, "pin")
 	c.snapshots = NewCollection[Snapshot](c, "snapshot")
 	c.gcState = NewCollection[GCState](c, "gc-state")
+	c.restores = NewCollection[Restore](c, "restore")
 	c.rootSets = NewCollection[rootSet](c, backupKeyPrefix+"set")
 	c.rootChunks = NewCollection[[]backupRoot](c, backupKeyPrefix+"roots")
 	c.clusterVersion = NewCollection[clusterVersionRecord](c, MemberCollection)

@@ -40,6 +40,15 @@ func (r Roots) GetSweepLimit(generation id.Generation) id.Generation {
 	return generation
 }
 
+// SelectImporting returns the roots that read through a move. It overwrites r.
+func (r Roots) SelectImporting(moveID id.Move) Roots {
+	return Roots{
+		Volumes:   slices.DeleteFunc(r.Volumes, func(volume Volume) bool { return !slices.Contains(volume.Imports, moveID) }),
+		Pins:      slices.DeleteFunc(r.Pins, func(pin Pin) bool { return !slices.Contains(pin.Imports, moveID) }),
+		Snapshots: slices.DeleteFunc(r.Snapshots, func(snapshot Snapshot) bool { return !slices.Contains(snapshot.Imports, moveID) }),
+	}
+}
+
 // GetGCState returns the current GC state.
 func (c *Catalog) GetGCState(ctx context.Context) (GCState, error) {
 	record, err := c.gcState.Get(ctx, gcStateKey)

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -15,9 +16,11 @@ const (
 	PeerCollection = "peer"
 	// ExpectedPeerCollection holds the names of the clusters that a restore must ask, whether or not the backup has them.
 	ExpectedPeerCollection = "restore-peer"
-	// UnconfirmedMove is the Volume.Leaving of a restored volume that may have moved to a peer after the backup.
+	// UnconfirmedMove is the Volume.Leaving of a restored volume that another cluster may own.
 	UnconfirmedMove id.Move = math.MaxUint64
-	// unconfirmedKey exists while any volume may have UnconfirmedMove.
+
+	latestRestoreKey = "latest"
+	// unconfirmedKey holds Restore.Time while any volume may have UnconfirmedMove.
 	unconfirmedKey = "restore/unconfirmed"
 )
 
@@ -33,31 +36,89 @@ func requireConfirmedOwnership(tx *Transaction) error {
 	return err
 }
 
-// IsOwnershipUnconfirmed reports whether the catalog was restored and needs ConfirmOwnership.
-func (c *Catalog) IsOwnershipUnconfirmed(ctx context.Context) (bool, error) {
-	entry, err := c.getEntry(ctx, unconfirmedKey)
-	return entry.Revision != 0, err
+// Restore is the state of the latest restore of the catalog. Field names are part of the stored format.
+type Restore struct {
+	// Time is zero if the catalog was never restored.
+	Time clock.Timestamp
+	// BackupRevision is a revision through which the backup has every change.
+	BackupRevision id.Revision
+	// HasMergedMoves means that the catalog has the moves that its peers know.
+	HasMergedMoves bool `cbor:",omitempty"`
+	// UnpairedPeers are the clusters that an administrator has unpaired since.
+	UnpairedPeers []string `cbor:",omitempty"`
+
+	// IsUnconfirmed means that volumes may have UnconfirmedMove.
+	IsUnconfirmed bool `cbor:"-"`
+	// Revision is that of the record's last change.
+	Revision id.Revision `cbor:"-"`
 }
 
-// ConfirmOwnership lets the restored volumes be used. Those that a peer owns must have been removed.
-func (c *Catalog) ConfirmOwnership(ctx context.Context) error {
+// IsMerging reports whether the records of moves may be older than what the peers were told.
+func (r Restore) IsMerging() bool { return r.IsUnconfirmed && !r.HasMergedMoves }
+
+// GetEpoch returns the epoch of a restored volume that has had no writer since.
+func (r Restore) GetEpoch() id.Epoch { return id.Epoch(r.Time.Time().UnixMilli()) }
+
+// GetRestore returns the state of the latest restore, or the zero Restore.
+func (c *Catalog) GetRestore(ctx context.Context) (restore Restore, err error) {
+	entries, _, err := c.listEntries(ctx, ListRequest{Prefix: c.restores.prefix})
+	for _, entry := range entries {
+		if entry.Key == unconfirmedKey { // Release 0.1.0 writes only this one.
+			restore.IsUnconfirmed = true
+			err = errors.Join(err, decodeValue(entry, &restore.Time))
+		} else {
+			restore.Revision = entry.Revision
+			err = errors.Join(err, decodeValue(entry, &restore))
+		}
+	}
+	return restore, err
+}
+
+// WatchRestore calls observe at once and after GetRestore has changed. It returns as Collection.Watch does.
+func (c *Catalog) WatchRestore(ctx context.Context, observe func()) error {
+	return c.restores.Watch(ctx, latestRestoreKey, func(map[string]Record[Restore]) { observe() })
+}
+
+// RequireRestore fails the transaction with ErrConflict if the state has changed since restore was read.
+func RequireRestore(restore Restore) Option {
+	return func(tx *Transaction) error {
+		record, _, err := tx.catalog.restores.Read(tx, latestRestoreKey)
+		if err == nil && record.Revision != restore.Revision {
+			return tx.catalog.restores.wrapError(latestRestoreKey, ErrConflict)
+		}
+		return err
+	}
+}
+
+// SetRestore stores an edited result of GetRestore. It includes RequireRestore.
+func SetRestore(restore Restore) Option {
+	return func(tx *Transaction) error {
+		if err := errors.Join(RequireRestore(restore)(tx), tx.catalog.restores.Write(tx, latestRestoreKey, restore)); err != nil {
+			return err
+		}
+		if restore.IsUnconfirmed {
+			return tx.putValue(unconfirmedKey, restore.Time)
+		}
+		return tx.deleteKey(unconfirmedKey)
+	}
+}
+
+// MarkVolumesUnconfirmed gives every volume UnconfirmedMove. restore.IsMerging must be true.
+func (c *Catalog) MarkVolumesUnconfirmed(ctx context.Context, restore Restore) error {
 	volumes, err := c.ListVolumes(ctx)
 	var updates errgroup.Group
 	updates.SetLimit(bulkConcurrency)
 	for _, volume := range volumes {
+		if volume.Leaving == UnconfirmedMove {
+			continue
+		}
 		updates.Go(func() error {
 			_, err := c.UpdateVolume(ctx, volume, func(volume *Volume) error {
-				if volume.Leaving == UnconfirmedMove {
-					volume.Leaving = 0
-				}
+				volume.Leaving = UnconfirmedMove
 				return nil
-			})
+			}, RequireRestore(restore))
 			return err
 		})
 	}
-	if err := errors.Join(err, updates.Wait()); err != nil {
-		return err
-	}
-	_, err = c.Transact(ctx, func(tx *Transaction) error { return tx.deleteKey(unconfirmedKey) })
-	return err
+	return errors.Join(err, updates.Wait())
 }

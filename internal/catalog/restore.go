@@ -11,6 +11,9 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
+// ViewCollection holds the read-only attachments.
+const ViewCollection = "volume-view"
+
 // AddExpectedPeers returns the content of a backup file whose volumes stay unattachable
 // after a restore until each of peerNames has listed its imports or is unpaired.
 func AddExpectedPeers(content []byte, peerNames []string) ([]byte, error) {
@@ -35,37 +38,35 @@ func AddExpectedPeers(content []byte, peerNames []string) ([]byte, error) {
 // and GC stamps. Both counters therefore continue from now in Unix milliseconds, which
 // exceeds any count that it or an earlier restore can have reached.
 func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
-	layout, counter := New(nil), uint64(now.Time().UnixMilli())
+	layout, restore := New(nil), b.describeRestore(now)
 	var entries []Entry
 	var errs []error
 	addRecord := func(key string, value any) {
 		entry, err := newEntry(key, value)
 		entries, errs = append(entries, entry), append(errs, err)
 	}
-	isPaired := slices.ContainsFunc(b.Entries, func(entry Entry) bool {
-		return strings.HasPrefix(entry.Key, PeerCollection+"/") || strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/")
-	})
-	if isPaired {
+	addRecord(layout.restores.prefix+latestRestoreKey, restore)
+	if restore.IsUnconfirmed {
 		addRecord(unconfirmedKey, now)
 	}
 	var gcState GCState
 	for _, entry := range b.Entries {
 		switch {
-		case strings.HasPrefix(entry.Key, LivenessKeyPrefix), isPaired && entry.Key == unconfirmedKey,
+		case strings.HasPrefix(entry.Key, LivenessKeyPrefix), strings.HasPrefix(entry.Key, ViewCollection+"/"), layout.restores.containsKey(entry.Key),
 			layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
-			// No process is up, and the indexes are rebuilt from the volumes.
+			// No process is up, a view may have been detached since, and the indexes are rebuilt from the volumes.
 		case layout.gcState.containsKey(entry.Key):
 			errs = append(errs, decodeValue(entry, &gcState))
+		case layout.pins.containsKey(entry.Key):
+			var pin Pin
+			errs = append(errs, decodeValue(entry, &pin))
+			if pin.Purpose != PinRead {
+				entries = append(entries, entry)
+			}
 		case layout.volumes.containsKey(entry.Key):
 			var volume Volume
 			errs = append(errs, decodeValue(entry, &volume))
-			volume.Epoch = max(volume.Epoch+1, id.Epoch(counter))
-			volume.MarkLostWrites(max(now, b.CreatedAt))
-			// A salvaged record may predate the end of a format, while its log has the user's later writes.
-			volume.Formatting = false
-			if isPaired {
-				volume.Leaving = cmp.Or(volume.Leaving, UnconfirmedMove)
-			}
+			volume.applyRestore(restore, b.CreatedAt)
 			addRecord(entry.Key, volume)
 			if volume.Name != "" {
 				addRecord(layout.volumeNames.prefix+volume.Name, volume.ID)
@@ -77,8 +78,29 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 			entries = append(entries, entry)
 		}
 	}
-	generation := max(gcState.Generation+1, id.Generation(counter))
+	generation := max(gcState.Generation+1, id.Generation(restore.GetEpoch()))
 	addRecord(layout.gcState.prefix+gcStateKey, GCState{Generation: generation, Floor: generation})
 	slices.SortStableFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries, errors.Join(errs...)
+}
+
+func (b Backup) describeRestore(now clock.Timestamp) Restore {
+	restore := Restore{Time: now}
+	for _, entry := range b.Entries {
+		restore.BackupRevision = max(restore.BackupRevision, entry.Revision)
+		if entry.Key == unconfirmedKey || strings.HasPrefix(entry.Key, PeerCollection+"/") || strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/") {
+			restore.IsUnconfirmed = true
+		}
+	}
+	return restore
+}
+
+func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {
+	v.Epoch = max(v.Epoch+1, restore.GetEpoch())
+	v.MarkLostWrites(max(restore.Time, backupTime))
+	// A salvaged record may predate the end of a format, while its log has the user's later writes.
+	v.Formatting = false
+	if restore.IsUnconfirmed {
+		v.Leaving = UnconfirmedMove
+	}
 }

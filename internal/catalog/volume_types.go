@@ -56,6 +56,8 @@ type Volume struct {
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
 	Leaving id.Move `cbor:",omitempty"`
+	// ClaimedName is the name that a volume with UnconfirmedMove gets if this cluster is its owner.
+	ClaimedName string `cbor:",omitempty"`
 }
 
 // Attachment names the writer of a volume.

@@ -125,8 +125,8 @@ func newClusterRestoreCommand(app *application) *cobra.Command {
 		Long: `Replace a lost catalog with a backup. Stop all nodes, run this on every voter, and start
 them again. Every change after the backup is lost. To roll back a volume, use "varve volume restore".
 
-A backup does not record later pairings, so --peers must name every cluster to which a volume
-may have moved since. No volume attaches until each has answered or is unpaired.`,
+A backup does not record later pairings, so --peers names every cluster paired since. The nodes add
+those that their disks have recorded. No volume attaches until each has answered or is unpaired.`,
 		Example: "  varve cluster restore catalog.backup --data-dir /var/lib/varve --peers west",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -135,7 +135,7 @@ may have moved since. No volume attaches until each has answered or is unpaired.
 	hasNoPeers := command.Flags().Bool("no-peers", false, "confirm that no cluster was paired since the backup")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *hasNoPeers == (len(*peerNames) > 0) {
-			return newUsageError("pass either --peers with all clusters paired since the backup, or --no-peers; a volume that moved to an omitted cluster would have two owners")
+			return newUsageError("pass either --peers with all clusters paired since the backup, or --no-peers")
 		}
 		content, err := readBackupFile(arguments[0])
 		if err != nil {
@@ -145,6 +145,9 @@ may have moved since. No volume attaches until each has answered or is unpaired.
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
 		return node.UseCatalogDirectory(*dataDirectory, func(directory string) error {
+			if err := addPeersOfReplica(*dataDirectory, directory, content); err != nil {
+				return err
+			}
 			backup, err := voter.StageRestore(directory, content, clock.System{}.ReadWall())
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
@@ -153,6 +156,16 @@ may have moved since. No volume attaches until each has answered or is unpaired.
 		})
 	}
 	return command
+}
+
+// addPeersOfReplica is for a node of release 0.1.0, which has recorded its peers only in its replica.
+func addPeersOfReplica(dataDirectory, catalogDirectory string, backupContent []byte) error {
+	replica, _ := salvageReplica(catalogDirectory, true) // A replica that has not survived has no entries.
+	backup, err := catalog.DecodeBackup(backupContent)
+	if err != nil {
+		return err
+	}
+	return node.AddKnownPeers(dataDirectory, backup, replica)
 }
 
 func addBackupOutputFlag(command *cobra.Command) *string {

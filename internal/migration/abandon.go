@@ -2,10 +2,13 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
@@ -30,40 +33,101 @@ func (s *Service) AbandonMoves(ctx context.Context, peer string) error {
 }
 
 func (s *Service) abandonMove(ctx context.Context, move registry.Move) error {
-	endHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
-		move.Reason, move.EndedAt = reasonDestroyed, s.readTime()
-		return newTransition(registry.Aborted, registry.Hydrating)(move)
-	})
 	switch {
 	case move.Direction == registry.Incoming && move.State == registry.Hydrating:
-		return s.abandonHydration(ctx, move, endHydration)
+		return s.abandonHydration(ctx, move)
 	case move.Direction == registry.Incoming:
 		if _, err := s.refuseMove(ctx, move.Peer, move.ID, reasonDestroyed); err != nil {
 			return err
 		}
 		_, err := s.waitForOutcome(ctx, move.ID)
 		return err
-	case move.State == registry.Hydrating && move.Departed == nil: // The move was rebuilt after a restore of the catalog.
-		_, err := s.Catalog.Transact(ctx, endHydration)
-		return err
 	case move.State == registry.Hydrating:
-		// The state at the cut-over may be the only copy left. It gets another name, because the volume may have moved on.
-		record := *move.Departed
-		record.Name, record.Leaving = fmt.Sprintf("%.*s-%s", maxRecoveredPrefixLength, move.Name, move.ID), 0
-		record.MarkLostWrites(s.Clock.ReadInterval().Latest)
-		_, err := s.Catalog.CreateVolume(ctx, record, endHydration)
-		return err
-	case move.State == registry.Warming:
-		_, err := s.Registry.UpdateMove(ctx, move.ID, s.requestAbort)
-		return err
+		return s.recoverDepartedVolume(ctx, move, reasonDestroyed)
 	default:
-		return s.applyOutcome(ctx, move, outcome{State: registry.Aborted, Reason: reasonDestroyed})
+		return s.abandonOffer(ctx, move)
 	}
 }
 
+// abandonOffer takes a volume back whose outcome is unknown.
+func (s *Service) abandonOffer(ctx context.Context, move registry.Move) error {
+	abortMove := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error { return s.markAborted(move, reasonDestroyed) })
+	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume}, func(record *catalog.Volume) error {
+		if record.Leaving == move.ID {
+			record.Leaving = 0
+		}
+		if !move.Root.IsZero() { // The destination may have imported it and accepted writes.
+			record.MarkLostWrites(s.Clock.ReadInterval().Latest)
+		}
+		return nil
+	}, abortMove)
+	if errors.Is(err, catalog.ErrNotFound) {
+		_, err = s.Catalog.Transact(ctx, abortMove)
+	}
+	return ignoreUnchanged(err)
+}
+
+func (s *Service) abortHydration(moveID id.Move, reason string) catalog.Option {
+	return s.Registry.ChangeMove(moveID, func(move *registry.Move) error {
+		move.Reason, move.EndedAt = reason, s.readTime()
+		return newTransition(registry.Aborted, registry.Hydrating)(move)
+	})
+}
+
+// recoverDepartedVolume aborts a hydrating move whose destination has lost the volume. The state at the
+// cut-over may be the only copy left. It gets another name, because the volume may have moved on.
+func (s *Service) recoverDepartedVolume(ctx context.Context, move registry.Move, reason string) error {
+	abortMove, now := s.abortHydration(move.ID, reason), s.Clock.ReadInterval().Latest
+	// The record exists already if this catalog was restored.
+	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume}, func(record *catalog.Volume) error {
+		if record.Leaving == catalog.UnconfirmedMove {
+			record.ClaimedName = ""
+			record.MarkLostWrites(now)
+		}
+		return nil
+	}, abortMove)
+	switch {
+	case !errors.Is(err, catalog.ErrNotFound):
+	case move.Departed != nil:
+		err = s.createRecoveredVolume(ctx, newRecoveredVolume(move, *move.Departed, now), abortMove)
+	default:
+		_, err = s.Catalog.Transact(ctx, abortMove)
+	}
+	return ignoreUnchanged(err)
+}
+
+// newRecoveredVolume returns the record of a volume in its state at the cut-over of move, whose later writes until lossTime are lost.
+func newRecoveredVolume(move registry.Move, sealed catalog.Volume, lossTime clock.Timestamp) catalog.Volume {
+	record := newDetachedCopy(sealed, move.Volume, formatRecoveredName(move.Name, move.ID))
+	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
+	record.MarkLostWrites(lossTime)
+	return record
+}
+
+func formatRecoveredName(name string, moveID id.Move) string {
+	return fmt.Sprintf("%.*s-%s", maxRecoveredPrefixLength, name, moveID)
+}
+
+// createRecoveredVolume stores record without the imports whose hydration has ended since its departure.
+func (s *Service) createRecoveredVolume(ctx context.Context, record catalog.Volume, steps ...catalog.Option) error {
+	departedImports := record.Imports
+	record.Imports = nil
+	for _, moveID := range departedImports {
+		earlier, err := s.Registry.GetMove(ctx, moveID)
+		if err != nil && !errors.Is(err, registry.ErrUnknownMove) {
+			return err
+		}
+		if earlier.State == registry.Hydrating {
+			record.Imports, steps = append(record.Imports, moveID), append(steps, s.Registry.RequireState(moveID, registry.Hydrating))
+		}
+	}
+	_, err := s.Catalog.CreateVolume(ctx, record, steps...)
+	return err
+}
+
 // abandonHydration requires that no root still lacks the source's blocks, since such a root stops garbage collection.
-func (s *Service) abandonHydration(ctx context.Context, move registry.Move, endHydration catalog.Option) error {
-	roots, err := s.Catalog.ListRoots(ctx)
+func (s *Service) abandonHydration(ctx context.Context, move registry.Move) error {
+	roots, err := s.Catalog.ListLiveRoots(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,6 +139,9 @@ func (s *Service) abandonHydration(ctx context.Context, move registry.Move, endH
 				ErrWrongState, record.Name, move.Peer)
 		}
 	}
-	_, err = s.Catalog.Transact(ctx, endHydration)
+	if err := s.Catalog.ReleaseBackupImport(ctx, move.ID); err != nil {
+		return err
+	}
+	_, err = s.Catalog.Transact(ctx, s.abortHydration(move.ID, reasonDestroyed))
 	return err
 }

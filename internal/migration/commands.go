@@ -103,7 +103,8 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 		}
 	}
 	if _, err = s.Volumes.Get(ctx, name); err != nil {
-		if last, _ := s.findLastMove(ctx, name); last.State.IsImported() {
+		moves, _ := s.Registry.ListMoves(ctx, true) // They only improve the message.
+		if last := findLastOutgoingMove(moves, name); last.State.IsImported() {
 			return fmt.Errorf("%w: cluster %q already owns volume %q; run `varve --cluster %s volume move %s --to %s` to move it back",
 				ErrWrongState, last.Peer, name, last.Peer, name, s.Cluster)
 		}

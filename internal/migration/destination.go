@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
@@ -27,14 +28,23 @@ func (s *Service) handlePrepare(ctx context.Context, peer string, proposal regis
 	if err := id.ValidateName(proposal.Name); err != nil {
 		return outcome{}, err
 	}
-	move, err := s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
+	requireUnexpired, err := s.requireUnexpiredMove(ctx, peer, proposal.ID)
+	if err != nil {
+		return outcome{}, err
+	}
+	move, err := s.createIncomingMove(ctx, peer, proposal, requireUnexpired)
+	return getOutcome(move), err
+}
+
+// createIncomingMove returns the existing record of the move, if there is one.
+func (s *Service) createIncomingMove(ctx context.Context, peer string, proposal registry.Proposal, conditions ...catalog.Option) (registry.Move, error) {
+	return s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
 		if move.State != "" {
 			return cmp.Or(checkParty(*move, peer, registry.Incoming), registry.ErrUnchanged)
 		}
 		*move = s.newIncomingMove(peer, proposal)
 		return nil
-	})
-	return getOutcome(move), err
+	}, conditions...)
 }
 
 func (s *Service) newIncomingMove(peer string, proposal registry.Proposal) registry.Move {
@@ -70,10 +80,14 @@ func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, r
 
 // discardRefusedMove removes the snapshots that an import may have staged.
 func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) error {
-	if err := s.removeSnapshots(ctx, move.Volume); err != nil {
+	staged, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	if len(staged) > 0 {
+		err = s.removeStagedSnapshots(ctx, move)
+	}
+	if err != nil {
 		return err
 	}
-	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error { return s.markAborted(move, move.Reason) })
+	_, err = s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error { return s.markAborted(move, move.Reason) })
 	return err
 }
 
@@ -111,16 +125,20 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 	prefetchContext, cancel := context.WithTimeout(ctx, publishPagesTimeout)
 	_ = index.GetView().ReadPublishPages(prefetchContext)
 	cancel()
+	var snapshots []catalog.Snapshot
 	if sealed.HasSnapshots {
-		if err := s.stageSnapshots(ctx, move); err != nil {
+		if snapshots, err = s.listSourceSnapshots(ctx, move); err != nil {
 			return err
 		}
+	}
+	if err := s.stageSnapshots(ctx, move, snapshots); err != nil {
+		return err
 	}
 	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil {
 		return err
 	}
 	for {
-		err := s.commitImport(ctx, move, source, index)
+		err := s.commitImport(ctx, move, registry.NewManifest(source, snapshots), index)
 		if !errors.Is(err, catalog.ErrBelowFloor) {
 			return err
 		}
@@ -139,7 +157,7 @@ func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) e
 }
 
 // commitImport records the move in the history of index, and creates the volume with the resulting root.
-func (s *Service) commitImport(ctx context.Context, move registry.Move, source catalog.Volume, index *timeindex.Index) error {
+func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest *registry.Manifest, index *timeindex.Index) error {
 	now, imports := s.readTime(), []id.Move{move.ID}
 	event := timeindex.Event{Time: now, Kind: timeindex.EventMove, Detail: fmt.Sprintf("from cluster %s to cluster %s", move.Peer, s.Cluster)}
 	update, err := index.Prepare(ctx, timeindex.Change{Events: []timeindex.Event{event}})
@@ -147,21 +165,35 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, source c
 		return err
 	}
 	defer index.Discard(update)
-	record := source
-	record.ID, record.Name, record.Root, record.Imports = move.Volume, move.Name, update.Root, imports
-	record.Leaving, record.Attachment, record.Segments, record.GCHold, record.LeaseOutstanding = 0, nil, nil, nil, false
-	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: source.Root, Volume: move.Volume, Imports: imports, Purpose: catalog.PinImport}
-	steps := []catalog.Option{
-		s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
-			move.Root, move.Pins, move.ImportedAt = pin.Root, []id.Pin{pin.ID}, now
-			move.BlockCount, _ = index.EstimateRetainedData()
-			return newTransition(registry.Hydrating, registry.Warming)(move)
-		}),
-		catalog.AddPin(pin), catalog.RequireFloorAtMost(update.MinGeneration),
-	}
+	record := newDetachedCopy(manifest.Volume, move.Volume, move.Name)
+	record.Root, record.Imports = update.Root, imports
+	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), s.acceptMove(move, manifest.Volume.Root, func(move *registry.Move) {
+		move.ImportedAt = now
+		move.BlockCount, _ = index.EstimateRetainedData()
+	})}
 	if !move.HeatRoot.IsZero() {
 		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
 	}
 	_, err = s.Catalog.CreateVolume(ctx, record, steps...)
 	return err
+}
+
+// acceptMove is the transaction step that starts the hydration of root. edit completes the record of the move.
+func (s *Service) acceptMove(move registry.Move, root block.Hash, edit func(*registry.Move)) catalog.Option {
+	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: root, Volume: move.Volume, Imports: []id.Move{move.ID}, Purpose: catalog.PinImport}
+	startHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		move.Root, move.Pins = pin.Root, []id.Pin{pin.ID}
+		edit(move)
+		return newTransition(registry.Hydrating, registry.Warming)(move)
+	})
+	return func(tx *catalog.Transaction) error {
+		return cmp.Or(startHydration(tx), catalog.AddPin(pin)(tx))
+	}
+}
+
+// newDetachedCopy returns record under another ID and name, without its writer, log and move.
+func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) catalog.Volume {
+	record.ID, record.Name, record.ClaimedName, record.Leaving = volumeID, name, "", 0
+	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
+	return record
 }

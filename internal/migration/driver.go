@@ -85,7 +85,7 @@ func (s *Service) runStep(ctx context.Context, move registry.Move) error {
 	run := map[registry.Direction]map[registry.State]step{
 		registry.Outgoing: {
 			registry.Warming: s.expireWarming, registry.Leaving: s.handOverVolume, registry.Aborting: s.requestRefusal,
-			registry.Hydrating: waitForDestination, registry.Releasing: s.finishRelease,
+			registry.Hydrating: s.followDestination, registry.Releasing: s.finishRelease,
 		},
 		registry.Incoming: {
 			registry.Warming: s.warmUntilDecided, registry.Aborting: s.discardRefusedMove,
@@ -95,11 +95,12 @@ func (s *Service) runStep(ctx context.Context, move registry.Move) error {
 	if run == nil {
 		return fmt.Errorf("this release cannot continue an %s move in state %q", move.Direction, move.State)
 	}
+	// A hydration decides nothing, and must be able to end although its source no longer exists.
+	if move.Direction == registry.Outgoing || move.State == registry.Warming {
+		if err := s.checkMovesMerged(ctx); err != nil {
+			return err
+		}
+	}
 	s.Logger.Debug("running a step of a move", "move", move.ID, "volume", move.Name, "direction", move.Direction, "state", move.State)
 	return run(ctx, move)
-}
-
-func waitForDestination(ctx context.Context, _ registry.Move) error {
-	<-ctx.Done()
-	return nil
 }

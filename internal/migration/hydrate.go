@@ -1,14 +1,12 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
@@ -59,21 +57,18 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
+	if err := s.retainImportForBackups(ctx, move); err != nil {
+		return err
+	}
 	if s.Disabled.Hydration {
 		<-ctx.Done()
 	}
 	defect.PauseAt(ctx, defect.PointMoveHydrating)
-	snapshots, err := s.listSourceSnapshots(ctx, move)
+	current, roots, err := s.listHydrationRoots(ctx, move)
 	if err != nil {
 		return err
 	}
-	// A walk costs only the difference from the previous root.
-	slices.SortStableFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
-	roots := make([]block.Hash, len(snapshots))
-	for index, snapshot := range snapshots {
-		roots[index] = snapshot.Root
-	}
-	if err := hydration.Hydrate(ctx, s.hydration, move, roots); err != nil {
+	if err := hydration.Hydrate(ctx, s.hydration, current, roots); err != nil {
 		return err
 	}
 	defect.PauseAt(ctx, defect.PointMoveHydrated)
@@ -110,16 +105,17 @@ func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
 // repeats until no command is left that could copy the import from its pin to a new record.
 func (s *Service) removeImport(ctx context.Context, moveID id.Move) error {
 	for {
-		roots, err := s.Catalog.ListRoots(ctx)
+		roots, err := s.Catalog.ListLiveRoots(ctx)
 		if err != nil {
 			return err
 		}
+		roots = roots.SelectImporting(moveID)
 		changeCount, err := s.removeImportFromRoots(ctx, moveID, roots)
 		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 			return err
 		}
 		if slices.ContainsFunc(roots.Pins, func(pin catalog.Pin) bool {
-			return slices.Contains(pin.Imports, moveID) && slices.Contains([]catalog.PinPurpose{catalog.PinClone, catalog.PinRestore, catalog.PinSnapshot}, pin.Purpose)
+			return slices.Contains([]catalog.PinPurpose{catalog.PinClone, catalog.PinRestore, catalog.PinSnapshot}, pin.Purpose)
 		}) {
 			_ = retry.Sleep(ctx, commandPollInterval) // The next listing fails if ctx has ended.
 		} else if changeCount == 0 {
@@ -133,13 +129,11 @@ func (s *Service) removeImportFromRoots(ctx context.Context, moveID id.Move, roo
 		*imports = slices.DeleteFunc(*imports, func(other id.Move) bool { return other == moveID })
 		return nil
 	}
-	snapshots := slices.DeleteFunc(roots.Snapshots, func(snapshot catalog.Snapshot) bool { return !slices.Contains(snapshot.Imports, moveID) })
-	_, snapshotsErr := mapConcurrently(snapshots, func(snapshot catalog.Snapshot) (struct{}, error) {
-		return struct{}{}, s.Catalog.UpdateSnapshot(ctx, snapshot.Volume, snapshot.Name, func(snapshot *catalog.Snapshot) error { return removeMove(&snapshot.Imports) })
+	snapshotsErr := runConcurrently(roots.Snapshots, func(snapshot catalog.Snapshot) error {
+		return s.Catalog.UpdateSnapshot(ctx, snapshot.Volume, snapshot.Name, func(snapshot *catalog.Snapshot) error { return removeMove(&snapshot.Imports) })
 	})
-	volumes := slices.DeleteFunc(roots.Volumes, func(record catalog.Volume) bool { return !slices.Contains(record.Imports, moveID) })
-	_, volumesErr := mapConcurrently(volumes, func(record catalog.Volume) (catalog.Volume, error) {
+	_, volumesErr := mapConcurrently(roots.Volumes, func(record catalog.Volume) (catalog.Volume, error) {
 		return s.Catalog.UpdateVolume(ctx, record, func(record *catalog.Volume) error { return removeMove(&record.Imports) })
 	})
-	return len(snapshots) + len(volumes), errors.Join(snapshotsErr, volumesErr)
+	return len(roots.Snapshots) + len(roots.Volumes), errors.Join(snapshotsErr, volumesErr)
 }

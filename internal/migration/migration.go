@@ -4,9 +4,11 @@
 // Invariants:
 //   - A volume never has two owners. The source marks it as leaving before it offers
 //     it, and takes it back only after the destination has durably refused that move.
-//   - The destination decides each move once, and keeps the outcome for good.
+//   - The destination decides each move once, and keeps the outcome until neither cluster can have the move open again.
 //   - An offered root has every acknowledged write, and no read lease is left on it.
 //   - The source's pins have no timeout once the volume is leaving. Only the destination ends them.
+//   - A restored catalog decides no move until it has merged those of its peers. It removes a
+//     volume only after some cluster has shown another copy, which is confirmed or newer.
 //   - Every step can be repeated by any node, also concurrently. Which node drives a move affects only speed.
 package migration
 
@@ -25,6 +27,7 @@ import (
 	"github.com/varve-storage/varve/internal/migration/hydration"
 	"github.com/varve-storage/varve/internal/migration/link"
 	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
@@ -70,6 +73,13 @@ type Service struct {
 
 // NewService registers the service's methods on config.Link.
 func NewService(config Config) *Service {
+	s := newBaseService(config)
+	s.registerHistoryHandlers()
+	return s
+}
+
+// newBaseService registers the methods that every release has.
+func newBaseService(config Config) *Service {
 	s := &Service{Config: config, hydration: hydration.Config{
 		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
 	}}
@@ -83,7 +93,10 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.Registry.Run(ctx) })
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
 	group.Go(func() error { return s.driveMoves(ctx) })
-	group.Go(func() error { return s.confirmOwnership(ctx) })
+	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
+	restoreChanged := make(chan struct{}, 1)
+	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
+	group.Go(func() error { return s.reconcileRestores(ctx, restoreChanged) })
 	return group.Wait()
 }
 

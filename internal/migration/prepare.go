@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,11 +61,26 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if _, err := s.Registry.GetPeer(ctx, request.Peer); err != nil {
 		return nil, err
 	}
+	if err := s.checkMovesMerged(ctx); err != nil {
+		return nil, err
+	}
 	open, err := s.Registry.ListMoves(ctx, false)
 	if err != nil {
 		return nil, err
 	}
-	candidates, err := mapConcurrently(names, func(name string) (candidate, error) { return s.findCandidate(ctx, open, name, request.Peer) })
+	listAllMoves := sync.OnceValues(func() ([]registry.Move, error) { return s.Registry.ListMoves(ctx, true) })
+	candidates, err := mapConcurrently(names, func(name string) (candidate, error) {
+		found, err := s.findCandidate(ctx, open, name, request.Peer)
+		if !errors.Is(err, catalog.ErrNotFound) {
+			return found, err
+		}
+		moves, err := listAllMoves()
+		move := findLastOutgoingMove(moves, name)
+		if err == nil && (move.Peer != request.Peer || !move.State.IsImported()) {
+			err = fmt.Errorf("volume %q %w; see `varve volume list` and `varve volume moves --all`", name, volume.ErrNotFound)
+		}
+		return candidate{move: move}, err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -76,13 +92,6 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 
 func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name, peer string) (candidate, error) {
 	record, err := s.Catalog.GetVolumeByName(ctx, name)
-	if errors.Is(err, catalog.ErrNotFound) {
-		move, err := s.findLastMove(ctx, name)
-		if err == nil && (move.Peer != peer || !move.State.IsImported()) {
-			err = fmt.Errorf("volume %q %w; see `varve volume list` and `varve volume moves --all`", name, volume.ErrNotFound)
-		}
-		return candidate{move: move}, err
-	}
 	if err != nil {
 		return candidate{}, err
 	}
@@ -120,15 +129,14 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	return candidate{volume: record, move: move}, nil
 }
 
-// findLastMove returns the newest outgoing move of a name, or the zero Move.
-func (s *Service) findLastMove(ctx context.Context, name string) (last registry.Move, err error) {
-	moves, err := s.Registry.ListMoves(ctx, true)
+// findLastOutgoingMove returns the newest outgoing move of a name, or the zero Move.
+func findLastOutgoingMove(moves []registry.Move, name string) (last registry.Move) {
 	for _, move := range moves {
 		if move.Direction == registry.Outgoing && move.Name == name && move.StartedAt > last.StartedAt {
 			last = move
 		}
 	}
-	return last, err
+	return last
 }
 
 // checkCandidates also limits the estimates, which ignore deduplication, to the size of the pool.
@@ -225,4 +233,10 @@ func mapConcurrently[Item, Result any](items []Item, convert func(Item) (Result,
 		})
 	}
 	return results, errors.Join(group.Wait(), errors.Join(errs...))
+}
+
+// runConcurrently is mapConcurrently for an operation without a result.
+func runConcurrently[Item any](items []Item, operation func(Item) error) error {
+	_, err := mapConcurrently(items, func(item Item) (struct{}, error) { return struct{}{}, operation(item) })
+	return err
 }

@@ -29,7 +29,6 @@ var (
 	importMethod  = transport.Method{Code: 0x0803, Lane: transport.LaneLog, Name: "move.import"}
 	refuseMethod  = transport.Method{Code: 0x0804, Lane: transport.LaneLog, Name: "move.refuse"}
 	reportMethod  = transport.Method{Code: 0x0805, Lane: transport.LaneLog, Name: "move.report"}
-	importsMethod = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
 )
 
 // The destination calls these methods of the source.
@@ -38,6 +37,17 @@ var (
 	snapshotsMethod = transport.Method{Code: 0x0807, Lane: transport.LaneLog, Name: "move.snapshots"}
 	releaseMethod   = transport.Method{Code: 0x0808, Lane: transport.LaneLog, Name: "move.release"}
 )
+
+// A cluster whose catalog was restored calls these methods of its peers.
+var (
+	importsMethod  = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
+	historyMethod  = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
+	manifestMethod = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
+	claimsMethod   = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
+)
+
+// Either cluster calls this method before it deletes the records of closed moves.
+var expirableMethod = transport.Method{Code: 0x080d, Lane: transport.LaneLog, Name: "move.expirable"}
 
 // checkRequest asks whether the destination would accept volumes.
 type checkRequest struct {
@@ -79,14 +89,22 @@ type Report struct {
 
 func (s *Service) registerHandlers() {
 	link.Handle(s.Link, checkMethod, s.handleCheck)
-	link.Handle(s.Link, prepareMethod, s.handlePrepare)
-	link.Handle(s.Link, importMethod, s.handleImport)
-	link.Handle(s.Link, refuseMethod, s.handleRefuse)
+	link.Handle(s.Link, prepareMethod, requireMergedMoves(s, s.handlePrepare))
+	link.Handle(s.Link, importMethod, requireMergedMoves(s, s.handleImport))
+	link.Handle(s.Link, refuseMethod, requireMergedMoves(s, s.handleRefuse))
 	link.Handle(s.Link, reportMethod, s.handleReport)
 	link.Handle(s.Link, importsMethod, s.handleImports)
-	link.Handle(s.Link, offerMethod, s.handleOffer)
+	link.Handle(s.Link, offerMethod, requireMergedMoves(s, s.handleOffer))
 	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
-	link.Handle(s.Link, releaseMethod, s.handleRelease)
+	link.Handle(s.Link, releaseMethod, requireMergedMoves(s, s.handleRelease))
+}
+
+// registerHistoryHandlers registers the methods that release 0.1.0 lacks.
+func (s *Service) registerHistoryHandlers() {
+	link.Handle(s.Link, historyMethod, s.handleHistory)
+	link.Handle(s.Link, manifestMethod, s.handleManifest)
+	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
+	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
 }
 
 // callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,9 @@ func (s *Service) handleSnapshots(ctx context.Context, peer string, request snap
 	move, err := s.getPeerMove(ctx, peer, request.Move, registry.Outgoing)
 	if err != nil {
 		return nil, err
+	}
+	if move.State == registry.Releasing || move.State == registry.Completed {
+		return nil, nil // The destination has stored them all, and its catalog was restored since.
 	}
 	if move.Root.IsZero() || !move.State.NeedsSource() {
 		return nil, fmt.Errorf("%w: move %s is %s", ErrWrongState, move.ID, move.State)
@@ -40,12 +44,8 @@ func (s *Service) listSourceSnapshots(ctx context.Context, move registry.Move) (
 }
 
 // stageSnapshots stores the snapshots under the ID of a volume that does not exist yet, so that they appear together with it.
-func (s *Service) stageSnapshots(ctx context.Context, move registry.Move) error {
-	snapshots, err := s.listSourceSnapshots(ctx, move)
-	if err != nil {
-		return err
-	}
-	_, err = mapConcurrently(slices.Collect(slices.Chunk(snapshots, snapshotsPerTransaction)), func(batch []catalog.Snapshot) (id.Revision, error) {
+func (s *Service) stageSnapshots(ctx context.Context, move registry.Move, snapshots []catalog.Snapshot) error {
+	_, err := mapConcurrently(slices.Collect(slices.Chunk(snapshots, snapshotsPerTransaction)), func(batch []catalog.Snapshot) (id.Revision, error) {
 		steps := []catalog.Option{s.Registry.RequireState(move.ID, registry.Warming)}
 		for _, snapshot := range batch {
 			if err := id.ValidateName(snapshot.Name); err != nil {
@@ -59,13 +59,32 @@ func (s *Service) stageSnapshots(ctx context.Context, move registry.Move) error 
 	return err
 }
 
-func (s *Service) removeSnapshots(ctx context.Context, volumeID id.Volume) error {
+// removeStagedSnapshots also removes them from the backups: first while they exist, so that
+// an interrupted call is repeated, and then from a backup that has copied them in between.
+func (s *Service) removeStagedSnapshots(ctx context.Context, move registry.Move) error {
+	if err := s.Catalog.ReleaseBackupImport(ctx, move.ID); err != nil {
+		return err
+	}
+	if err := s.removeSnapshots(ctx, move.Volume); err != nil {
+		return err
+	}
+	return s.Catalog.ReleaseBackupImport(ctx, move.ID)
+}
+
+// removeOrphanedSnapshots keeps the snapshots of a volume that a catalog restore has brought back.
+func (s *Service) removeOrphanedSnapshots(ctx context.Context, volumeID id.Volume) error {
+	if _, err := s.Catalog.GetVolume(ctx, volumeID); !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	}
+	return s.removeSnapshots(ctx, volumeID)
+}
+
+func (s *Service) removeSnapshots(ctx context.Context, volumeID id.Volume, conditions ...catalog.Option) error {
 	snapshots, err := s.Catalog.ListSnapshots(ctx, volumeID)
 	if err != nil {
 		return err
 	}
-	_, err = mapConcurrently(snapshots, func(snapshot catalog.Snapshot) (struct{}, error) {
-		return struct{}{}, s.Catalog.RemoveSnapshot(ctx, volumeID, snapshot.Name)
+	return runConcurrently(snapshots, func(snapshot catalog.Snapshot) error {
+		return s.Catalog.RemoveSnapshot(ctx, volumeID, snapshot.Name, conditions...)
 	})
-	return err
 }

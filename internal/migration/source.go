@@ -13,6 +13,9 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
+// pollTimePerMove limits the polls of all hydrating moves together to 10 per second.
+const pollTimePerMove = 100 * time.Millisecond
+
 // expireWarming aborts a move whose command has not come back. Its writer was never fenced.
 func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
 	if remaining := move.ExpiresAt.Sub(s.readTime()); remaining > 0 {
@@ -114,26 +117,53 @@ func (s *Service) requestRefusal(ctx context.Context, move registry.Move) error 
 
 // applyOutcome removes an imported volume from this cluster, or takes a refused one back.
 // The snapshots of a removed volume remain, unlisted, until the release.
+// It ignores an outcome if the destination's catalog was restored after move was read.
 func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided outcome) error {
-	record, err := s.Catalog.GetVolume(ctx, move.Volume)
+	changeMove := func(mutate func(*registry.Move) error) catalog.Option {
+		return s.Registry.ChangeMove(move.ID, func(current *registry.Move) error {
+			if current.RestoreTime != move.RestoreTime {
+				return fmt.Errorf("%w: cluster %q was restored after it decided move %s", ErrWrongState, move.Peer, move.ID)
+			}
+			return mutate(current)
+		})
+	}
+	record, err := s.Volumes.GetRecordForMove(ctx, move.Volume)
 	switch {
 	case errors.Is(err, catalog.ErrNotFound), err == nil && record.Leaving != move.ID:
 		return nil // Another node has applied it.
 	case err != nil:
 	case decided.State.IsImported():
-		err = s.Catalog.RemoveVolume(ctx, record, s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		err = s.Catalog.RemoveVolume(ctx, record, changeMove(func(move *registry.Move) error {
 			move.ImportedAt, move.Departed = s.readTime(), &record
 			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
 		}))
 	case decided.State == registry.Aborted:
-		_, err = s.Catalog.UpdateVolume(ctx, record, func(record *catalog.Volume) error {
+		_, err = s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: record.ID}, func(record *catalog.Volume) error {
 			record.Leaving = 0
 			return nil
-		}, s.Registry.ChangeMove(move.ID, func(move *registry.Move) error { return s.markAborted(move, decided.Reason) }))
+		}, changeMove(func(move *registry.Move) error { return s.markAborted(move, decided.Reason) }))
 	default:
 		err = fmt.Errorf("cluster %q returned state %q, which is no outcome", move.Peer, decided.State)
 	}
 	return ignoreUnchanged(err)
+}
+
+// followDestination ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
+func (s *Service) followDestination(ctx context.Context, move registry.Move) error {
+	open, _ := s.Registry.ListCachedMoves()
+	if err := retry.Sleep(ctx, max(offerPollInterval, time.Duration(len(open))*pollTimePerMove)); err != nil {
+		return err
+	}
+	// The request changes nothing at a destination that has imported the volume.
+	switch decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID); decided.State {
+	case registry.Releasing, registry.Completed:
+		_, err = s.handleRelease(ctx, move.Peer, move.ID)
+		return err
+	case registry.Aborted:
+		return s.recoverDepartedVolume(ctx, move, "the destination's catalog has lost the import")
+	default:
+		return err
+	}
 }
 
 // handleRelease returns once nothing of the move is a GC root here.
@@ -149,15 +179,28 @@ func (s *Service) handleRelease(ctx context.Context, peer string, moveID id.Move
 	if err := s.applyOutcome(ctx, move, outcome{State: registry.Releasing}); err != nil {
 		return struct{}{}, err
 	}
-	move, err = s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating))
+	move, err = s.startRelease(ctx, moveID)
 	if err == nil && move.State == registry.Releasing {
 		err = s.finishRelease(ctx, move)
 	}
 	return struct{}{}, err
 }
 
+// startRelease deletes the pins of a hydrating move, and keeps its manifest.
+func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	move, err := s.Registry.GetMove(ctx, moveID)
+	if err != nil || move.State != registry.Hydrating {
+		return move, err
+	}
+	manifest, err := s.loadManifest(ctx, move)
+	if err != nil {
+		return move, err
+	}
+	return s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating), s.Registry.SetManifest(moveID, manifest))
+}
+
 func (s *Service) finishRelease(ctx context.Context, move registry.Move) error {
-	if err := s.removeSnapshots(ctx, move.Volume); err != nil {
+	if err := s.removeOrphanedSnapshots(ctx, move.Volume); err != nil {
 		return err
 	}
 	return s.completeMove(ctx, move)

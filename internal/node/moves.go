@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/migration"
@@ -29,6 +30,17 @@ func (p *process) openMoves() error {
 		MeasurePool: p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
 	})
 	return nil
+}
+
+// knownPeersPath is the file of registry.KnownPeers in the data directory.
+const knownPeersPath = "membership/peers"
+
+func (p *process) useKnownPeers(ctx context.Context) error {
+	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath(knownPeersPath)}, p.logger)
+	if err != nil {
+		return err
+	}
+	return p.moves.Registry.UseKnownPeers(ctx, known)
 }
 
 func (p *process) startMoves() {

@@ -3,7 +3,13 @@ package node
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
 const catalogDirectoryName = "catalog"
@@ -16,4 +22,15 @@ func UseCatalogDirectory(dataDirectory string, use func(catalogDirectory string)
 		return fmt.Errorf("data directory %s: %w", dataDirectory, err)
 	}
 	return errors.Join(use(filepath.Join(dataDirectory, catalogDirectoryName)), lock.Close())
+}
+
+// AddKnownPeers makes a stopped node report the clusters to which replica shows a move of a volume in backup.
+// The caller holds the lock of dataDirectory.
+func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
+	peers, listErr := registry.ListLaterDestinations(backup, replica)
+	known, openErr := registry.OpenKnownPeers(catalog.CacheFile{FS: vfs.Default, Path: filepath.Join(dataDirectory, knownPeersPath)}, slog.Default())
+	if err := errors.Join(listErr, openErr); err != nil {
+		return err
+	}
+	return known.AddPeers(peers)
 }

@@ -37,6 +37,8 @@ type observation struct {
 	voters        voter.Status
 	// lastCollection is zero before the first cycle and without the catalog.
 	lastCollection gc.Report
+	// restoreWait is empty unless a restored catalog waits for its peers.
+	restoreWait string
 	// volumes is nil if the catalog could not be read.
 	volumes *volume.Health
 	pool    repair.ClusterStatus
@@ -75,6 +77,9 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 			o.lastCollection, err = gc.GetLastReport(ctx, s.catalog)
 		}
 		if err == nil {
+			o.restoreWait, err = s.moves.DescribeRestoreWait(ctx)
+		}
+		if err == nil {
 			o.volumes = &health
 		} else {
 			o.voters.Message = err.Error()
@@ -93,6 +98,9 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
 	o.addCollectionStatus(status)
+	if o.restoreWait != "" {
+		status.Warnings = append(status.Warnings, o.restoreWait)
+	}
 	status.Healthy = len(status.Problems) == 0
 	status.Problems, status.Warnings = truncateFindings(status.Problems), truncateFindings(status.Warnings)
 	return status

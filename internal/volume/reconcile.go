@@ -81,7 +81,7 @@ func (m *Manager) reconcileAttachment(ctx context.Context, volumeID id.Volume) (
 			if volume.Attachment == nil || volume.Attachment.Node != m.config.Self {
 				return nil, nil
 			}
-			if existing != nil {
+			if existing != nil || volume.Leaving == catalog.UnconfirmedMove { // The confirmation raises the epoch.
 				return existing, nil
 			}
 			attachment, err := m.claimVolume(ctx, volume, func(current *catalog.Volume) error {

@@ -34,7 +34,7 @@ type localView struct {
 }
 
 func newViewSet(c *catalog.Catalog) viewSet {
-	return viewSet{records: catalog.NewCollection[viewRecord](c, "volume-view"), lock: semaphore.NewWeighted(1), exports: map[id.Attachment]*localView{}}
+	return viewSet{records: catalog.NewCollection[viewRecord](c, catalog.ViewCollection), lock: semaphore.NewWeighted(1), exports: map[id.Attachment]*localView{}}
 }
 
 func (v *localView) getAttachment() Attachment {

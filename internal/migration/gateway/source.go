@@ -22,6 +22,13 @@ const (
 
 func (g *Gateway) authorizePull(ctx context.Context, peer string, moveID id.Move) (registry.Move, error) {
 	move, err := g.getOpenMove(ctx, moveID, registry.Outgoing)
+	if errors.Is(err, ErrMoveClosed) && move.State == "" {
+		// The destination repeats a pull after any other error.
+		if isMerging, err := g.config.Registry.IsMerging(ctx); isMerging || err != nil {
+			return move, errors.Join(err, fmt.Errorf("the restored catalog may lack move %s", moveID))
+		}
+		move, err = g.getOpenMove(ctx, moveID, registry.Outgoing)
+	}
 	if err == nil && move.Peer != peer {
 		err = fmt.Errorf("%w: %s", ErrMoveClosed, moveID)
 	}

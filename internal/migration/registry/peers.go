@@ -40,21 +40,35 @@ func (r *Registry) UpdatePeer(ctx context.Context, name string, mutate func(*Pee
 	return record.Value, err
 }
 
-// CheckExpectedPeers returns ErrNotPaired if a cluster that a catalog restore named is not among peers.
-func (r *Registry) CheckExpectedPeers(ctx context.Context, peers []Peer) error {
+// ListMissingPeers returns the clusters that a restored catalog waits for and that are not among peers.
+func (r *Registry) ListMissingPeers(ctx context.Context, peers []Peer) (names []string, err error) {
 	records, err := r.expectedPeers.List(ctx, "")
 	for _, record := range records {
-		if !slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == record.Value }) {
-			return fmt.Errorf("%w: the backup has no peer %q; run `varve cluster pair`", ErrNotPaired, record.Value)
+		if !containsPeer(peers, record.Value) {
+			names = append(names, record.Value)
 		}
 	}
-	return err
+	return names, err
+}
+
+func containsPeer(peers []Peer, name string) bool {
+	return slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == name })
 }
 
 // RemovePeer deletes a peer, if it exists, and ends the wait of a catalog restore for it.
 func (r *Registry) RemovePeer(ctx context.Context, name string) error {
-	if err := r.expectedPeers.Delete(ctx, name); err != nil {
-		return err
+	for {
+		restore, err := r.catalog.GetRestore(ctx)
+		if err != nil {
+			return err
+		}
+		steps := []catalog.Option{r.expectedPeers.DeleteRecord(name)}
+		if restore.Time != 0 && !slices.Contains(restore.UnpairedPeers, name) {
+			restore.UnpairedPeers = append(restore.UnpairedPeers, name)
+			steps = append(steps, catalog.SetRestore(restore))
+		}
+		if err := r.peers.Delete(ctx, name, steps...); !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
 	}
-	return r.peers.Delete(ctx, name)
 }

@@ -82,6 +82,11 @@ type Move struct {
 	Imports []id.Move `cbor:",omitempty"`
 	// Pins are deleted when the move no longer needs the source.
 	Pins []id.Pin `cbor:",omitempty"`
+
+	// RestoreTime changes when either catalog is restored while the move is open.
+	RestoreTime clock.Timestamp `cbor:",omitempty"`
+	// IsAdopted means that a restored source has rebuilt the record from the destination's.
+	IsAdopted bool `cbor:",omitempty"`
 }
 
 // Proposal is the part of a Move that both clusters share from the start.

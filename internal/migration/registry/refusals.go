@@ -2,9 +2,11 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -14,7 +16,7 @@ const (
 	maxRefusalsPerShard = 256
 )
 
-// ErrTooManyRefusals rejects a new incoming move, because the records of refused moves are never deleted.
+// ErrTooManyRefusals rejects a new incoming move, because a peer can keep the records of refused moves from expiring.
 var ErrTooManyRefusals = transport.NewError(0x0803, "too many refused moves")
 
 func (r *Registry) getRefusalCounts(peer string) *catalog.Collection[int] {
@@ -27,7 +29,7 @@ func (r *Registry) enforceRefusalLimit(tx *catalog.Transaction, previous State, 
 	if move.Direction != Incoming || (!isNew && !isRefusal) {
 		return nil
 	}
-	counts, key := r.getRefusalCounts(move.Peer), fmt.Sprint(uint64(move.ID)%refusalShardCount)
+	counts, key := r.getRefusalCounts(move.Peer), getRefusalShard(move.ID)
 	count, _, err := counts.Read(tx, key)
 	switch {
 	case err != nil:
@@ -36,6 +38,23 @@ func (r *Registry) enforceRefusalLimit(tx *catalog.Transaction, previous State, 
 		return fmt.Errorf("%w from cluster %q; run `varve cluster pair` again to reset the count", ErrTooManyRefusals, move.Peer)
 	case isRefusal:
 		return counts.Write(tx, key, count.Value+1)
+	}
+	return nil
+}
+
+func getRefusalShard(moveID id.Move) string { return fmt.Sprint(uint64(moveID) % refusalShardCount) }
+
+// subtractRefusals stops counting refused moves of peer whose records tx deletes.
+func (r *Registry) subtractRefusals(tx *catalog.Transaction, peer string, refused []id.Move) error {
+	counts, deletedCounts := r.getRefusalCounts(peer), map[string]int{}
+	for _, moveID := range refused {
+		deletedCounts[getRefusalShard(moveID)]++
+	}
+	for key, deletedCount := range deletedCounts {
+		count, _, err := counts.Read(tx, key)
+		if err := errors.Join(err, counts.Write(tx, key, max(0, count.Value-deletedCount))); err != nil {
+			return err
+		}
 	}
 	return nil
 }

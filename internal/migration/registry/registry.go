@@ -1,7 +1,7 @@
 // Package registry stores the peers and the moves of a cluster in the catalog.
 //
 // Invariants:
-//   - The record of a move is kept for good, and a final state never changes.
+//   - A final state never changes, and only DeleteOutcomes deletes its record.
 //   - The pins of a move exist exactly while its state needs the source.
 //   - Nodes watch only peers and open moves.
 package registry
@@ -31,6 +31,11 @@ var (
 	ErrUnchanged = errors.New("move is unchanged")
 )
 
+const (
+	openCollection   = "move"
+	closedCollection = "move-outcome"
+)
+
 // Registry is safe for concurrent use.
 type Registry struct {
 	catalog       *catalog.Catalog
@@ -38,6 +43,10 @@ type Registry struct {
 	expectedPeers *catalog.Collection[string]
 	open, closed  *catalog.Collection[Move]
 	progress      *catalog.Collection[Progress]
+	manifests     *catalog.Collection[*Manifest]
+	expiryCounts  *catalog.Collection[uint64]
+	// knownPeers is nil before UseKnownPeers.
+	knownPeers *KnownPeers
 
 	mutex       sync.RWMutex
 	cachedPeers map[string]catalog.Record[Peer]
@@ -49,11 +58,13 @@ type Registry struct {
 func New(metadata *catalog.Catalog) *Registry {
 	return &Registry{
 		catalog:       metadata,
-		peers:         catalog.NewCollection[Peer](metadata, "peer"),
+		peers:         catalog.NewCollection[Peer](metadata, catalog.PeerCollection),
 		expectedPeers: catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
-		open:          catalog.NewCollection[Move](metadata, "move"),
-		closed:        catalog.NewCollection[Move](metadata, "move-outcome"),
+		open:          catalog.NewCollection[Move](metadata, openCollection),
+		closed:        catalog.NewCollection[Move](metadata, closedCollection),
 		progress:      catalog.NewCollection[Progress](metadata, "move-progress"),
+		manifests:     catalog.NewCollection[*Manifest](metadata, "move-manifest"),
+		expiryCounts:  catalog.NewCollection[uint64](metadata, "move-expiries"),
 		changed:       make(chan struct{}),
 	}
 }
@@ -63,6 +74,7 @@ func (r *Registry) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return r.peers.Watch(ctx, "", func(records map[string]catalog.Record[Peer]) {
+			r.saveKnownPeers(records)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.cachedPeers = maps.Clone(records)
@@ -126,6 +138,18 @@ func (r *Registry) ListMoves(ctx context.Context, includeClosed bool) ([]Move, e
 		moves[record.Value.ID] = record.Value
 	}
 	return slices.Collect(maps.Values(moves)), err
+}
+
+// ListPeerMoves is ListMoves for the moves with one peer.
+func (r *Registry) ListPeerMoves(ctx context.Context, peer string, includeClosed bool) ([]Move, error) {
+	moves, err := r.ListMoves(ctx, includeClosed)
+	return slices.DeleteFunc(moves, func(move Move) bool { return move.Peer != peer }), err
+}
+
+// IsMerging reports whether the catalog was restored, and may still lack moves that its peers know.
+func (r *Registry) IsMerging(ctx context.Context) (bool, error) {
+	restore, err := r.catalog.GetRestore(ctx)
+	return restore.IsMerging(), err
 }
 
 // WaitForMove returns the first record of a move that satisfies condition.

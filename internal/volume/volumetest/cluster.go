@@ -17,7 +17,6 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
 	"github.com/varve-storage/varve/internal/defect"
-	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -90,7 +89,7 @@ func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
 	if index < len(c.options.ClockErrors) {
 		estimate.offset = c.options.ClockErrors[index]
 	}
-	node := &Node{Node: process, Clock: estimate, Exporter: &Exporter{backends: map[id.Attachment]volume.Backend{}}}
+	node := &Node{Node: process, Clock: estimate, Exporter: NewExporter()}
 	node.Manager = volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,

@@ -15,6 +15,9 @@ type Exporter struct {
 	failure  error
 }
 
+// NewExporter returns an Exporter without exports.
+func NewExporter() *Exporter { return &Exporter{backends: map[id.Attachment]volume.Backend{}} }
+
 // Export implements volume.Exporter.
 func (e *Exporter) Export(export volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
 	e.mutex.Lock()

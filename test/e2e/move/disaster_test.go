@@ -11,6 +11,11 @@ import (
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
+// tryCollectGarbage runs a GC cycle, which a restored catalog refuses while any volume is unconfirmed.
+func tryCollectGarbage(t *testing.T, cluster *harness.Cluster) bool {
+	return cluster.Execute(t, "cluster", "gc").ExitStatus == 0
+}
+
 func TestLossOfCatalogOrCluster(t *testing.T) {
 	f := startFixture(t, "--clusters", "a,b")
 
@@ -21,6 +26,7 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		createFilledVolume(t, f.a, "hydrated", mebibyte)
 		attachment, _ := createFilledVolume(t, f.a, "hydrating", mebibyte)
 		createFilledVolume(t, f.a, "released", mebibyte)
+		createFilledVolume(t, f.a, "returned", mebibyte)
 		releaseHydration := f.holdPoint(t, defect.PointMoveHydrating)
 		f.a.Run(t, "volume", "move", "released", "--to", "b")
 		f.a.Run(t, "cluster", "backup", "--out", backupPath)
@@ -28,7 +34,10 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		waitUntilNoMoveIsOpen(t, f.b)
 		content := harness.GenerateBytes(mebibyte)
 		attachment.WriteBytes(t, 0, content)
-		f.a.Run(t, "volume", "move", "hydrated", "--to", "b", "--wait")
+		f.a.Run(t, "volume", "move", "hydrated", "returned", "--to", "b", "--wait")
+		f.b.AttachVolume(t, "returned").WriteBytes(t, 0, content)
+		f.b.Run(t, "volume", "move", "returned", "--to", "a", "--wait")
+		f.a.Run(t, "cluster", "gc")
 		releaseHydration = f.holdPoint(t, defect.PointMoveHydrating)
 		f.a.Run(t, "volume", "move", "hydrating", "--to", "b")
 
@@ -50,8 +59,9 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "hydrated"), "every paired cluster")
 
 		f.a.StartAllNodes(t)
-		harness.WaitUntil(t, "the peer has answered", func() bool { return f.a.Execute(t, "volume", "attach", "kept").ExitStatus == 0 })
+		harness.WaitUntil(t, "the peer has answered", func() bool { return tryCollectGarbage(t, f.a) })
 		f.a.AttachVolume(t, "kept").RequireContent(t, 0, kept)
+		f.a.AttachVolume(t, "returned").RequireContent(t, 0, content)
 		for _, name := range []string{"hydrated", "hydrating"} {
 			require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", name), "not found")
 		}
@@ -74,15 +84,17 @@ func TestLossOfCatalogOrCluster(t *testing.T) {
 		for _, node := range f.a.StopAllNodes(t) {
 			if node.Cluster == "a" {
 				require.Contains(t, f.a.RequireFailure(t, 2, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory), "--peers")
-				f.a.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--peers", "b,destroyed")
+				f.a.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--peers", "destroyed") // The nodes add b.
 			}
 		}
 		f.a.StartAllNodes(t)
 		f.a.Run(t, "cluster", "unpair", "destroyed")
 		require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "moved"), "every paired cluster")
+		require.Contains(t, f.a.Run(t, "cluster", "status"), `["b"], which were paired after the backup`)
 
 		f.a.Run(t, pairArguments...)
-		harness.WaitUntil(t, "the peer has answered", func() bool { return f.a.Execute(t, "volume", "attach", "local").ExitStatus == 0 })
+		harness.WaitUntil(t, "the peer has answered", func() bool { return tryCollectGarbage(t, f.a) })
+		f.a.AttachVolume(t, "local")
 		require.Contains(t, f.a.RequireFailure(t, 1, "volume", "attach", "moved"), "not found")
 		waitUntilNoMoveIsOpen(t, f.a, f.b)
 	})

@@ -1,0 +1,106 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/version"
+)
+
+// adoptImport brings an outgoing move to the state of remote, the destination's record of it.
+func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
+	local := m.local[remote.ID]
+	if remote.Direction != registry.Incoming || !remote.State.IsImported() || !local.State.NeedsSource() {
+		return nil
+	}
+	if local.State == registry.Hydrating && !local.IsAdopted {
+		return nil // It has its pins, and followDestination ends it.
+	}
+	manifest, err := m.fetchManifest(ctx, remote)
+	if err != nil {
+		return err
+	}
+	adopted := registry.Move{
+		Proposal: remote.Proposal, Direction: registry.Outgoing, Peer: remote.Peer, Volume: remote.SourceVolume, State: registry.Completed,
+		StartedAt: remote.StartedAt, ImportedAt: remote.ImportedAt, EndedAt: cmp.Or(remote.EndedAt, m.restore.Time),
+		Root: remote.Root, RestoreTime: m.restore.Time, IsAdopted: true,
+	}
+	steps := []catalog.Option{catalog.RequireRestore(m.restore), m.Registry.SetManifest(remote.ID, manifest)}
+	if remote.State.NeedsSource() {
+		pinSteps, err := m.reopenHydration(ctx, &adopted, manifest)
+		if err != nil {
+			return err
+		}
+		steps = append(steps, pinSteps...)
+	}
+	_, err = m.Registry.UpdateMove(ctx, remote.ID, func(move *registry.Move) error {
+		restored := *move
+		*move = adopted
+		move.Pins = slices.Compact(slices.Sorted(slices.Values(slices.Concat(restored.Pins, adopted.Pins))))
+		if restored.State == "" {
+			return nil
+		}
+		return checkParty(restored, remote.Peer, registry.Outgoing)
+	}, steps...)
+	return err
+}
+
+// reopenHydration edits an adopted move so that it serves pulls, and returns the steps that create its pins.
+func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manifest *registry.Manifest) (steps []catalog.Option, err error) {
+	move.State, move.EndedAt = registry.Hydrating, 0
+	switch restored, err := m.Catalog.GetVolume(ctx, move.Volume); {
+	case manifest != nil:
+		move.Departed = &manifest.Volume
+		if err := runConcurrently(manifest.Volume.Imports, func(earlierID id.Move) error { return m.findEarlierMove(ctx, earlierID, *move) }); err != nil {
+			return nil, err
+		}
+	case err == nil:
+		move.Departed = &restored
+	case !errors.Is(err, catalog.ErrNotFound):
+		return nil, err
+	}
+	open, listErr := m.Registry.ListMoves(ctx, false)
+	for _, earlier := range open {
+		if earlier.Direction == registry.Incoming && earlier.State == registry.Hydrating && earlier.ImportedAt < move.ImportedAt {
+			move.Imports = append(move.Imports, earlier.ID)
+		}
+	}
+	pins := []catalog.Pin{{ID: id.Pin(move.ID), Volume: move.Volume, Purpose: catalog.PinAllBlocks}}
+	clusterVersion, versionErr := m.Catalog.GetClusterVersion(ctx)
+	if clusterVersion < version.Cluster2 { // Its garbage collector ignores PinAllBlocks.
+		pins = append(pins, newSourcePin(*move, derivePinID(move.ID, "root"), move.Root), newSourcePin(*move, derivePinID(move.ID, "heat"), move.HeatRoot))
+	}
+	for _, pin := range pins {
+		move.Pins, steps = append(move.Pins, pin.ID), append(steps, catalog.SetPin(pin))
+	}
+	return steps, errors.Join(listErr, versionErr)
+}
+
+// findEarlierMove rebuilds an incoming move through which later reads, if no peer has listed it. Release 0.1.0 lists no outgoing moves.
+func (m *merger) findEarlierMove(ctx context.Context, earlierID id.Move, later registry.Move) error {
+	if known, err := m.Registry.GetMove(ctx, earlierID); !errors.Is(err, registry.ErrUnknownMove) && known.State != registry.Warming {
+		return err
+	}
+	return runConcurrently(m.peers, func(peer registry.Peer) error {
+		current, err := callPeer[offer](ctx, m.Service, peer.Name, offerMethod, earlierID)
+		if current.State != registry.Hydrating {
+			if errors.Is(err, registry.ErrUnknownMove) || errors.Is(err, ErrWrongState) { // A merging peer lists all its moves.
+				return nil
+			}
+			return err
+		}
+		earlier, err := m.createIncomingMove(ctx, peer.Name, registry.Proposal{ID: earlierID, Name: later.Name}, catalog.RequireRestore(m.restore))
+		if err != nil {
+			return err
+		}
+		_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.acceptMove(earlier, later.Root, func(move *registry.Move) {
+			move.ImportedAt, move.RestoreTime = later.StartedAt-1, m.restore.Time
+		}))
+		return err
+	})
+}

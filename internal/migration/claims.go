@@ -1,0 +1,182 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// lineage identifies a volume in every cluster. A move changes its ID, but neither of these.
+type lineage struct {
+	Name      string
+	CreatedAt clock.Timestamp
+}
+
+func getLineage(record catalog.Volume) lineage {
+	return lineage{Name: cmp.Or(record.ClaimedName, record.Name), CreatedAt: record.CreatedAt}
+}
+
+type claimKind string
+
+const (
+	// claimOwned means that Cluster owns the volume.
+	claimOwned claimKind = "owned"
+	// claimRestored means that Cluster has an unconfirmed copy, which is complete through Time.
+	claimRestored claimKind = "restored"
+	// claimUndecided means that the volume is in a cut-over, or that a cluster which may own it does not answer.
+	claimUndecided claimKind = "undecided"
+	// claimUntraceable means that the volume left Cluster at Time, and that no cluster can tell its owner.
+	claimUntraceable claimKind = "untraceable"
+)
+
+// claim is what one cluster knows about the owner of a volume.
+type claim struct {
+	Lineage lineage
+	Kind    claimKind
+	Cluster string
+	Time    clock.Timestamp `cbor:",omitempty"`
+	// Volume is set if the cluster has a record, and otherwise Move is the last move that it knows.
+	Volume id.Volume `cbor:",omitempty"`
+	Move   id.Move   `cbor:",omitempty"`
+	// IsHydrating means that the record may still need the blocks of another cluster.
+	IsHydrating bool `cbor:",omitempty"`
+}
+
+// claimsRequest searches all clusters that are connected by pairings.
+type claimsRequest struct {
+	Lineages []lineage
+	// Path lists the clusters that wait for the answer, and Asked the peers of those.
+	Path, Asked []string
+}
+
+// lastMoves holds, by peer and volume name, the newest imported move.
+type lastMoves map[string]map[string]registry.Move
+
+func findLastMoves(moves []registry.Move) lastMoves {
+	last := lastMoves{}
+	for _, move := range moves {
+		if move.State.IsImported() && move.ImportedAt > last[move.Peer][move.Name].ImportedAt {
+			if last[move.Peer] == nil {
+				last[move.Peer] = map[string]registry.Move{}
+			}
+			last[move.Peer][move.Name] = move
+		}
+	}
+	return last
+}
+
+// findMove omits the moves of earlier volumes with the same name.
+func (l lastMoves) findMove(peer string, volume lineage) (move registry.Move, exists bool) {
+	move, exists = l[peer][volume.Name]
+	return move, exists && move.ImportedAt >= volume.CreatedAt
+}
+
+func (s *Service) handleClaims(ctx context.Context, _ string, request claimsRequest) ([]claim, error) {
+	return s.collectClaims(ctx, request)
+}
+
+// collectClaims returns the claims of this cluster and of all that it reaches outside request.Path.
+func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]claim, error) {
+	movesBefore, movesErr := s.Registry.ListMoves(ctx, true)
+	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
+	peers, peersErr := s.Registry.ListPeers(ctx)
+	if err := errors.Join(movesErr, volumesErr, peersErr); err != nil {
+		return nil, err
+	}
+	lastBefore := findLastMoves(movesBefore)
+	forwarded := claimsRequest{Lineages: request.Lineages, Path: append(slices.Clip(request.Path), s.Cluster), Asked: slices.Clip(request.Asked)}
+	targets := slices.Collect(maps.Keys(lastBefore))
+	for _, peer := range peers {
+		if !slices.Contains(request.Asked, peer.Name) {
+			targets, forwarded.Asked = append(targets, peer.Name), append(forwarded.Asked, peer.Name)
+		}
+	}
+	slices.Sort(targets)
+	targets = slices.DeleteFunc(slices.Compact(targets), func(peer string) bool { return slices.Contains(request.Path, peer) })
+	remote, _ := mapConcurrently(targets, func(peer string) ([]claim, error) { return s.fetchClaims(ctx, peer, forwarded, lastBefore), nil })
+
+	claims := append(slices.Concat(remote...), s.listLocalClaims(request.Lineages, volumes, movesBefore)...)
+	// A volume that moved during the search may have been absent from each cluster when that was read.
+	movesAfter, err := s.Registry.ListMoves(ctx, true)
+	for peer, movesByName := range findLastMoves(movesAfter) {
+		for _, volume := range request.Lineages {
+			if movesByName[volume.Name].ImportedAt != lastBefore[peer][volume.Name].ImportedAt {
+				claims = append(claims, claim{Lineage: volume, Kind: claimUndecided, Cluster: s.Cluster})
+			}
+		}
+	}
+	return claims, err
+}
+
+func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, moves []registry.Move) (claims []claim) {
+	importTimes := map[id.Volume]clock.Timestamp{}
+	for _, move := range moves {
+		if move.Direction == registry.Incoming {
+			importTimes[move.Volume] = move.ImportedAt
+		}
+	}
+	claimsByLineage := map[lineage][]claim{}
+	for _, record := range volumes {
+		local := claim{
+			Lineage: getLineage(record), Kind: claimUndecided, Cluster: s.Cluster, Volume: record.ID,
+			Time: max(record.PublishedTime, importTimes[record.ID]), IsHydrating: len(record.Imports) > 0,
+		}
+		switch {
+		case record.Root.IsZero(): // It is purged.
+			continue
+		case record.Leaving == 0:
+			local.Kind = claimOwned
+		case record.Leaving == catalog.UnconfirmedMove:
+			local.Kind = claimRestored
+		}
+		claimsByLineage[local.Lineage] = append(claimsByLineage[local.Lineage], local)
+	}
+	for _, volume := range lineages {
+		claims = append(claims, claimsByLineage[volume]...)
+	}
+	return claims
+}
+
+// fetchClaims returns the claims of peer. If that gives none, it derives them from the moves with peer.
+func (s *Service) fetchClaims(ctx context.Context, peer string, request claimsRequest, last lastMoves) []claim {
+	claims, err := callPeer[[]claim](ctx, s, peer, claimsMethod, request)
+	if err == nil {
+		return claims
+	}
+	isOldRelease := errors.Is(err, transport.ErrUnknownMethod)
+	mayAnswerLater := !isOldRelease && !errors.Is(err, registry.ErrNotPaired)
+	derived, _ := mapConcurrently(request.Lineages, func(volume lineage) ([]claim, error) {
+		move, hasMoved := last.findMove(peer, volume)
+		derived := claim{Lineage: volume, Kind: claimUntraceable, Cluster: peer, Move: move.ID, Time: move.ImportedAt}
+		switch {
+		case mayAnswerLater && (hasMoved || len(request.Path) == 1):
+			derived.Kind = claimUndecided
+		case !hasMoved || move.Direction == registry.Incoming:
+			return nil, nil
+		case isOldRelease:
+			derived.Kind, derived.IsHydrating = s.traceMove(ctx, move, volume)
+		}
+		return []claim{derived}, nil
+	})
+	return slices.Concat(derived...)
+}
+
+// traceMove asks a destination of release 0.1.0 whether it still has volume.
+func (s *Service) traceMove(ctx context.Context, move registry.Move, volume lineage) (kind claimKind, isHydrating bool) {
+	switch report, err := s.getReport(ctx, move); {
+	case err != nil && !errors.Is(err, registry.ErrUnknownMove):
+		return claimUndecided, false
+	case report.Volume != nil && report.Volume.CreatedAt == volume.CreatedAt:
+		return claimOwned, !report.Volume.Hydrated
+	default:
+		return claimUntraceable, false
+	}
+}

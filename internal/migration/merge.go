@@ -1,0 +1,151 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+// merger adds to a restored catalog the moves that it has lost, from the records of its peers. It creates an
+// unconfirmed volume for every state that may be the last one left, and leaves the choice to selectOwners.
+type merger struct {
+	*Service
+	restore catalog.Restore
+	peers   []registry.Peer
+	// local holds this cluster's moves at the start of the attempt.
+	local map[id.Move]registry.Move
+}
+
+// mergeMoves merges the moves of the peers that answer, and fails unless all have.
+func (s *Service) mergeMoves(ctx context.Context, restore catalog.Restore) error {
+	moves, movesErr := s.Registry.ListMoves(ctx, true)
+	peers, peersErr := s.Registry.ListPeers(ctx)
+	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)
+	m := &merger{Service: s, restore: restore, peers: peers, local: map[id.Move]registry.Move{}}
+	for _, move := range moves {
+		m.local[move.ID] = move
+	}
+	open := slices.DeleteFunc(moves, func(move registry.Move) bool { return move.State.IsFinal() })
+	if err := errors.Join(movesErr, peersErr, missingErr, m.applyToMoves(ctx, open, m.prepareOpenMove)); err != nil {
+		return err
+	}
+	histories, fetchErr := mapConcurrently(peers, func(peer registry.Peer) ([]registry.Move, error) {
+		history, err := s.fetchHistory(ctx, peer.Name, restore.Time)
+		for index := range history {
+			history[index].Peer = peer.Name
+		}
+		return history, err
+	})
+	remote := slices.Concat(histories...)
+	// An outgoing move reads through the incoming ones, so those come first.
+	if err := errors.Join(fetchErr, m.applyToMoves(ctx, remote, m.repeatImport), m.applyToMoves(ctx, remote, m.adoptImport)); err != nil {
+		return err
+	}
+	if len(missingPeers) > 0 {
+		return fmt.Errorf("%w: the backup lacks the peers %q; run `varve cluster pair`", registry.ErrNotPaired, missingPeers)
+	}
+	return m.applyToMoves(ctx, open, m.abortUndecidedMove)
+}
+
+func (m *merger) applyToMoves(ctx context.Context, moves []registry.Move, apply func(context.Context, registry.Move) error) error {
+	return runConcurrently(moves, func(move registry.Move) error { return ignoreUnchanged(apply(ctx, move)) })
+}
+
+// prepareOpenMove marks a move of the backup, and keeps its departed volume, whose destination may no longer have it.
+func (m *merger) prepareOpenMove(ctx context.Context, move registry.Move) error {
+	if err := m.markRestored(ctx, move, cmp.Or(move.RestoreTime, m.restore.Time)); err != nil || move.Departed == nil || move.IsAdopted {
+		return err
+	}
+	err := m.createRecoveredVolume(ctx, m.newCandidate(move, *move.Departed), catalog.RequireRestore(m.restore))
+	if errors.Is(err, catalog.ErrExists) {
+		return nil
+	}
+	return err
+}
+
+// newCandidate returns the unconfirmed record of a volume in its state at the cut-over of move.
+func (m *merger) newCandidate(move registry.Move, sealed catalog.Volume) catalog.Volume {
+	record := newRecoveredVolume(move, sealed, m.restore.Time)
+	record.Leaving, record.ClaimedName, record.Epoch = catalog.UnconfirmedMove, move.Name, m.restore.GetEpoch()
+	return record
+}
+
+// abortUndecidedMove requires that the moves of every peer are merged.
+func (m *merger) abortUndecidedMove(ctx context.Context, move registry.Move) error {
+	if move.Direction == registry.Incoming {
+		decided, err := m.refuseMove(ctx, move.Peer, move.ID, "the destination's catalog was restored from a backup")
+		if decided.State != registry.Aborted {
+			return err
+		}
+		return m.discardRefusedMove(ctx, move) // Its staged snapshots would fail the first GC cycle.
+	}
+	_, err := m.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error { return m.markAborted(move, reasonRestored) }, catalog.RequireRestore(m.restore))
+	return err
+}
+
+// repeatImport imports a volume again that remote, the source's record of a move, shows as offered or imported.
+// Its hydration then verifies the blocks that this cluster still has, and pulls the others.
+func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
+	local := m.local[remote.ID]
+	if remote.Direction != registry.Outgoing || remote.Root.IsZero() || remote.State == registry.Aborted {
+		return nil
+	}
+	if err := cmp.Or(requireState(&local, "", registry.Warming), id.ValidateName(remote.Name)); err != nil {
+		return err
+	}
+	manifest, err := m.fetchManifest(ctx, remote)
+	if manifest != nil && !remote.State.NeedsSource() {
+		manifest, err = m.removeCollectedRoots(ctx, *manifest)
+	}
+	if manifest == nil || err != nil {
+		return err
+	}
+	move, err := m.createIncomingMove(ctx, remote.Peer, remote.Proposal, catalog.RequireRestore(m.restore))
+	if err != nil {
+		return err
+	}
+	if err := m.stageSnapshots(ctx, move, manifest.Snapshots); err != nil {
+		return err
+	}
+	record := m.newCandidate(move, manifest.Volume)
+	record.Imports = []id.Move{move.ID}
+	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), m.acceptMove(move, record.Root, func(move *registry.Move) {
+		move.ImportedAt, move.RestoreTime = max(record.PublishedTime+1, remote.StartedAt), m.restore.Time
+	}))
+	return err
+}
+
+// removeCollectedRoots returns manifest without the snapshots whose root this cluster lacks, or nil if it lacks the volume's.
+func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Manifest) (*registry.Manifest, error) {
+	if isStored, err := m.isRootStored(ctx, manifest.Volume.Root); !isStored {
+		return nil, err
+	}
+	remaining := registry.Manifest{Volume: manifest.Volume}
+	for _, snapshot := range manifest.Snapshots {
+		isStored, err := m.isRootStored(ctx, snapshot.Root)
+		if err != nil {
+			return nil, err
+		}
+		if isStored {
+			remaining.Snapshots = append(remaining.Snapshots, snapshot)
+		}
+	}
+	return &remaining, nil
+}
+
+// isRootStored does not wait for a holder that is down, because a catalog restore follows the loss of machines.
+func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
+	_, err := m.Pool.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), root)
+	if pool.IsAbsent(err) {
+		return false, nil
+	}
+	return err == nil, err
+}

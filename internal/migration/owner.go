@@ -1,0 +1,204 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+)
+
+// lineagesPerRequest keeps a list of claims within transport.MaxMessageSize.
+const lineagesPerRequest = 2000
+
+// verdict is what becomes of an unconfirmed volume.
+type verdict int
+
+const (
+	verdictWait verdict = iota
+	// verdictRemove means that another copy is the owner.
+	verdictRemove
+	// verdictRename keeps the data under another name, because another copy may be the owner.
+	verdictRename
+	verdictOwn
+)
+
+// decision is the verdict on one unconfirmed volume.
+type decision struct {
+	record  catalog.Volume
+	verdict verdict
+	// cause is the claim that the verdict follows from.
+	cause claim
+}
+
+// departures indexes the outgoing moves that were imported.
+type departures struct {
+	timeByName        map[string]clock.Timestamp
+	hydratingByVolume map[id.Volume]id.Move
+}
+
+func findDepartures(moves []registry.Move) departures {
+	found := departures{timeByName: map[string]clock.Timestamp{}, hydratingByVolume: map[id.Volume]id.Move{}}
+	for _, move := range moves {
+		if move.Direction != registry.Outgoing || !move.State.IsImported() {
+			continue
+		}
+		found.timeByName[move.Name] = max(found.timeByName[move.Name], move.ImportedAt)
+		if move.State == registry.Hydrating {
+			found.hydratingByVolume[move.Volume] = move.ID
+		}
+	}
+	return found
+}
+
+// selectOwners confirms, renames or removes each unconfirmed volume, and fails if one is left.
+func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) error {
+	moves, err := s.Registry.ListMoves(ctx, true)
+	if err != nil {
+		return err
+	}
+	decisions, err := s.listDecisions(ctx)
+	if err != nil {
+		return err
+	}
+	departed := findDepartures(moves)
+	var claimants []catalog.Volume
+	for _, decided := range decisions {
+		if decided.verdict == verdictOwn && decided.record.ClaimedName != "" {
+			claimants = append(claimants, decided.record)
+		}
+	}
+	err = runConcurrently(decisions, func(decided decision) error { return s.applyDecision(ctx, decided, restore, departed) })
+	// The removals have freed their names. Of two volumes that claim one, the newer gets it.
+	slices.SortFunc(claimants, func(a, b catalog.Volume) int { return cmp.Compare(b.PublishedTime, a.PublishedTime) })
+	for _, record := range claimants {
+		err = errors.Join(err, s.confirmClaimedName(ctx, record, restore))
+	}
+	return err
+}
+
+func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err error) {
+	volumes, err := s.Catalog.ListVolumes(ctx)
+	volumes = slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove })
+	for batch := range slices.Chunk(volumes, lineagesPerRequest) {
+		var request claimsRequest
+		for _, record := range batch {
+			request.Lineages = append(request.Lineages, getLineage(record))
+		}
+		claims, err := s.collectClaims(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		claimsByLineage := map[lineage][]claim{}
+		for _, collected := range claims {
+			claimsByLineage[collected.Lineage] = append(claimsByLineage[collected.Lineage], collected)
+		}
+		for _, record := range batch {
+			decisions = append(decisions, decideOwner(s.Cluster, record, claimsByLineage[getLineage(record)]))
+		}
+	}
+	return decisions, err
+}
+
+// decideOwner gives the volume to a confirmed copy, or else to the newest restored one. All clusters
+// order the copies alike, so concurrent decisions remove all but one.
+func decideOwner(cluster string, record catalog.Volume, claims []claim) decision {
+	ownIndex := slices.IndexFunc(claims, func(own claim) bool {
+		return own.Cluster == cluster && own.Volume == record.ID && own.Kind == claimRestored
+	})
+	if ownIndex < 0 {
+		if record.Root.IsZero() { // The record remains only for its snapshots.
+			return decision{record: record, verdict: verdictOwn}
+		}
+		return decision{record: record, verdict: verdictWait, cause: claim{Cluster: cluster}}
+	}
+	own := claims[ownIndex]
+	for _, rule := range []struct {
+		kind        claimKind
+		mustBeNewer bool
+		verdict     verdict
+	}{
+		{claimOwned, false, verdictRemove}, {claimUndecided, false, verdictWait}, {claimRestored, true, verdictRemove}, {claimUntraceable, true, verdictRename},
+	} {
+		for _, other := range claims {
+			isNewer := cmp.Or(cmp.Compare(other.Time, own.Time), cmp.Compare(other.Volume, own.Volume)) > 0
+			if other.Kind == rule.kind && (isNewer || !rule.mustBeNewer) {
+				return decision{record: record, verdict: rule.verdict, cause: other}
+			}
+		}
+	}
+	return decision{record: record, verdict: verdictOwn}
+}
+
+// applyDecision leaves an owner with a ClaimedName to confirmClaimedName.
+func (s *Service) applyDecision(ctx context.Context, decided decision, restore catalog.Restore, departed departures) error {
+	record, name := decided.record, getLineage(decided.record).Name
+	// A volume can have had a writer before a node reported a peer. And if no cluster
+	// remembers its departure, no move retains the blocks that the owner has yet to pull.
+	mayHaveUniqueData := record.Epoch > restore.GetEpoch() || decided.cause.IsHydrating && departed.timeByName[name] < record.PublishedTime
+	switch {
+	case decided.verdict == verdictWait:
+		return fmt.Errorf("%w: cluster %q has not said whether it owns volume %q", ErrWrongState, decided.cause.Cluster, name)
+	case decided.verdict == verdictRemove && !mayHaveUniqueData:
+		s.Logger.Warn("removing a restored copy of a volume that has another owner", "volume", name, "cluster", decided.cause.Cluster)
+		return s.removeUnconfirmedVolume(ctx, record, departed.hydratingByVolume[record.ID])
+	case decided.verdict != verdictOwn:
+		newName := formatRecoveredName(name, cmp.Or(decided.cause.Move, id.Move(record.ID)))
+		s.Logger.Warn("renaming a restored volume that may have another owner", "volume", name, "name", newName, "cluster", decided.cause.Cluster)
+		fenced, err := s.Volumes.Fence(ctx, record, func(current *catalog.Volume) error { return checkUnconfirmed(*current) })
+		if err != nil {
+			return err
+		}
+		return s.confirmVolume(ctx, fenced, newName, restore)
+	case record.ClaimedName == "":
+		return s.confirmVolume(ctx, record, record.Name, restore)
+	}
+	return nil
+}
+
+// confirmClaimedName keeps the present name of record if a confirmed volume has its ClaimedName.
+func (s *Service) confirmClaimedName(ctx context.Context, record catalog.Volume, restore catalog.Restore) error {
+	switch holder, err := s.Catalog.GetVolumeByName(ctx, record.ClaimedName); {
+	case errors.Is(err, catalog.ErrNotFound):
+		return s.confirmVolume(ctx, record, record.ClaimedName, restore)
+	case err != nil || holder.Leaving == catalog.UnconfirmedMove:
+		return cmp.Or(err, fmt.Errorf("%w: an unconfirmed volume has the name %q", ErrWrongState, holder.Name))
+	default:
+		return s.confirmVolume(ctx, record, record.Name, restore)
+	}
+}
+
+func (s *Service) confirmVolume(ctx context.Context, record catalog.Volume, name string, restore catalog.Restore) error {
+	_, err := s.Catalog.UpdateVolume(ctx, record, func(current *catalog.Volume) error {
+		err := checkUnconfirmed(*current)
+		current.Name, current.ClaimedName, current.Leaving = name, "", 0
+		if current.Attachment != nil {
+			current.Epoch++ // This makes the attachment's node start its writer.
+		}
+		return err
+	}, catalog.RequireRestore(restore))
+	return err
+}
+
+// removeUnconfirmedVolume leaves the snapshots to the release of hydrating, the move that still serves them, unless that is zero.
+func (s *Service) removeUnconfirmedVolume(ctx context.Context, record catalog.Volume, hydrating id.Move) error {
+	if hydrating != 0 {
+		return s.Catalog.RemoveVolume(ctx, record, s.Registry.RequireState(hydrating, registry.Hydrating))
+	}
+	if err := s.removeSnapshots(ctx, record.ID, catalog.RequireVolume(record, checkUnconfirmed)); err != nil {
+		return err
+	}
+	return s.Catalog.RemoveVolume(ctx, record)
+}
+
+func checkUnconfirmed(record catalog.Volume) error {
+	if record.Leaving != catalog.UnconfirmedMove {
+		return fmt.Errorf("volume %q is already confirmed: %w", record.Name, catalog.ErrConflict)
+	}
+	return nil
+}
