@@ -5,10 +5,14 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/clock"
 )
 
 // walkCacheBytes limits the private cache of one walk, which holds inner pages.
 const walkCacheBytes = 8 << 20
+
+// maxVisitedSubtreeCount limits the timeline pages that a Walker remembers, to about 20 MiB.
+const maxVisitedSubtreeCount = 1 << 18
 
 // Walker walks several roots, so that the union of its visits covers them all.
 // It compares each state with the previous one instead of keeping a set of
@@ -25,13 +29,15 @@ type Walker struct {
 	visitedLevels [levelCount]runRef
 	// visitedImage is the last state whose data blocks were all visited.
 	visitedImage *View
+	// visitedSubtrees are timeline pages whose records were all visited with their data. The roots of one volume share most.
+	visitedSubtrees map[block.Hash]struct{}
 }
 
 // NewWalker returns a Walker that calls visitPage and, unless it is nil, visitData.
 // Both are called serially, and may see a hash more than once.
 func (s *Store) NewWalker(reader Reader, visitPage, visitData func(block.Hash)) *Walker {
 	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes)}
-	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData}
+	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData, visitedSubtrees: map[block.Hash]struct{}{}}
 }
 
 // Walk visits every page reachable from root, and exactly the data blocks that some
@@ -55,7 +61,8 @@ func (w *Walker) walkRoot(ctx context.Context, hash block.Hash, walk func(contex
 		return err
 	}
 	if err = walk(ctx, root); err != nil {
-		w.visitedImage = nil // It may be only partly visited.
+		w.visitedImage = nil // These may be only partly visited.
+		clear(w.visitedSubtrees)
 	}
 	return err
 }
@@ -76,8 +83,11 @@ func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 		}
 	}
 	for _, timeline := range []timelineNode{root.timeline, root.events} {
-		err := w.walkTimeline(ctx, timeline, 0, func(r *record, _ uint64) error {
-			return w.walkRecord(ctx, r, w.visitData != nil && r.time > root.earliestTime)
+		err := w.traverseTimeline(ctx, timeline, timelineVisitor{
+			selectSubtree: func(ref *timelineRef, _ uint64) bool { return w.visitSubtree(ref, root.earliestTime) },
+			visitRecord: func(r *record, _ uint64) error {
+				return w.walkRecord(ctx, r, w.visitData != nil && r.time > root.earliestTime)
+			},
 		})
 		if err != nil {
 			return err
@@ -86,8 +96,20 @@ func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 	return w.walkCheckpoint(ctx, &root.live)
 }
 
+// visitSubtree visits the page of ref, unless an earlier root has covered the whole subtree.
+func (w *Walker) visitSubtree(ref *timelineRef, horizon clock.Timestamp) (isNew bool) {
+	if _, isVisited := w.visitedSubtrees[ref.hash]; isVisited {
+		return false
+	}
+	if ref.firstTime > horizon && len(w.visitedSubtrees) < maxVisitedSubtreeCount {
+		w.visitedSubtrees[ref.hash] = struct{}{}
+	}
+	w.visitPage(ref.hash)
+	return true
+}
+
 func (w *Walker) walkLiveState(ctx context.Context, root *rootPage) error {
-	if err := w.walkTimeline(ctx, root.timeline, root.getTailStart(), func(*record, uint64) error { return nil }); err != nil {
+	if err := w.walkTimeline(ctx, root.timeline, root.getTailStart()); err != nil {
 		return err
 	}
 	if err := w.walkCheckpoint(ctx, &root.live); err != nil || w.visitData == nil {
@@ -101,7 +123,7 @@ func (w *Walker) walkLiveState(ctx context.Context, root *rootPage) error {
 }
 
 // walkTimeline visits the pages that hold the records from position start on.
-func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start uint64, visitRecord func(*record, uint64) error) error {
+func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start uint64) error {
 	return w.traverseTimeline(ctx, timeline, timelineVisitor{
 		selectSubtree: func(ref *timelineRef, position uint64) bool {
 			if position+ref.recordCount <= start {
@@ -110,7 +132,7 @@ func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start 
 			w.visitPage(ref.hash)
 			return true
 		},
-		visitRecord: visitRecord,
+		visitRecord: func(*record, uint64) error { return nil },
 	})
 }
 
