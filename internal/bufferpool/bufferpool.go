@@ -13,7 +13,7 @@ const (
 	minCapacity = 512
 	// Capacities are powers of two up to maxCoarseCapacity. Above it, where the excess
 	// matters for the memory budget, each doubling has 1<<fineClassBits classes.
-	maxCoarseCapacity = 1 << 20
+	maxCoarseCapacity = 256 << 10
 	fineClassBits     = 2
 )
 

@@ -32,6 +32,6 @@ func TestCapacityIsPredictedAndCloseToLargeLengths(t *testing.T) {
 		buffer := bufferpool.Get(length)
 		defer buffer.Release()
 		require.Equal(t, bufferpool.ComputeCapacity(length), cap(buffer.Bytes))
-		require.LessOrEqual(t, cap(buffer.Bytes), max(1<<20, length+length/4))
+		require.LessOrEqual(t, cap(buffer.Bytes), max(256<<10, length+length/4))
 	})
 }

@@ -35,8 +35,8 @@ func (p *process) openMemoryBudget() error {
 	cgroupBytes, indexBytes := p.options.CgroupMemoryBytes, p.blocks.GetUsage().BlockCount*indexBytesPerBlock
 	budgetBytes := computeMemoryBudget(p.options.MemoryLimitBytes, cgroupBytes, indexBytes)
 	logger := p.logger.With("budget_bytes", budgetBytes, "hash_index_bytes", indexBytes, "cgroup_limit_bytes", cgroupBytes)
-	if cgroupBytes != 0 && uint64(budgetBytes)+indexBytes > cgroupBytes {
-		logger.Warn("the least memory budget exceeds the limit of the cgroup; raise that limit")
+	if budgetBytes < scheduling.MinReliableMemoryBytes {
+		logger.Warn("bulk writes can exceed a memory budget this small; raise --memory-limit or the limit of the cgroup")
 	} else {
 		logger.Info("memory budget is set")
 	}

@@ -10,6 +10,8 @@ const (
 	DefaultMemoryBytes = 1 << 30
 	// MinMemoryBytes is the least budget.
 	MinMemoryBytes = 256 << 20
+	// MinReliableMemoryBytes is the budget below which the fixed costs of a process can exceed it under bulk load.
+	MinReliableMemoryBytes = 512 << 20
 	// minRequestPoolBytes gives a pool the heavy capacity for one request of 32 MiB with its overhead.
 	minRequestPoolBytes = 48 << 20
 )

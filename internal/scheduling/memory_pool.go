@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -12,6 +13,8 @@ const (
 	lightAccountDivisor = 32
 	// Heavy accounts leave 1/lightReserveDivisor of a pool to the light ones.
 	lightReserveDivisor = 4
+	// A reservation of at most 1/smallReservationDivisor of its pool is small, such as that of a commit.
+	smallReservationDivisor = 2048
 )
 
 // MemoryPool divides a number of bytes among accounts. It is safe for concurrent use.
@@ -80,7 +83,7 @@ func (a *MemoryAccount) TryReserve(byteCount int64) bool {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.waiting) > 0 || a.heldBytes >= p.accountLimitBytes || !p.hasRoom(a, byteCount, false) {
+	if len(p.waiting) > 0 || a.heldBytes >= p.accountLimitBytes || !p.hasRoom(a, byteCount, nil) {
 		return false
 	}
 	p.addUsage(a, byteCount)
@@ -171,26 +174,30 @@ func (p *MemoryPool) addUsage(account *MemoryAccount, byteCount int64) {
 	account.heldBytes += byteCount
 }
 
-// hasRoom confines a reservation that overtakes another to the reserve, so that the other cannot starve.
-func (p *MemoryPool) hasRoom(account *MemoryAccount, byteCount int64, isOvertaking bool) bool {
-	if p.usedBytes+byteCount > p.capacityBytes {
+// hasRoom takes the first reservation that waits ahead of this one, or nil. Only a light account overtakes
+// it: within the reserve, or with small reservations until it is overdue, so that it cannot starve.
+func (p *MemoryPool) hasRoom(account *MemoryAccount, byteCount int64, overtaken *Reservation) bool {
+	switch heavyBytes := p.countHeavyBytes(account.heldBytes + byteCount); {
+	case p.usedBytes+byteCount > p.capacityBytes:
 		return false
+	case heavyBytes > 0:
+		return overtaken == nil && p.heavyBytes-p.countHeavyBytes(account.heldBytes)+heavyBytes <= p.GetHeavyCapacity()
+	case overtaken == nil || p.usedBytes-p.heavyBytes+byteCount <= p.capacityBytes/lightReserveDivisor:
+		return true
+	default:
+		return byteCount <= p.capacityBytes/smallReservationDivisor && p.virtualTime < overtaken.finishTime+overtaken.byteCount
 	}
-	heavyBytes := p.countHeavyBytes(account.heldBytes + byteCount)
-	if heavyBytes == 0 {
-		return !isOvertaking || p.usedBytes-p.heavyBytes+byteCount <= p.capacityBytes/lightReserveDivisor
-	}
-	return !isOvertaking && p.heavyBytes-p.countHeavyBytes(account.heldBytes)+heavyBytes <= p.GetHeavyCapacity()
 }
 
 func (p *MemoryPool) grantReservations() {
-	isOvertaking, remaining := false, p.waiting[:0]
+	var overtaken *Reservation
+	remaining := p.waiting[:0]
 	for _, next := range p.waiting {
 		switch {
 		case next.account.heldBytes >= p.accountLimitBytes:
 			remaining = append(remaining, next)
-		case !p.hasRoom(next.account, next.byteCount, isOvertaking):
-			remaining, isOvertaking = append(remaining, next), true
+		case !p.hasRoom(next.account, next.byteCount, overtaken):
+			remaining, overtaken = append(remaining, next), cmp.Or(overtaken, next)
 		default:
 			p.addUsage(next.account, next.byteCount)
 			p.virtualTime += next.byteCount / int64(len(p.waiting))

@@ -36,8 +36,8 @@ type stream struct {
 	hasReceived atomic.Bool
 
 	mutex      sync.Mutex
-	queue      *bufferpool.Buffer // Nil when empty.
-	isFlushing bool               // Some goroutine will write the queue.
+	queue      sendQueue
+	isFlushing bool // Some goroutine will write the queue.
 	isClosed   bool
 }
 
@@ -80,7 +80,7 @@ func (s *stream) runDetached(task func()) {
 func (s *stream) close() {
 	s.mutex.Lock()
 	conn := s.conn
-	s.isClosed, s.queue = true, nil
+	s.isClosed, s.queue = true, sendQueue{}
 	s.mutex.Unlock()
 	if conn != nil {
 		_ = getUnderlyingConn(conn).Close()
@@ -104,28 +104,25 @@ func (s *stream) enqueueFrame(header frameHeader, parts [][]byte, queueLimit int
 	switch {
 	case s.isClosed:
 		return false, nil
-	case s.queue == nil:
-		s.queue = bufferpool.Get(frameHeaderSize + bufferpool.SumLengths(parts))
-		s.queue.Bytes = s.queue.Bytes[:0]
-	case len(s.queue.Bytes) >= queueLimit:
+	case s.queue.length >= queueLimit:
 		return false, ErrQueueFull
 	}
-	appendFrame(s.queue, header, parts)
+	s.queue.addFrame(header, parts)
 	mustFlush, s.isFlushing = !s.isFlushing, true
 	return mustFlush, nil
 }
 
-// takeQueue removes and returns the queue if it holds at most maxLength bytes.
+// takeQueue removes and returns the oldest frames if the queue holds at most maxLength bytes.
 // If the queue is empty, the caller's turn as flusher ends.
 func (s *stream) takeQueue(maxLength int) (queue *bufferpool.Buffer, isEmpty bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queue == nil {
+	if s.queue.length == 0 {
 		s.isFlushing = false
 		return nil, true
 	}
-	if len(s.queue.Bytes) <= maxLength {
-		queue, s.queue = s.queue, nil
+	if s.queue.length <= maxLength {
+		queue = s.queue.takeBuffer()
 	}
 	return queue, false
 }

@@ -178,11 +178,19 @@ func TestMissingPayloadDoesNotBlockItsVolume(t *testing.T) {
 
 func TestIdleTailsAreDestagedWhenAWriteNeedsTheirMemory(t *testing.T) {
 	memory, limits := scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), datapath.DefaultLimits
-	memory.Tails, limits.BatchAge = scheduling.NewMemoryPool(2*volumeBytes, 2*volumeBytes), time.Hour
+	memory.Tails, limits.BatchAge = scheduling.NewMemoryPool(8*volumeBytes, 8*volumeBytes), time.Hour
 	f := newFixture(t, volumetest.Options{Memory: memory, Limits: limits})
-	for index := range 4 {
+	for index := range 10 { // They leave too little for the large write and its three copies.
 		f.createStableDisk(fmt.Sprint("idle-", index)).writeData(0, generateData(index, volumeBytes/4))
 	}
 	f.createDisk("large").writeData(0, generateData(9, volumeBytes))
 	require.LessOrEqual(t, memory.Tails.GetUsedBytes(), memory.Tails.GetHeavyCapacity())
+}
+
+func TestLargestWriteFitsInTheSmallestBudget(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Memory: scheduling.NewMemoryBudget(scheduling.MinMemoryBytes, nil)})
+	d := f.createDisk("data")
+	release, err := d.ReserveWrite(d.connectClient().Client, datapath.MaxRequestSize)
+	require.NoError(t, err)
+	release()
 }

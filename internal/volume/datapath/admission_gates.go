@@ -100,7 +100,7 @@ func (q *admissionQueue) tryPassLogBudget(t *ticket) (time.Duration, error) {
 	q.tail.schedule.expeditePuts()
 	if usedBytes < share {
 		now := time.Now()
-		t.pacedUntil = now.Add(q.pacer.reserveDelay(now, t.tailBytes, usedBytes, share))
+		t.pacedUntil = now.Add(q.pacer.reserveDelay(now, t.tailBytes-estimateTransferMemory(t.dataBytes), usedBytes, share))
 		return 0, nil
 	}
 	q.tail.freezeFullBatch() // The share may have shrunk below the size of the active batch.

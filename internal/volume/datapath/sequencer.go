@@ -18,7 +18,7 @@ type request struct {
 	done         func(error)
 	dataBytes    int
 	isBulk       bool
-	// reservedBytes is what the tail's account holds for the request until it is sequenced.
+	// reservedBytes is what the tail's account holds for the request, beside memoryTail.usedBytes.
 	reservedBytes int64
 	// buffer holds the data records of a request that is staged for a direct put.
 	buffer *bufferpool.Buffer
@@ -32,6 +32,13 @@ func (r *request) estimateMemory() (byteCount int64) {
 		byteCount += record.EstimateMemory(payload)
 	}
 	return byteCount
+}
+
+// estimateTransferMemory returns what a write occupies in the transport's queues until its acknowledgement.
+func estimateTransferMemory(dataBytes int) int64 {
+	// The log sends a long write in parts.
+	const copyCount, maxBytesInFlight = 3, 4 << 20
+	return copyCount * int64(min(dataBytes, maxBytesInFlight))
 }
 
 // sequencer stamps the admitted writes, appends them to the log, and acknowledges them in that order.
@@ -65,8 +72,9 @@ func (s *sequencer) sequenceRequest(added request) {
 	if added.group != nil {
 		memoryBytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.
 	}
-	s.tail.addUsage(memoryBytes, added.reservedBytes)
-	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), 0
+	transferBytes := estimateTransferMemory(added.dataBytes)
+	s.tail.addUsage(memoryBytes, added.reservedBytes-transferBytes)
+	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), transferBytes
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {
 		s.hold.requireThrough(s.sequenced)
@@ -118,6 +126,11 @@ func (s *sequencer) applyRequest(request *request) error {
 
 // removePending drops the oldest count requests. An emptied queue keeps its capacity. It requires the mutex.
 func (s *sequencer) removePending(count int) {
+	var reservedBytes int64
+	for index := range count {
+		reservedBytes += s.pending[index].reservedBytes
+	}
+	s.tail.account.Release(reservedBytes)
 	clear(s.pending[:count])
 	if count == len(s.pending) {
 		s.pending = s.pending[:0]

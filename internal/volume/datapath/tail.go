@@ -16,7 +16,7 @@ type memoryTail struct {
 	*writerCore
 	// onFrozen starts the destage of a batch. It runs under the mutex.
 	onFrozen func(*tail.Batch, pool.Pacing)
-	// account holds usedBytes, and the reservations of the writes that are not yet sequenced.
+	// account holds usedBytes, and the reservations of the writes that are not yet acknowledged.
 	account *scheduling.MemoryAccount
 
 	// image holds the published view and the frozen batches. active holds the later writes.

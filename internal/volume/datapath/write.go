@@ -20,7 +20,7 @@ func (w *Writer) ReserveWrite(client *scheduling.Client, length int) (release fu
 	defer w.mutex.Unlock()
 	reserved, err := w.admission.reserveWrite(ticket{
 		client: client, dataBytes: length, needsPoolSpace: true,
-		payloadBytes: int64(bufferpool.ComputeCapacity(length)), tailBytes: record.EstimateWriteMemory(length),
+		payloadBytes: int64(bufferpool.ComputeCapacity(length)), tailBytes: record.EstimateWriteMemory(length) + estimateTransferMemory(length),
 	})
 	if err != nil {
 		return nil, err
@@ -72,7 +72,8 @@ func (w *Writer) CountQueuedWrites() int {
 }
 
 func (w *Writer) startRequest(client *scheduling.Client, started request, needsPoolSpace bool) {
-	arrived := ticket{client: client, dataBytes: started.dataBytes, tailBytes: started.estimateMemory(), needsPoolSpace: needsPoolSpace}
+	tailBytes := started.estimateMemory() + estimateTransferMemory(started.dataBytes)
+	arrived := ticket{client: client, dataBytes: started.dataBytes, tailBytes: tailBytes, needsPoolSpace: needsPoolSpace}
 	var err error
 	w.mutex.Lock()
 	started.reservedBytes, err = w.admission.admitWrite(arrived)
