@@ -19,6 +19,8 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | A repeated `clone` or `snapshot create` keeps the earlier instant. | Without `--at`, it fails once the copy is an hour old. |
 | A CSI rollback stays `Running` after its controller died. | It turns `Failed` after about 2 minutes. |
 | An interrupted group restore must be repeated with its printed instant. | The same command finishes it. |
+| A source lists only its peer's newest 10,000 imports; `--peers` can omit a cluster. | The list is paged, and nodes remember their peers. |
+| Move outcomes never expire. | Those beyond the newest 10,000 per peer expire. |
 
 ## No faults
 
@@ -35,6 +37,8 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | A node that is down keeps its garbage. | A later cycle deletes it, and `cluster gc` warns. |
 | A removed machine that boots joins again. | It counts as a new process with an older disk. |
 | Without the catalog, `volume_count` is zero. | `catalog_available` marks it as unknown. |
+| A clock step that no process survives is unknown. | A step back is refused through the stored time. A step forward equals a longer outage. |
+| The newest backup pins its history without a limit. | An expiry would make the only backup unrestorable. |
 | Findings are estimates. | The manual gives the misses, and a restore can be undone. |
 | `NO_HOLE` reserves nothing, and a full pool gives `ENOSPC`. | An error, with no loss. |
 | The audit log has one bounded copy; no encryption at rest; one node credential; no command lists views. | Missing features. |
@@ -44,9 +48,6 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 
 | Caveat | Kind |
 | --- | --- |
-| A clock step that no process survives is not detected. | Wrong instant |
-| A source lists only its peer's newest 10,000 imports; `--peers` can omit a cluster. | Two owners |
-| Move outcomes never expire. The newest backup pins its history without a limit. | Leak |
 | A catalog restore leaves `catalog/backup` and `replica.before-TIME`. | Leak |
 | A corrupt `revocations` file counts as empty until the node reaches the catalog. | Wrong answer |
 | A crash during a resize deadlocks kernel NBD. | Outage |
