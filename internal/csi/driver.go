@@ -116,10 +116,31 @@ func (d *driver) logCall(ctx context.Context, request any, info *grpc.UnaryServe
 	return nil, err
 }
 
-// lockKey fails if another call for key is in progress, as after a timeout of the caller.
+// lockKey fails if another call for key is in progress, as after a timeout of the caller. It
+// waits for a release, because the caller has not started that and does not expect it.
 func (d *driver) lockKey(key string) (unlock func(), err error) {
-	if _, isBusy := d.busyKeys.LoadOrStore(key, nil); isBusy {
+	if holder, isBusy := d.busyKeys.Load(key); isBusy && holder.(keyHolder).isRelease {
+		select {
+		case <-holder.(keyHolder).done:
+		case <-time.After(cleanupTimeout):
+		}
+	}
+	return d.tryLockKey(key, false)
+}
+
+// keyHolder is a value of driver.busyKeys.
+type keyHolder struct {
+	isRelease bool
+	done      chan struct{}
+}
+
+func (d *driver) tryLockKey(key string, isRelease bool) (unlock func(), err error) {
+	holder := keyHolder{isRelease: isRelease, done: make(chan struct{})}
+	if _, isBusy := d.busyKeys.LoadOrStore(key, holder); isBusy {
 		return nil, status.Errorf(codes.Aborted, "another operation on %q is in progress", key)
 	}
-	return func() { d.busyKeys.Delete(key) }, nil
+	return func() {
+		d.busyKeys.Delete(key)
+		close(holder.done)
+	}, nil
 }

@@ -79,7 +79,7 @@ func (s *nodeService) releaseUnusedVolumes(ctx context.Context) {
 			s.Logger.Warn("cannot list the staged volumes", "error", err)
 		}
 		for _, volumeID := range volumeIDs {
-			unlock, err := s.lockKey(volumeID)
+			unlock, err := s.tryLockKey(volumeID, true)
 			if err != nil {
 				continue
 			}
