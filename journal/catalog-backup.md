@@ -13,6 +13,8 @@ only the old root names are garbage at once, whatever the retention.
 | List at one revision, then pin those roots | Unsafe. A cycle can read its roots between the two steps, after a publish. |
 | Read and pin each record in one transaction | Chosen. Volumes are copied at slightly different instants, and each is a consistent prefix. |
 
+Cluster version 2 [replaces the pins with root sets](catalog-growth.md).
+
 The copy omits the pins of other backups. They may have been released since, and one unreadable root stops every GC cycle.
 It omits log segments too, because members free them within seconds.
 

@@ -35,7 +35,7 @@ func TestWalkOfSuccessiveRootsVisitsSharedHistoryOnce(t *testing.T) {
 	actual, sharedCount := walkInGroups(rootCount)
 	require.Equal(t, expected, actual)
 	require.Less(t, sharedCount, separateCount/5)
-	t.Log(len(expected), sharedCount, separateCount)
+	t.Logf("%d hashes took %d visits in one walker and %d in separate ones", len(expected), sharedCount, separateCount)
 
 	f.random.Shuffle(rootCount, func(i, j int) { roots[i], roots[j] = roots[j], roots[i] })
 	actual, _ = walkInGroups(rootCount)

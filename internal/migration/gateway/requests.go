@@ -52,10 +52,6 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 		switch {
 		case awaited.encoded != nil:
 		case !slices.Contains(created, awaited): // The joined fetch had another move, or needed no content.
-			// Until it has finished, a repetition would join it again.
-			if err := notify.Wait(ctx, awaited.finished); err != nil {
-				return nil, err
-			}
 			request.IsLocalMiss = false
 			repeated, err := s.receiveBlocks(ctx, request, hashes[index:index+1])
 			if err != nil {
