@@ -48,6 +48,6 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 
 | Caveat | Kind |
 | --- | --- |
-| A catalog restore leaves `catalog/backup` and `replica.before-TIME`. | Leak |
+| A catalog restore leaves `replica.before-TIME`, which may be the only copy of newer records. | Leak |
 | A corrupt `revocations` file counts as empty until the node reaches the catalog. | Wrong answer |
 | A crash during a resize deadlocks kernel NBD. | Outage |

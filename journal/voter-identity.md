@@ -36,6 +36,9 @@ A wrong guess: that committing the address once is enough. For 3 s after a cold 
 a stale address, and took it from the voter that had just moved there, which then counted as down for good. A member now restores its address whenever it
 differs, and the leader removes a voter only if a quorum remains among those with open Raft streams.
 
+A wrong `/etc/hosts` found a second mistake. A voter reached itself under another's name, took its own "joining" report for the last missing
+starter, and withdrew, without end. A poll now drops the replies of its own process.
+
 ## A second catalog
 
 Five reimaged first voters know only each other, so the living catalog has to call them. Its voters poll the retired addresses every 0.5 s, and a new catalog
@@ -52,6 +55,6 @@ file. The voter checks space and permissions first, and after a failure within e
 
 ## Healthy
 
-The status counts voters that answer as their committed process and have a leader. With eight nodes and two voters lost, `healthy` returned after 125 s
+The status counts voters that answer as their committed process, have a leader and apply its commits within 3 s. With eight nodes and two voters lost, `healthy` returned after 125 s
 (one run), which is the replacement delay. A drain used to pass through four voters. If all run, it now passes through six, which also tolerate two losses.
 That made it safe to move a voter out of a crowded zone unasked.

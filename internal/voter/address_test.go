@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -101,6 +102,23 @@ func TestColdStartFindsOnlyHolderOfCommitAtAnotherAddress(t *testing.T) {
 	c.waitUntilBlockedBy(0)
 	require.Contains(t, c.service.GetStatus(c.ctx).Message, "node n-1 answers at its address")
 	c.startNodes(0)
+	c.requireVolumes("committed")
+}
+
+func TestColdStartWithTwoAddressesThatReachOneVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.createVolume("committed")
+	c.killNodes(0, 1, 2)
+	c.changeAddresses(newAddress)
+	var aliases []string
+	for index := range 3 {
+		aliases = append(aliases, strings.Replace(c.settings[index].Address, ":", ":0", 1))
+	}
+	for index := range 3 {
+		c.settings[index].InitialVoters = aliases
+	}
+	c.startNodes(0, 1, 2)
 	c.requireVolumes("committed")
 }
 

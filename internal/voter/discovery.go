@@ -52,7 +52,7 @@ func (s *Service) pollVoters(ctx context.Context, stopAtLeader bool) *survey {
 		select {
 		case reply := <-replies:
 			pendingCount--
-			if reply != nil {
+			if reply != nil && reply.Process != own.Process { // Another address may reach this process too.
 				reports, addresses = append(reports, *reply), slices.Concat(reply.Hints, []string{reply.Address})
 				result = buildSurvey(reports, holdsData)
 			}

@@ -159,7 +159,7 @@ func (s *Service) buildReport() report {
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running != nil {
-		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && running.getLeader() != 0
+		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && !running.isStalled.Load() && running.getLeader() != 0
 		if running.isLeader() {
 			result.Phase = PhaseLeader
 		}

@@ -70,8 +70,8 @@ type server struct {
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex uint64
 	// confirmedIndex is peerIdentity.ConfirmedIndex.
-	confirmedIndex atomic.Uint64
-	hasCaughtUp    atomic.Bool
+	confirmedIndex         atomic.Uint64
+	hasCaughtUp, isStalled atomic.Bool
 }
 
 func (s *Service) buildEtcdConfig() config.ServerConfig {

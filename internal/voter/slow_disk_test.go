@@ -64,3 +64,16 @@ func TestLeaderWithHangingDiskMarksNoNodeDown(t *testing.T) {
 		return beforeErr == nil && afterErr == nil && len(after) == len(c.settings) && reflect.DeepEqual(before, after)
 	})
 }
+
+func TestVoterWithHangingDiskDoesNotCountAsRunning(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, 0)
+	c.waitUntilRedundant()
+	follower := c.listIndexes(c.findLeader())[0]
+	c.delaySyncs(time.Hour, follower)
+	c.createVolume("blocks-the-log")
+	c.createVolume("is-never-applied")
+	c.waitUntil("the status names the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "waits for "+string(c.settings[follower].Name))
+	})
+}

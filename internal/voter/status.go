@@ -9,11 +9,16 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/retry"
 )
+
+// stallTimeout is the time in which a voter must apply a commit to count as running.
+const stallTimeout = 3 * time.Second
 
 // Status describes the voters as one node sees them.
 type Status struct {
@@ -65,6 +70,18 @@ func (s *survey) listRedundancyProblems() []string {
 		advice = fmt.Sprintf("it waits for %s, or for another node to take over", text)
 	}
 	return []string{fmt.Sprintf("the catalog has %d running voters, but surviving the loss of two machines takes %d; %s", runningCount, requiredCount, advice)}
+}
+
+// detectStalls maintains isStalled until ctx ends. Raft still learns of commits while the disk hangs.
+func (s *server) detectStalls(ctx context.Context) {
+	var awaitedIndex uint64
+	for waitStart := time.Now(); retry.Sleep(ctx, electionTimeout) == nil; {
+		if s.etcd.AppliedIndex() >= awaitedIndex {
+			status := s.raftNode.Status()
+			awaitedIndex, waitStart = status.GetCommit(), time.Now()
+		}
+		s.isStalled.Store(time.Since(waitStart) > stallTimeout)
+	}
 }
 
 func listZoneWarnings(current configuration, nodes *membership.Snapshot) (warnings []string) {

@@ -70,6 +70,7 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
+	tasks.Go(func() { running.detectStalls(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
 	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve} {
 		tasks.Go(func() {

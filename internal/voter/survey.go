@@ -49,7 +49,7 @@ type report struct {
 	StatesIdentity bool
 	// MemberID is the member that the process runs or is about to start, or zero.
 	MemberID types.ID
-	// IsFollowing means that the member has caught up once, and has a leader now.
+	// IsFollowing means that the member has a leader and applies its commits.
 	IsFollowing bool
 	// Hints lists addresses from which members have polled this node.
 	Hints []string

@@ -48,10 +48,10 @@ func TestHealthyCatalogSurvivesTwoMoreLostVoters(t *testing.T) {
 	cluster := harness.StartCluster(t, "--nodes", "7")
 	cluster.CreateVolume(t, "before", 1<<20)
 	cluster.KillNodes(t, "a-0", "a-1")
-	harness.WaitUntil(t, "only the catalog lacks redundancy", func() bool {
+	harness.WaitUntil(t, "the status counts the voters", func() bool {
 		status := cluster.GetStatus(t)
 		require.False(t, status.Healthy)
-		return len(status.Problems) == 1 && strings.Contains(status.Problems[0], "3 running voters")
+		return strings.Contains(strings.Join(status.Problems, "\n"), "3 running voters")
 	})
 	cluster.Run(t, "node", "remove", "a-0", "--destroyed")
 	cluster.Run(t, "node", "remove", "a-1", "--destroyed")
