@@ -96,6 +96,9 @@ func listZoneWarnings(current configuration, nodes *membership.Snapshot) (warnin
 	return warnings
 }
 
+// maxPollRetryCount lets DeclareDestroyed succeed on an overloaded node, where one poll may get no reply in time.
+const maxPollRetryCount = 4
+
 // ErrRunning reports an attempt to declare a node destroyed that still answers.
 var ErrRunning = errors.New("is running; stop it first, or drain it by leaving out --destroyed")
 
@@ -105,6 +108,9 @@ var ErrRunning = errors.New("is running; stop it first, or drain it by leaving o
 // process of that name. An unknown name returns catalog.ErrNotFound.
 func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *membership.Snapshot) error {
 	result := s.pollVoters(ctx, false)
+	for retryCount := 0; len(result.reports) == 1 && retryCount < maxPollRetryCount; retryCount++ {
+		result = s.pollVoters(ctx, false)
+	}
 	var processes []catalog.Member
 	if node, exists := nodes.GetNode(name); exists {
 		processes = append(processes, catalog.Member{Node: name, Boot: node.Boot})
