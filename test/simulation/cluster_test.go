@@ -14,7 +14,11 @@ import (
 	"github.com/varve-storage/varve/internal/version"
 )
 
-const partitionCount = 16
+const (
+	partitionCount = 16
+	// pacedNodeCount is a size at which puts are paced over seconds and share their syncs.
+	pacedNodeCount = 17
+)
 
 // settings are the same on all nodes of a cluster.
 type settings struct {
@@ -43,11 +47,14 @@ type cluster struct {
 func (s *simulation) newCluster(name string) *cluster {
 	random := newRandom(s.random.Uint64())
 	c := &cluster{simulation: s, name: name, random: random, settings: settings{
-		nodeCount:        selectElement(random, 5, 5, 6, 7, 9),
+		nodeCount:        selectElement(random, 5, 5, 5, 6, 6, 7, 8),
 		cacheBytes:       selectElement(random, 256<<10, 256<<10, 8<<20),
 		directQueueBytes: selectElement[uint64](random, 12<<10, 1536<<10),
 		initialVersion:   selectElement(random, version.Cluster1, version.MaxCluster, version.MaxCluster),
 	}}
+	if random.IntN(40) == 0 {
+		c.nodeCount = pacedNodeCount
+	}
 	s.logEvent("cluster %s: %+v", name, c.settings)
 	var addresses []string
 	for index := range c.nodeCount {
@@ -64,6 +71,8 @@ func (s *simulation) newCluster(name string) *cluster {
 	c.catalog = newCatalogGroup(c.listNames()[:config.VoterCount])
 	return c
 }
+
+func (c *cluster) String() string { return c.name }
 
 func (c *cluster) listNames() (names []string) {
 	for _, m := range c.machines {
@@ -95,9 +104,9 @@ func (c *cluster) stopCluster() {
 }
 
 // waitUntilHealthy returns at the first status that is healthy and shows all nodes as up.
-func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
-	c.retryUntilSuccess("wait until cluster "+c.name+" is healthy", func(ctx context.Context) (err error) {
-		status, err = c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+func (c *cluster) waitUntilHealthy() {
+	c.retryUntilSuccess("wait until cluster "+c.name+" is healthy", func(ctx context.Context) error {
+		status, err := c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" }
 		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
 			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
@@ -105,7 +114,6 @@ func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
 		return err
 	})
 	c.logEvent("cluster %s: healthy", c.name)
-	return status
 }
 
 // requireCleanScrub fails the run if a retained block has no copy.

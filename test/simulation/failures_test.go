@@ -148,7 +148,7 @@ func (i *injector) repeatUntilHealed(maxInterval time.Duration, disturb func()) 
 // stepOneClock leaves cluster time correct: each majority of the voters still has two correct clocks. Nodes
 // combine measurements of different ages, so it is the same voter's clock throughout a round.
 func (i *injector) stepOneClock(targets []*machine) (heal func()) {
-	nonVoters := slices.DeleteFunc(slices.Clone(targets), func(m *machine) bool { return slices.Contains(i.catalog.voterNames, string(m.name)) })
+	nonVoters := slices.DeleteFunc(slices.Clone(targets), (*machine).isVoter)
 	return i.stepClocks(append(nonVoters, i.damageable[0]))
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/version"
 )
 
@@ -72,10 +73,16 @@ func (i *injector) runRounds() {
 // must then become healthy by itself, and survive the loss of two disks at that instant.
 func (i *injector) runRound() {
 	i.damageable, i.hasLatentDamage = selectElements(i.random, i.machines, maxDamagedCount), false
+	var replaced []*machine
+	if len(i.machines) > config.VoterCount && i.kinds == "" && i.random.IntN(3) == 0 && i.damageable[0] != i.oldMachine {
+		replaced = i.damageable[:1]
+	}
+	finishReplacement := injectIntoEach(replaced, i.startReplacement)
 	for endCount := i.injectedCount + faultsPerRound; i.injectedCount < endCount; {
-		i.runFault(nil, maxOverlapCount)
+		i.runFault(replaced, maxOverlapCount)
 		i.sleepUpTo(time.Second)
 	}
+	finishReplacement()
 	i.waitUntilHealthy()
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)

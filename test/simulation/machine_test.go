@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,10 @@ func (c *cluster) newMachine(name id.Node) *machine {
 }
 
 func (m *machine) String() string { return string(m.host) }
+
+func (m *machine) isVoter() bool {
+	return slices.Contains(m.cluster.catalog.voterNames, string(m.name))
+}
 
 // applySteps applies each step to all machines before the next step.
 func applySteps(machines []*machine, steps ...func(*machine)) {

@@ -34,6 +34,7 @@ var scenarios = []scenario{
 			config.Retention, config.GCInterval = 30*time.Second, 5*time.Second
 		})
 	}},
+	{"catalog-restore", (*simulation).runCatalogRestores},
 }
 
 func (s *simulation) selectScenario() scenario {
