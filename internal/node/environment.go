@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -31,6 +32,10 @@ type Environment struct {
 	Clock         clock.Local
 	Listen        func(address string) (net.Listener, error)
 	Dial          transport.Dialer
+	// ListenForNodes and DialNode provide the two ends of the data connections within the cluster. They
+	// are separate because the TLS handshakes of those would take a third of a simulation's time.
+	ListenForNodes func(*transport.Mux) net.Listener
+	DialNode       func(ctx context.Context, address string, config *tls.Config) (net.Conn, error)
 	// ListLockIDs identifies the directory lock and the port, as membership.AgentConfig.Locks requires.
 	ListLockIDs func(dataDirectory, listenAddress string) []membership.LockID
 	// FindMountPoint, if set, returns the mount point that contains a directory of FS.
@@ -91,10 +96,16 @@ type DeviceSet interface {
 	Close()
 }
 
+// ListenForNodesOverTLS is the default of Environment.ListenForNodes.
+func ListenForNodesOverTLS(mux *transport.Mux) net.Listener {
+	return mux.Listen(pki.ServiceData, pki.RoleNode)
+}
+
 func newSystemEnvironment() *Environment {
 	return &Environment{
 		FS: vfs.Default, LockDirectory: lockDirectory, ListLockIDs: listLockIDs, FindMountPoint: findMountPoint, Clock: clock.System{},
 		Listen: func(address string) (net.Listener, error) { return net.Listen("tcp", address) }, Dial: transport.DialTCP,
+		ListenForNodes: ListenForNodesOverTLS, DialNode: transport.DialTLS,
 		OpenVoters:          func(config voter.Config) (Voters, error) { return voter.Open(config) },
 		ConnectCatalog:      func(config catalog.ClientConfig) CatalogClient { return catalog.Connect(config) },
 		OpenSocketDirectory: createSocketDirectory, NewDeviceSet: newSystemDeviceSet, NewAuditLog: audit.NewLog,

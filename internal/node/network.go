@@ -56,7 +56,7 @@ func (p *process) openNetwork() error {
 // startNetwork serves other nodes. All transport handlers must be registered by now.
 func (p *process) startNetwork() {
 	p.mux.RefuseRevoked(p.revocations.IsRevoked)
-	listener := p.mux.Listen(pki.ServiceData, pki.RoleNode)
+	listener := p.environment.ListenForNodes(p.mux)
 	p.startTask("transport", func(context.Context) error { return p.endpoint.Serve(listener) })
 	p.addInfallibleCleanup(p.endpoint.Close)
 	p.startTask("credential reload", p.serveReloads)
@@ -67,7 +67,7 @@ func (p *process) dialNode(ctx context.Context, name id.Node) (net.Conn, error) 
 	if !exists {
 		return nil, fmt.Errorf("node %s is not a known member", name)
 	}
-	return p.dialService(ctx, node.Address, pki.ServiceData)
+	return p.environment.DialNode(ctx, node.Address, p.credential.Load().clientConfig)
 }
 
 func (p *process) dialService(ctx context.Context, address string, service pki.Service) (net.Conn, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +39,8 @@ func (s *simulation) runCatalogRestores() {
 		background.Go(func() { s.moveUntilCanceled(ctx, name) })
 	}
 	s.runOnClusters(func(c *cluster) {
-		restore := fault{name: "catalog-restore", minTargetCount: len(c.machines), inject: schedules[c].restoreCatalog}
-		c.newInjector(slices.Concat(failures, mistakes, slices.Repeat([]fault{restore}, 10))).runRounds()
+		restore := fault{name: "catalog-restore", affectsAll: true, inject: schedules[c].restoreCatalog}
+		c.newInjector(restore).runRounds()
 	})
 	cancel()
 	background.Wait()

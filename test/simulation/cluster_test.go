@@ -26,6 +26,7 @@ type settings struct {
 	cacheBytes       int
 	directQueueBytes uint64
 	initialVersion   version.Cluster
+	usesTLSForData   bool
 }
 
 // cluster is a set of machines and its operator's client. One goroutine at a time may change it.
@@ -51,6 +52,7 @@ func (s *simulation) newCluster(name string) *cluster {
 		cacheBytes:       selectElement(random, 256<<10, 256<<10, 8<<20),
 		directQueueBytes: selectElement[uint64](random, 12<<10, 1536<<10),
 		initialVersion:   selectElement(random, version.Cluster1, version.MaxCluster, version.MaxCluster),
+		usesTLSForData:   random.IntN(16) == 0,
 	}}
 	if random.IntN(40) == 0 {
 		c.nodeCount = pacedNodeCount

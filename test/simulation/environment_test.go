@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/node"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/voter"
 	"github.com/varve-storage/varve/test/simulation/simnet"
 )
@@ -31,6 +33,7 @@ const (
 	// packBytes is small, so that packs are sealed and compacted within a run.
 	packBytes       = 1 << 20
 	maxLogSyncDelay = time.Millisecond
+	connectTimeout  = 2500 * time.Millisecond
 )
 
 // newEnvironment returns the environment of m.process.
@@ -38,8 +41,9 @@ func (m *machine) newEnvironment() *node.Environment {
 	disk, stack, locks := m.disk, m.process.stack, []membership.LockID{m.kernelBoot}
 	disk.SetSyncDelay(m.drawSyncDelay)
 	catalogClient := m.cluster.catalog.newClient(stack)
-	return &node.Environment{
+	environment := &node.Environment{
 		FS: disk, Clock: &m.clock, Listen: stack.Listen, Dial: stack.Dial,
+		ListenForNodes: node.ListenForNodesOverTLS, DialNode: transport.Dialer(stack.Dial).DialTLS,
 		LockDirectory:  func(path string) (io.Closer, error) { return io.NopCloser(nil), fileio.CreateDirectory(disk, path) },
 		ListLockIDs:    func(string, string) []membership.LockID { return locks },
 		OpenVoters:     func(config voter.Config) (node.Voters, error) { return newVoterService(catalogClient, config), nil },
@@ -51,6 +55,23 @@ func (m *machine) newEnvironment() *node.Environment {
 		NewAuditLog:  func(_ string, logger *slog.Logger) *audit.Log { return audit.NewLog("", logger) },
 
 		IsProcessShared: true, MaxClusterVersion: m.maxVersion, PackBytes: packBytes, LogFileBytes: logstore.MinFileSize, CacheBytes: m.cluster.cacheBytes,
+	}
+	if !m.cluster.usesTLSForData {
+		m.omitDataTLS(environment)
+	}
+	return environment
+}
+
+// omitDataTLS names the service after the cluster, so that nodes of the other one are refused, as with TLS.
+func (m *machine) omitDataTLS(environment *node.Environment) {
+	stack, suffix := m.process.stack, simnet.ServiceSeparator+m.cluster.name
+	listener, err := stack.Listen(m.address + suffix)
+	m.cluster.requireNoError(err, "listen for nodes")
+	environment.ListenForNodes = func(*transport.Mux) net.Listener { return listener }
+	environment.DialNode = func(ctx context.Context, address string, _ *tls.Config) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return stack.Dial(ctx, address+suffix)
 	}
 }
 

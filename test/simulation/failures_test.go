@@ -9,6 +9,7 @@ import (
 var failures = []fault{
 	{name: "kill", inject: restartAfter((*machine).crashAtDiskOperation, (*machine).killNode, (*machine).saveDisk)},
 	{name: "power-loss", inject: restartAfter((*machine).cutPower)},
+	{name: "site-power-loss", affectsAll: true, inject: restartAfter((*machine).cutPower)},
 	{name: "power-loss-in-write", inject: restartAfter((*machine).crashAtDiskOperation, (*machine).cutPower)},
 	{name: "crash-loop", inject: restartAfter(
 		(*machine).killNode, (*machine).startNode, (*machine).crashAtDiskOperation,

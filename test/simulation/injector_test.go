@@ -22,6 +22,8 @@ type fault struct {
 	name string
 	// damagesData restricts the targets to the machines that the round may damage.
 	damagesData bool
+	// affectsAll selects all machines, so the fault starts only while no other is in effect.
+	affectsAll bool
 	// minTargetCount defaults to one.
 	minTargetCount int
 	inject         func(i *injector, targets []*machine) (heal func())
@@ -40,9 +42,12 @@ type injector struct {
 	oldMachine *machine
 }
 
-// newInjector restricts kinds to those of the -kinds flag.
-func (c *cluster) newInjector(kinds []fault) *injector {
-	i := &injector{cluster: c, enabledKinds: kinds}
+// newInjector enables the kinds of the -kinds flag. Without it, extraKinds get a quarter of the draws. Half of the
+// injectors enable only a few other kinds, because some states need one kind to repeat without another that resets them.
+func (c *cluster) newInjector(extraKinds ...fault) *injector {
+	kinds := slices.Concat(failures, mistakes, extraKinds)
+	drawn := selectElements(c.random, kinds, selectElement(c.random, 6, len(kinds)))
+	i := &injector{cluster: c, enabledKinds: append(drawn, slices.Repeat(extraKinds, len(drawn)/3)...)}
 	if c.kinds != "" {
 		i.enabledKinds = nil
 		for name := range strings.SplitSeq(c.kinds, ",") {
@@ -101,6 +106,9 @@ func (i *injector) runFault(busy []*machine, overlapCount int) {
 		candidates = i.damageable
 	}
 	minCount := max(1, kind.minTargetCount)
+	if kind.affectsAll {
+		minCount = len(i.machines)
+	}
 	targets := selectElements(i.random, excludeMachines(candidates, busy), max(minCount, selectElement(i.random, 1, 1, 1, 2, 2, 2, 3, len(i.machines))))
 	if len(targets) < minCount {
 		return

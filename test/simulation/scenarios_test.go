@@ -55,7 +55,7 @@ func (s *simulation) runUnderFaults(configure func(*verify.Config), extraKinds .
 	// A writer without operator actions has long log tails, and must outlast every fault.
 	steady.config.Actions, steady.config.VolumeCount, steady.config.RequestRate, steady.config.GCInterval = nil, 2, 20, 0
 	finishOperated, finishSteady := operated.startRun(), steady.startRun()
-	s.runOnClusters(func(c *cluster) { c.newInjector(slices.Concat(failures, mistakes, extraKinds)).runRounds() })
+	s.runOnClusters(func(c *cluster) { c.newInjector(extraKinds...).runRounds() })
 	s.countChecks(finishOperated())
 	s.countChecks(finishSteady())
 }

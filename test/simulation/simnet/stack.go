@@ -9,7 +9,11 @@ import (
 	"time"
 )
 
-const listenBacklog = 1024
+const (
+	// ServiceSeparator may follow an address, with a name, to select one of several listeners there.
+	ServiceSeparator = "#"
+	listenBacklog    = 1024
+)
 
 // Stack holds the sockets of one process.
 type Stack struct {
@@ -58,7 +62,8 @@ func (s *Stack) Listen(address string) (net.Listener, error) {
 func (s *Stack) Dial(ctx context.Context, address string) (net.Conn, error) {
 	n := s.network
 	n.mutex.Lock()
-	target := n.listeners[cmp.Or(n.redirects[address], address)]
+	base, _, _ := strings.Cut(address, ServiceSeparator)
+	target := n.listeners[cmp.Or(n.redirects[base], base)+address[len(base):]]
 	n.mutex.Unlock()
 	if target == nil {
 		return nil, newError("dial", address, syscall.ECONNREFUSED)
