@@ -90,7 +90,11 @@ func (m *Manager) repeatAttach(ctx context.Context, volume catalog.Volume, needs
 	if attachment == nil {
 		return Attachment{}, newDetachedError(volume.Name)
 	}
-	if _, err := attachment.waitForWriter(ctx); err != nil {
+	writer, err := attachment.waitForWriter(ctx)
+	if err == nil && writer.GetSize() < volume.SizeBytes { // It was starting or unreachable during the resize.
+		err = writer.Flush(ctx, destage.Change{})
+	}
+	if err != nil {
 		return Attachment{}, err
 	}
 	result, err := attachment.exportWriter(needsDevice)

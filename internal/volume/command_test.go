@@ -166,6 +166,21 @@ func TestResizeIsPartOfTheHistory(t *testing.T) {
 	requireSameBytes(t, make([]byte, 2*block.Size), f.attachVolume("data", 0).readAll())
 }
 
+func TestRepeatedAttachExportsTheSizeOfAResizeThatMissedTheWriter(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createDisk("data")
+	f.IsolateNode(0)
+	require.NoError(t, getError(f.manager.Resize(f.ctx, "data", 2*volumeBytes)))
+	f.Heal()
+	var attachment volume.Attachment
+	f.waitUntil("the node is reachable again", func() bool {
+		var err error
+		attachment, err = f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[0].Name})
+		return err == nil
+	})
+	require.EqualValues(t, 2*volumeBytes, f.GetBackend(attachment).GetSize())
+}
+
 func TestResizeFailsUntilTheDeviceHasGrown(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	target := f.createDisk("data")
