@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 // handoffDelay lets puts to a spare accumulate, and a slow owner finish its own copy.
@@ -217,10 +218,12 @@ func (b *backlog) getProgress() (current progress) {
 	}
 	current.HasUnnotified = len(b.unnotified) > 0
 	current.Pending = slices.Sorted(maps.Keys(b.items))
+	self, _ := b.members.GetSnapshot().GetNode(b.self)
+	areOffersConfirmed := self.MaxClusterVersion != version.Cluster1 // See legacyOfferGate.
 	for _, partition := range current.Pending {
 		item := b.items[partition]
 		// After a catalog restore, all copies of a block can be on nodes that no get asks.
-		hasStrays := item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
+		hasStrays := areOffersConfirmed && item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
 		if item.isDegraded || item.isUncounted || hasStrays {
 			current.Degraded = append(current.Degraded, partition)
 		}
