@@ -93,7 +93,7 @@ func (c *checker) checkResponses(session *sessionHistory) {
 	for _, request := range session.requests {
 		if request.ReceivedAt < session.fenceSentAt {
 			c.report.countCheck(PromiseNoIOErrors)
-			if request.Code == codeIOError {
+			if request.Code == CodeIOError {
 				c.report.addViolation(PromiseNoIOErrors, request, "received an error from a writer that was not fenced")
 			}
 		}
@@ -208,7 +208,7 @@ func (c *checker) checkCalls(volume *volumeHistory) {
 		switch {
 		case isLost:
 			c.report.addViolation(PromiseDurability, call, "did not find retained data")
-		case call.Code == codeIOError:
+		case call.Code == CodeIOError:
 			c.report.addViolation(PromiseNoIOErrors, call, "received an error from an export that was not fenced")
 		case call.Code == codes.OutOfRange.String() && isRetained:
 			c.report.addViolation(PromiseRetention, call, fmt.Sprintf("refused an instant that a snapshot or the retention of %s keeps", volume.retention))

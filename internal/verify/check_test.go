@@ -42,7 +42,7 @@ var checkCases = []checkCase{
 	{"refused write of a fenced writer is merged", PromiseSingleWriter, zeroToken, tokenA, func(b *recordBuilder, token Token) {
 		b.addTakeover(20, nil)
 		write := b.addWrite(30, 31, 0, tokenA)
-		write.Session, write.Code = 1, codeIOError
+		write.Session, write.Code = 1, CodeIOError
 		b.addRead(40, 41, token)
 	}},
 	{"stale read", PromiseFreshReads, tokenB, tokenA, func(b *recordBuilder, token Token) {
@@ -138,7 +138,7 @@ func TestFencedWriterMustFail(t *testing.T) {
 		b.addOperation(10, 11, Request{Kind: KindDetach})
 		request := b.addOperation(12, 13, Request{Kind: kind, SectorCount: 1})
 		require.Equal(t, []Promise{PromiseSingleWriter}, listViolatedPromises(t, 0, b.Record))
-		request.Code = codeIOError
+		request.Code = CodeIOError
 		require.Empty(t, listViolatedPromises(t, 0, b.Record))
 	}
 }
@@ -146,9 +146,9 @@ func TestFencedWriterMustFail(t *testing.T) {
 func TestUnfencedWriterMustNotReturnErrors(t *testing.T) {
 	b := newRecordBuilder()
 	write := b.addWrite(10, 11, 0, tokenA)
-	write.Code = codeDisconnected
+	write.Code = CodeDisconnected
 	require.Empty(t, listViolatedPromises(t, 0, b.Record))
-	write.Code = codeIOError
+	write.Code = CodeIOError
 	require.Equal(t, []Promise{PromiseNoIOErrors}, listViolatedPromises(t, 0, b.Record))
 }
 

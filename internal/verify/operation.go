@@ -93,8 +93,8 @@ type Request struct {
 
 // Values of Response.Code besides the names of gRPC status codes.
 const (
-	codeIOError      = "IOError"
-	codeDisconnected = "Disconnected"
+	CodeIOError      = "IOError"
+	CodeDisconnected = "Disconnected"
 )
 
 // Response is what a client received.

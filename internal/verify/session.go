@@ -78,9 +78,9 @@ func newResponse(content []Run, err error) Response {
 	case err == nil:
 		return Response{Content: content}
 	case errors.Is(err, nbd.ErrDisconnected):
-		return Response{Code: codeDisconnected, Message: err.Error()}
+		return Response{Code: CodeDisconnected, Message: err.Error()}
 	case errors.As(err, new(nbd.ErrorCode)):
-		return Response{Code: codeIOError, Message: err.Error()}
+		return Response{Code: CodeIOError, Message: err.Error()}
 	default:
 		return Response{Code: status.Code(err).String(), Message: status.Convert(err).Message()}
 	}
@@ -169,7 +169,7 @@ func (c *regionClient) sendRequests(connection *nbd.Client, requests []Request) 
 			sendRequest(connection, batch[index], func(response Response) {
 				if recordResponse(response); response.Code != "" {
 					c.hasFailed.Store(true)
-					c.hasIOError.CompareAndSwap(false, response.Code == codeIOError)
+					c.hasIOError.CompareAndSwap(false, response.Code == CodeIOError)
 				}
 				if endedCount.Add(1) == int64(len(requests)) {
 					close(done)

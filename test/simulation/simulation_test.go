@@ -52,8 +52,9 @@ type simulation struct {
 	random  *rand.Rand
 	network *simnet.Network
 	// operator holds the sockets of all API and NBD clients.
-	operator *simnet.Stack
-	clusters [2]*cluster
+	operator     *simnet.Stack
+	clusters     [2]*cluster
+	clonePeriods clonePeriods
 }
 
 func newSimulation(ctx context.Context, selected options, directory string) *simulation {

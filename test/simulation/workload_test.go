@@ -72,7 +72,9 @@ func (w *workload) loadRecords() []verify.Record {
 }
 
 func (w *workload) checkRecords() *verify.Report {
-	report, err := verify.CheckRecords(w.loadRecords(), 0)
+	records := w.loadRecords()
+	w.clonePeriods.excuseIOErrors(records)
+	report, err := verify.CheckRecords(records, 0)
 	w.requireNoError(err, "merge the records")
 	w.requireNoError(report.Err(), "check the records")
 	return report
