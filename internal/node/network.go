@@ -59,6 +59,7 @@ func (p *process) startNetwork() {
 	listener := p.environment.ListenForNodes(p.mux)
 	p.startTask("transport", func(context.Context) error { return p.endpoint.Serve(listener) })
 	p.addInfallibleCleanup(p.endpoint.Close)
+	p.addInfallibleCleanup(p.moves.Gateway.Close) // The endpoint waits for handlers that only this ends.
 	p.startTask("credential reload", p.serveReloads)
 }
 
