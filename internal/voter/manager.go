@@ -31,11 +31,12 @@ type manager struct {
 	// published is what this node has stored during its current leadership.
 	published   []member
 	leaderSince time.Time
+	learners    learnerHistory
 }
 
 // manageVoters returns when ctx ends.
 func (m *manager) manageVoters(ctx context.Context, running *server) {
-	m.published, m.leaderSince = nil, time.Now()
+	m.published, m.leaderSince, m.learners = nil, time.Now(), learnerHistory{}
 	var committedMembers []member
 	for isReady := false; ; {
 		membersChanged := m.members.Changed()
@@ -54,7 +55,7 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 			committedMembers = current.Members
 		}
 		if !isReady || !running.isLeader() {
-			m.published, m.leaderSince = nil, time.Now()
+			m.published, m.leaderSince, m.learners = nil, time.Now(), learnerHistory{}
 		} else if err := m.reconcileVoters(ctx, running); err != nil && ctx.Err() == nil && running.isLeader() {
 			m.service.config.Logger.Warn("cannot update the voters; retrying", "error", err)
 		}
@@ -122,7 +123,7 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 	input := planInput{
 		current: running.getConfiguration(), nodes: m.members.GetSnapshot(), now: time.Now(), leaderSince: m.leaderSince,
 		targetCount: len(m.service.config.InitialVoters), replacementDelay: m.service.config.ReplacementDelay,
-		connected: append(running.streams.listConnectedMembers(), running.etcd.MemberID()),
+		connected: append(running.streams.listConnectedMembers(), running.etcd.MemberID()), learners: m.learners,
 	}
 	if err := m.publishConfiguration(ctx, input.current); err != nil {
 		return err
@@ -133,7 +134,9 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 	if err := m.updateNodeRecords(ctx, input); err != nil {
 		return err
 	}
-	return m.applyChange(ctx, running, input.current, input.planChange())
+	next := input.planChange()
+	m.learners.recordPlan(input.current, next, input.now)
+	return m.applyChange(ctx, running, input.current, next)
 }
 
 func (m *manager) publishConfiguration(ctx context.Context, current configuration) error {

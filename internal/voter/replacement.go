@@ -44,6 +44,7 @@ type planInput struct {
 	leaderSince      time.Time
 	targetCount      int
 	replacementDelay time.Duration
+	learners         learnerHistory
 }
 
 // planChange returns the next step. A replacement adds a learner and waits until it has caught up. If all
@@ -59,7 +60,11 @@ func (p planInput) planChange() change {
 		case !p.isUp(learner) || p.isRetired(learner) || !isShort && !hasOutgoing:
 			return change{removeMember, learner}
 		case learner.Process.Boot == 0 || !p.isConnected(learner):
-			return change{} // A member commits its boot ID after it has copied the replica.
+			// A member commits its boot ID after it has copied the replica.
+			if _, hasAlternative := p.selectCandidate(outgoing); hasAlternative && p.learners.hasTimedOut(p.now) {
+				return change{removeMember, learner}
+			}
+			return change{}
 		case isShort || len(voters) == p.targetCount && p.countRunning(voters) == len(voters):
 			return change{promoteLearner, learner}
 		default:
@@ -98,10 +103,16 @@ func (p planInput) selectOutgoingVoter(voters []member, learner member) (outgoin
 	return outgoing, exists
 }
 
-// selectCandidate returns an active non-member: the node of outgoing if it has only
-// changed its address, or else one from the zone with the fewest remaining voters.
+// selectCandidate returns an active non-member, among those with the fewest attempts as a learner: the node
+// of outgoing if it has only changed its address, or else one from the zone with the fewest remaining voters.
 func (p planInput) selectCandidate(outgoing member) (candidate member, exists bool) {
 	voterCounts := countVotersByZone(p.current, p.nodes, outgoing)
+	computeRank := func(node membership.Node) []int {
+		if node.Name == outgoing.Process.Node {
+			return []int{p.learners.attemptCounts[node.Name], -1}
+		}
+		return []int{p.learners.attemptCounts[node.Name], voterCounts[node.Zone]}
+	}
 	var best membership.Node
 	for _, node := range p.nodes.ListNodes() {
 		_, isTaken := p.current.findMember(func(m member) bool {
@@ -113,7 +124,7 @@ func (p planInput) selectCandidate(outgoing member) (candidate member, exists bo
 		if !node.Up || node.State != membership.Active || isTaken {
 			continue
 		}
-		if !exists || node.Name == outgoing.Process.Node || best.Name != outgoing.Process.Node && voterCounts[node.Zone] < voterCounts[best.Zone] {
+		if !exists || slices.Compare(computeRank(node), computeRank(best)) < 0 {
 			best, exists = node, true
 		}
 	}
