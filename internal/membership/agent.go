@@ -203,7 +203,7 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 		}
 		value := record.Value
 		node := Node{
-			Name: id.Node(name), Address: value.Address, Zone: value.Zone, Boot: value.Boot,
+			Name: id.Node(name), Address: value.Address, Zone: value.Zone, Boot: value.Boot, Directory: value.Directory,
 			Voter: value.Voter, State: value.State, CapacityBytes: value.CapacityBytes,
 			Up: records[livenessKeyPrefix+name].Value.Boot == value.Boot && value.State != Destroyed,
 		}

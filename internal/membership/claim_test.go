@@ -57,3 +57,20 @@ func TestProcessThatCannotRejectClaimsIsReplacedOnlyOnceItIsDown(t *testing.T) {
 		<-successor.Registered()
 	})
 }
+
+// Without it, the transport takes an unregistered process on an empty disk for one on the registered directory.
+func TestViewHasTheDirectoryOfTheRegisteredProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const directoryID id.Directory = 7
+		observer := startAgent(t, startMonitoredStore(t), "observer", "host-0", t.TempDir())
+		subject, err := membership.NewAgent(membership.AgentConfig{
+			Self: membership.Node{Name: "subject", Boot: 1, Directory: directoryID}, Catalog: catalog.New(observer.store.NewClient()), Directory: t.TempDir(),
+		})
+		require.NoError(t, err)
+		result := make(chan error)
+		go func() { result <- subject.Run(t.Context()) }()
+		t.Cleanup(func() { require.NoError(t, <-result) })
+		synctest.Wait()
+		require.Equal(t, directoryID, observer.getSubject().Directory)
+	})
+}
