@@ -9,10 +9,12 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"sync"
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -27,19 +29,32 @@ type Record struct {
 // List is one node's view of the revoked certificates.
 type List struct {
 	records *catalog.Collection[Record]
-	cache   catalog.CacheFile
-	logger  *slog.Logger
+	// caches have equal content, so that one corrupt file withdraws no revocation.
+	caches []catalog.CacheFile
+	logger *slog.Logger
 	// known is keyed by serial number.
 	known atomic.Pointer[map[string]Record]
+
+	saveMutex sync.Mutex
+	// savedCounts has the number of records in each element of caches.
+	savedCounts []int
 }
 
-// Open returns the list that was last saved in cache.
+// Open returns the list that was last saved in cache, or in its copy with the suffix ".copy".
 func Open(metadata *catalog.Catalog, cache catalog.CacheFile, logger *slog.Logger) (*List, error) {
-	known := map[string]Record{}
-	if err := cache.Load(&known, logger); err != nil {
-		return nil, err
+	list := &List{
+		records: catalog.NewCollection[Record](metadata, "revocation"), logger: logger,
+		caches: []catalog.CacheFile{cache, {FS: cache.FS, Path: cache.Path + ".copy"}},
 	}
-	list := &List{records: catalog.NewCollection[Record](metadata, "revocation"), cache: cache, logger: logger}
+	known := map[string]Record{}
+	for _, file := range list.caches {
+		var saved map[string]Record
+		if err := file.Load(&saved, logger); err != nil {
+			return nil, err
+		}
+		maps.Copy(known, saved)
+		list.savedCounts = append(list.savedCounts, len(saved))
+	}
 	list.known.Store(&known)
 	return list, nil
 }
@@ -52,19 +67,46 @@ func (l *List) IsRevoked(identity pki.Identity) bool {
 
 // Run follows the catalog until ctx ends. It calls onUpdate after the first read and after each change.
 func (l *List) Run(ctx context.Context, onUpdate func()) error {
+	var saver sync.WaitGroup
+	defer saver.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	hasFailedSave := make(chan struct{}, 1)
+	saver.Go(func() {
+		for notify.Wait(ctx, hasFailedSave) == nil {
+			_ = retry.UntilSuccess(ctx, l.saveCaches) // It fails only when ctx ends.
+		}
+	})
 	return l.records.Watch(ctx, "", func(records map[string]catalog.Record[Record]) {
 		known := maps.Clone(*l.known.Load())
 		for serial, record := range records {
 			known[serial] = record.Value
 		}
-		if previous := l.known.Swap(&known); len(*previous) != len(known) {
-			if err := l.cache.Save(known); err != nil {
-				l.logger.Warn("cannot save the revocation cache", "error", err)
-			}
+		l.known.Store(&known)
+		if err := l.saveCaches(); err != nil {
+			l.logger.Warn("cannot save the revocation cache; retrying", "error", err)
+			notify.Send(hasFailedSave)
 		}
 		l.addMissingRecords(ctx, records)
 		onUpdate()
 	})
+}
+
+// saveCaches rewrites each file that lacks a known record.
+func (l *List) saveCaches() error {
+	l.saveMutex.Lock()
+	defer l.saveMutex.Unlock()
+	known := *l.known.Load()
+	for index, file := range l.caches {
+		if l.savedCounts[index] == len(known) {
+			continue
+		}
+		if err := file.Save(known); err != nil {
+			return err
+		}
+		l.savedCounts[index] = len(known)
+	}
+	return nil
 }
 
 // addMissingRecords stores the known revocations that are not in stored, unless ctx ends first.
