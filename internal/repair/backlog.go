@@ -43,7 +43,8 @@ type backlog struct {
 	runningCount int
 	recount      recountState
 	// unnotified has the restarted nodes that are yet to receive the age of this node's last put.
-	unnotified map[id.Node]id.Boot
+	unnotified   map[id.Node]id.Boot
+	staleClients staleClients
 }
 
 type workItem struct {
@@ -92,6 +93,7 @@ func (b *backlog) lockAndRefresh() {
 	b.view, b.queue = newView(table, members), nil
 	notify.Send(b.hasWork)
 	notify.Send(b.hasProgress)
+	b.trackStaleClients(previous)
 	if previous != nil {
 		b.recordRestarts(previous)
 	}

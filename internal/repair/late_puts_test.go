@@ -35,32 +35,54 @@ func (v *freezableView) GetSnapshot() *membership.Snapshot {
 	return cmp.Or(v.frozen.Load(), v.View.GetSnapshot())
 }
 
+// putToReplacedProcess lets n0 count copies under the name n2 after the successor of n2 has compared its partitions.
+func putToReplacedProcess(t *testing.T, nodeCount int) (*fixture, *freezableView, []block.Block) {
+	clientView := &freezableView{}
+	f := newFixture(t, pooltest.ClusterOptions{
+		NodeCount: nodeCount, DownTimeout: 200 * time.Millisecond,
+		OnStart: func(node *pooltest.Node) {
+			if node.Name == "n0" && clientView.View == nil {
+				clientView.View, node.Members = node.Members, clientView
+			}
+		},
+		WrapStore: func(name id.Node, store pool.Store) pool.Store {
+			if name == "n2" {
+				return replacedStore{store}
+			}
+			return store
+		},
+	})
+	clientView.frozen.Store(f.Members.GetSnapshot())
+	f.wipeNodes("n2")
+	time.Sleep(10 * time.Second)
+	require.Empty(t, f.getService("n2").backlog.getProgress().Pending)
+	blocks := f.putBlocks(1, 50)
+	require.False(t, f.getService("n1").GetClusterStatus(f.ctx).Healthy)
+	return f, clientView, blocks
+}
+
 func TestCopiesThatAReplacedProcessConfirmedAreRepairedBeforeThePoolIsHealthy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var clientView freezableView
-		f := newFixture(t, pooltest.ClusterOptions{
-			NodeCount: 3,
-			OnStart: func(node *pooltest.Node) {
-				if node.Name == "n0" {
-					clientView.View, node.Members = node.Members, &clientView
-				}
-			},
-			WrapStore: func(name id.Node, store pool.Store) pool.Store {
-				if name == "n2" {
-					return replacedStore{store}
-				}
-				return store
-			},
-		})
-		clientView.frozen.Store(f.Members.GetSnapshot())
-		f.wipeNodes("n2")
-		time.Sleep(10 * time.Second)
-		require.Empty(t, f.getService("n2").backlog.getProgress().Pending)
-		blocks := f.putBlocks(1, 50)
-		require.False(t, f.getService("n1").GetClusterStatus(f.ctx).Healthy)
-
+		f, clientView, blocks := putToReplacedProcess(t, 3)
 		clientView.frozen.Store(nil)
 		f.waitUntilHealthy()
 		f.requireThreeCopies(blocks)
 	})
+}
+
+func TestCopiesThatAReplacedProcessConfirmedAreRepairedAfterTheClientCrashes(t *testing.T) {
+	for name, endClient := range map[string]func(*fixture){
+		"it restarts":   func(f *fixture) { f.wipeNodes("n0") },
+		"it stays down": func(f *fixture) { f.killNode("n0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, _, blocks := putToReplacedProcess(t, 10)
+				f.Members.SetUp("n0", false)
+				endClient(f)
+				f.waitUntilHealthy()
+				f.requireThreeCopies(blocks)
+			})
+		})
+	}
 }
