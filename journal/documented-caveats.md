@@ -15,6 +15,7 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | Flipped bits count as a loss until a scrub. | The weekly scrub was automatic already. One bad copy now starts it, a failed one is repeated, and restarts no longer starve the newest packs. |
 | A crash can leave a temporary file. | A later write of the same file removes it. |
 | A corrupt `identity` file is written again. | It has a copy, and data without either is refused. |
+| A corrupt `revocations` file counts as empty. | It has a copy, and a failed save is repeated. Refusing all connections instead would block a cold start. |
 | Attempt records never expire. | They expire. |
 | A repeated `clone` or `snapshot create` keeps the earlier instant. | Without `--at`, it fails once the copy is an hour old. |
 | A CSI rollback stays `Running` after its controller died. | It turns `Failed` after about 2 minutes. |
@@ -39,6 +40,7 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | Without the catalog, `volume_count` is zero. | `catalog_available` marks it as unknown. |
 | A clock step that no process survives is unknown. | A step back is refused through the stored time. A step forward equals a longer outage. |
 | The newest backup pins its history without a limit. | An expiry would make the only backup unrestorable. |
+| A catalog restore leaves `catalog/backup` and `replica.before-TIME`. | The first is deleted once the catalog runs. The second may be the only copy of newer records. |
 | Findings are estimates. | The manual gives the misses, and a restore can be undone. |
 | `NO_HOLE` reserves nothing, and a full pool gives `ENOSPC`. | An error, with no loss. |
 | The audit log has one bounded copy; no encryption at rest; one node credential; no command lists views. | Missing features. |
@@ -49,5 +51,4 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | Caveat | Kind |
 | --- | --- |
 | A catalog restore leaves `replica.before-TIME`, which may be the only copy of newer records. | Leak |
-| A corrupt `revocations` file counts as empty until the node reaches the catalog. | Wrong answer |
 | A crash during a resize deadlocks kernel NBD. | Outage |

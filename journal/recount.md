@@ -58,5 +58,9 @@ For puts, I considered sending the boot IDs of all targets with each put, which 
 successor wait for all nodes would keep the pool unhealthy while any node is down. Instead, a node that learns of a restart sends the successor
 the age of its last counted put under that name, and the successor compares again if it is younger than the process.
 
-Two gaps remain. A client that crashes between such a put and its message leaves two copies until the next periodic comparison. And the reports
+A client that crashes never sends that message, which left two copies under a healthy status for up to 6 hours. The successor now compares again
+if a process that it has not seen up since 40 s after its own start is replaced or delisted. That can cost a node of a rolling restart one more comparison
+per restart in those 40 s. An acknowledgement from every node would need no timeout, but a message between all pairs of nodes after a cold start.
+
+Two gaps remain. A client whose view lags by over 40 s while its heartbeats arrive, and that then crashes, is left to the periodic comparison. And the reports
 of a status are not one snapshot, so a loss on a spare that reaches the owners during the query can be missed by that one status.

@@ -53,6 +53,9 @@ The first version still panicked on all voters: etcd cuts a segment only *after*
 etcd returns no handle after a failed start. Unlocking the leaked descriptor was rejected, because the leaked backend may still commit to the
 file. The voter checks space and permissions first, and after a failure within etcd it copies the replica to new files, with a doubling delay.
 
+A spare node with a full disk is up, and was chosen as the learner, where it blocked every replacement. A learner now has a timeout. It grows with
+each attempt, because a fixed one would never let a slow copy complete.
+
 ## Healthy
 
 The status counts voters that answer as their committed process, have a leader and apply its commits within 3 s. With eight nodes and two voters lost, `healthy` returned after 125 s
