@@ -37,6 +37,7 @@ that hydration ends, and the destination walks its own roots as well as the sour
 - In a chain a, b, c with nothing hydrated, a restored b lost its move from a 0.1.0 source. It now finds that move through c's manifest.
 - If a and b are restored together in that chain, no cluster remembers the first move, and a removed the only blocks. It now keeps its copy under
   another name. The hydration of c stays incomplete; rebuilding the move would need a second round of merging.
+- That rule also renamed a copy, in one of 5,280 scenarios, when the owner was only verifying a repeated import. Such a move is now marked.
 
 ## Omitted peers
 

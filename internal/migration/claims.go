@@ -117,17 +117,18 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 }
 
 func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, moves []registry.Move) (claims []claim) {
-	importTimes := map[id.Volume]clock.Timestamp{}
+	importTimes, needsSource := map[id.Volume]clock.Timestamp{}, map[id.Move]bool{}
 	for _, move := range moves {
 		if move.Direction == registry.Incoming {
-			importTimes[move.Volume] = move.ImportedAt
+			importTimes[move.Volume], needsSource[move.ID] = move.ImportedAt, move.State.NeedsSource() && !move.IsSourceReleased
 		}
 	}
 	claimsByLineage := map[lineage][]claim{}
 	for _, record := range volumes {
 		local := claim{
 			Lineage: getLineage(record), Kind: claimUndecided, Cluster: s.Cluster, Volume: record.ID,
-			Time: max(record.PublishedTime, importTimes[record.ID]), IsHydrating: len(record.Imports) > 0,
+			Time:        max(record.PublishedTime, importTimes[record.ID]),
+			IsHydrating: slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }),
 		}
 		switch {
 		case record.Root.IsZero(): // It is purged.

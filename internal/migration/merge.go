@@ -119,6 +119,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	record.Imports = []id.Move{move.ID}
 	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), m.acceptMove(move, record.Root, func(move *registry.Move) {
 		move.ImportedAt, move.RestoreTime = max(record.PublishedTime+1, remote.StartedAt), m.restore.Time
+		move.IsSourceReleased = !remote.State.NeedsSource()
 	}))
 	return err
 }

@@ -87,6 +87,8 @@ type Move struct {
 	RestoreTime clock.Timestamp `cbor:",omitempty"`
 	// IsAdopted means that a restored source has rebuilt the record from the destination's.
 	IsAdopted bool `cbor:",omitempty"`
+	// IsSourceReleased means that a restored destination repeats a completed hydration, which only verifies its own blocks.
+	IsSourceReleased bool `cbor:",omitempty"`
 }
 
 // Proposal is the part of a Move that both clusters share from the start.

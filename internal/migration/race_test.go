@@ -1,0 +1,15 @@
+//go:build race
+
+package migration
+
+import (
+	"runtime"
+	"testing"
+)
+
+// With several processors, the race detector of Go 1.26 crashes in the timers of a synctest bubble.
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	*scenarioCount = 6 // A scenario takes ten times as long.
+	m.Run()
+}
