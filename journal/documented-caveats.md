@@ -40,7 +40,7 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | Without the catalog, `volume_count` is zero. | `catalog_available` marks it as unknown. |
 | A clock step that no process survives is unknown. | A step back is refused through the stored time. A step forward equals a longer outage. |
 | The newest backup pins its history without a limit. | An expiry would make the only backup unrestorable. |
-| A catalog restore leaves `catalog/backup` and `replica.before-TIME`. | The first is deleted once the catalog runs. The second may be the only copy of newer records. |
+| A catalog restore leaves `catalog/backup`. | It is deleted once the catalog runs. |
 | Findings are estimates. | The manual gives the misses, and a restore can be undone. |
 | `NO_HOLE` reserves nothing, and a full pool gives `ENOSPC`. | An error, with no loss. |
 | The audit log has one bounded copy; no encryption at rest; one node credential; no command lists views. | Missing features. |
