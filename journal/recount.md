@@ -37,6 +37,11 @@ The first version stayed unhealthy until a walk was conclusive. The stored 0.1.0
 is down, then never became healthy. All local blocks have three copies at that point, so this is now a warning, and the walk is repeated each
 minute. The first walk waits 2 s for a source, instead of the scrub's 30 s.
 
+One run of the test with lost blocks never left its setup: 0.1.0 reported a restarted log member that had not restarted. A writer with a
+misdirected connection records the boot ID of the process that it reaches, and keeps that segment. That would also stall the runbook, and no other node can close the
+connection, so upgraded nodes report it as a warning while every process that holds the log runs. My first guess, that a lost index page had failed a
+publish, did not fit, but showed another stall: such a failure skipped the walk that would report the loss. The walk now runs regardless.
+
 ## Other counts
 
 The transport guarantees that a reply comes from the process that the caller's view names. Each count was then reread for a node that

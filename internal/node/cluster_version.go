@@ -44,3 +44,12 @@ func addVersionStatus(status *varvev1.ClusterStatus, members *membership.Snapsho
 			current, strings.Join(truncateFindings(api.FormatNodes(older)), ", "))
 	}
 }
+
+func (o *observation) addMisdirectedLogs(status *varvev1.ClusterStatus) {
+	if o.volumes == nil {
+		return
+	}
+	for _, name := range o.volumes.MisdirectedLogs {
+		addFinding(&status.Warnings, "volume %s: its writer runs release 0.1.0 and sends log records to a wrong node; finish the upgrade", name)
+	}
+}

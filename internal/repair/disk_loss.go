@@ -196,10 +196,9 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
 func (s *Service) checkRetainedBlocks(ctx context.Context, sourceTimeout time.Duration) (ScrubReport, error) {
+	var publishErr error
 	if publish := s.config.PublishDirectWrites; publish != nil {
-		if err := publish(ctx); err != nil {
-			return ScrubReport{}, fmt.Errorf("publish direct writes: %w", err)
-		}
+		publishErr = publish(ctx) // A lost index page fails it, and only the walk can report that.
 	}
 	previousDamage := s.damage.Load()
 	report, err := s.finishScrub(ctx, s.newClusterScrub(walkOptions{PullsData: true, SourceTimeout: sourceTimeout}))
@@ -213,6 +212,9 @@ func (s *Service) checkRetainedBlocks(ctx context.Context, sourceTimeout time.Du
 		if err := retry.Sleep(ctx, backlogPollInterval); err != nil {
 			return ScrubReport{}, err
 		}
+	}
+	if publishErr != nil && report.LostBlockCount == 0 {
+		return report, fmt.Errorf("publish direct writes: %w", publishErr)
 	}
 	return report, nil
 }

@@ -36,8 +36,8 @@ type fixture struct {
 	// beforeService may modify each node that starts later.
 	beforeService func(*pooltest.Node)
 	// source is the pool of the cluster that all imports come from.
-	source     *pooltest.Memory
-	isLinkDown atomic.Bool
+	source                       *pooltest.Memory
+	isLinkDown, isPublishFailing atomic.Bool
 	// unpublished is the volume record that publishDirectWrites restores the root of.
 	unpublished atomic.Pointer[catalog.Volume]
 }
@@ -82,6 +82,9 @@ func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []
 }
 
 func (f *fixture) publishDirectWrites(ctx context.Context) (err error) {
+	if f.isPublishFailing.Load() {
+		return pool.ErrNotFound
+	}
 	if volume := f.unpublished.Load(); volume != nil {
 		err = f.setRoot(ctx, *volume, volume.Root)
 	}

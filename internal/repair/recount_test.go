@@ -83,6 +83,22 @@ func TestRecountReportsLostBlocksAndSurvivesRestarts(t *testing.T) {
 	})
 }
 
+func TestRecountReportsALostIndexPageThatFailsThePublish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newSinglePartitionFixture(t)
+		volume, _ := f.createVolume()
+		f.startUpgrade("n4")
+		f.isPublishFailing.Store(true)
+		f.finishUpgrade("n4")
+		time.Sleep(5 * time.Second)
+		f.requireRecountStage(catalog.RecountVerifying)
+
+		f.deleteAllCopies(volume.Root)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+	})
+}
+
 func TestRecountIsRepeatedWhenTheSourceOfAMoveReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{})

@@ -2,10 +2,12 @@ package volume
 
 import (
 	"context"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
@@ -17,6 +19,8 @@ type Health struct {
 	ClusterHold  bool
 	// Problems is empty if every log record has three copies.
 	Problems []Problem
+	// MisdirectedLogs names the volumes whose writer, of release 0.1.0, sends a member's records to another node.
+	MisdirectedLogs []string
 	// UnfinishedRestores describes each restore that has left its volumes at two instants.
 	UnfinishedRestores []error
 }
@@ -47,11 +51,39 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 			health.VolumeCount++
 			health.LogicalBytes += volume.SizeBytes
 		}
-		if problem, exists := findProblem(volume, members); exists {
-			health.Problems = append(health.Problems, problem)
-		}
+		health.addLogFindings(volume, members)
 	}
 	return health, err
+}
+
+func (h *Health) addLogFindings(volume catalog.Volume, members *membership.Snapshot) {
+	switch problem, exists := findProblem(volume, members); {
+	case !exists:
+	case isOnlyMisdirected(volume, members):
+		h.MisdirectedLogs = append(h.MisdirectedLogs, volume.Name)
+	default:
+		h.Problems = append(h.Problems, problem)
+	}
+}
+
+// isOnlyMisdirected reports whether a writer of release 0.1.0 and all processes that hold its log are
+// running, under any names. Only a restart ends that state, so an upgrade must not wait for its end.
+func isOnlyMisdirected(volume catalog.Volume, members *membership.Snapshot) bool {
+	if hasOrphanedLog(volume, members) {
+		return false
+	}
+	if writer, _ := members.GetNode(volume.Attachment.Node); writer.MaxClusterVersion != version.Cluster1 {
+		return false
+	}
+	nodes := members.ListNodes()
+	for _, segment := range volume.Segments {
+		for _, member := range segment.Members {
+			if !slices.ContainsFunc(nodes, func(node membership.Node) bool { return node.Up && node.Boot == member.Boot }) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func findProblem(volume catalog.Volume, members *membership.Snapshot) (problem Problem, exists bool) {

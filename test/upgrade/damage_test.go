@@ -106,7 +106,7 @@ func startDamagedCluster(t *testing.T) *damagedCluster {
 		c.content = harness.GenerateBytes(damagedVolumeSize)
 		attachment.WriteBytes(t, 0, c.content)
 		c.previous.Run(t, "snapshot", "create", "data", "flushed-"+strings.ToLower(rand.Text()))
-		c.waitForStatus(t, clusterStatus.isSettled)
+		c.waitForPool(t)
 		c.onlyHolders = c.findFewestHolders(t)
 		t.Logf("the block with the fewest copies is on nodes %v", c.onlyHolders)
 		return len(c.onlyHolders) == 2
@@ -119,7 +119,13 @@ func (c *damagedCluster) startExtraNodes(t *testing.T, addresses []string) {
 		c.extraNodes[name] = &extraNode{name: name, address: addresses[index]}
 		c.startExtraNode(t, c.previous, c.extraNodes[name])
 	}
+	c.waitForPool(t)
+}
+
+// waitForPool ignores the problem of a log with a misdirected member, which lasts as long as its writer.
+func (c *damagedCluster) waitForPool(t *testing.T) {
 	c.waitForStatus(t, func(status clusterStatus) bool {
+		status.Healthy = !slices.ContainsFunc(status.Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume data:") })
 		return status.isSettled() && len(status.Nodes) == len(voterNames)+len(extraNames)
 	})
 }
@@ -183,6 +189,7 @@ func TestUpgradeRepairsTheCopiesThatSwappedAddressesCost(t *testing.T) {
 
 func TestUpgradeReportsTheBlocksThatSwappedAddressesLost(t *testing.T) {
 	c := startDamagedCluster(t)
+	c.previous.Run(t, "volume", "detach", "data")
 	c.replaceOnlyHolders(t, c.previous)
 	c.waitForStatus(t, clusterStatus.isSettled)
 	require.Empty(t, c.findFewestHolders(t))
