@@ -39,6 +39,9 @@ that hydration ends, and the destination walks its own roots as well as the sour
   another name. The hydration of c stays incomplete; rebuilding the move would need a second round of merging.
 - That rule also renamed a copy, in one of 5,280 scenarios, when the owner was only verifying a repeated import. Such a move is now marked.
 
+The whole-cluster simulation then met collected roots in 2 of 240 seeds, both at cluster version 1. Reading the code gave three ways to that. An adopted move pinned
+a root that the source had already collected. A backup could hold a hydrating move without its pins. And a backup was invisible to an import between its listing and its first pin.
+
 ## Omitted peers
 
 Adding names at `cluster restore` would give the voters different files. Instead each node keeps the names and revisions of all peers on its disk, and

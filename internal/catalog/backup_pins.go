@@ -19,8 +19,11 @@ const (
 // copyWithPins retains each root with a pin record, which a garbage collector of
 // version.Cluster1 understands. Records with a root are copied at different revisions.
 func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
+	// A pin without a root makes GetBackupTimes include this backup from before its listing.
+	marker, markerErr := b.catalog.CreatePin(ctx, Pin{Purpose: PinBackup, BackupTime: b.time})
+	markerEntry, encodeErr := newEntry(b.catalog.pins.prefix+marker.ID.String(), marker)
 	entries, err := b.catalog.listEntriesForBackup(ctx)
-	if err != nil {
+	if err := cmp.Or(markerErr, encodeErr, err); err != nil {
 		return nil, err
 	}
 	copies := make([][]Entry, len(entries))
@@ -37,13 +40,7 @@ func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
 		})
 	}
 	err = group.Wait()
-	if err != nil || slices.ContainsFunc(copies, func(copyAndPin []Entry) bool { return len(copyAndPin) > 1 }) {
-		return slices.Concat(copies...), err
-	}
-	// GetBackupTimes must also find a backup without roots.
-	pin, pinErr := b.catalog.CreatePin(ctx, Pin{Purpose: PinBackup, BackupTime: b.time})
-	pinEntry, err := newEntry(b.catalog.pins.prefix+pin.ID.String(), pin)
-	return append(slices.Concat(copies...), pinEntry), cmp.Or(pinErr, err)
+	return append(slices.Concat(copies...), markerEntry), err
 }
 
 // copyAndPinEntry reads a record and pins its root in one transaction. The result is the copy and the pin.

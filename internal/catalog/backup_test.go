@@ -22,7 +22,9 @@ func listPinnedRoots(t *testing.T, c *catalog.Catalog) map[catalog.PinPurpose][]
 	require.NoError(t, err)
 	roots := map[catalog.PinPurpose][]block.Hash{}
 	for _, pin := range listed.Pins {
-		roots[pin.Purpose] = append(roots[pin.Purpose], pin.Root)
+		if !pin.Root.IsZero() {
+			roots[pin.Purpose] = append(roots[pin.Purpose], pin.Root)
+		}
 	}
 	return roots
 }

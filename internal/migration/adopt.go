@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
-	"github.com/varve-storage/varve/internal/version"
 )
 
 // adoptImport brings an outgoing move to the state of remote, the destination's record of it.
@@ -31,12 +30,13 @@ func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
 		Root: remote.Root, RestoreTime: m.restore.Time, IsAdopted: true,
 	}
 	steps := []catalog.Option{catalog.RequireRestore(m.restore), m.Registry.SetManifest(remote.ID, manifest)}
-	if remote.State.NeedsSource() {
-		pinSteps, err := m.reopenHydration(ctx, &adopted, manifest)
-		if err != nil {
+	if remote.State.NeedsSource() && !remote.IsSourceReleased {
+		if err := m.reopenHydration(ctx, &adopted, manifest); err != nil {
 			return err
 		}
-		steps = append(steps, pinSteps...)
+		// The root is not pinned: if the destination was restored too, this cluster may have collected it.
+		adopted.Pins = []id.Pin{id.Pin(adopted.ID)}
+		steps = append(steps, catalog.SetPin(catalog.Pin{ID: adopted.Pins[0], Volume: adopted.Volume, Purpose: catalog.PinAllBlocks}))
 	}
 	_, err = m.Registry.UpdateMove(ctx, remote.ID, func(move *registry.Move) error {
 		restored := *move
@@ -50,35 +50,27 @@ func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
 	return err
 }
 
-// reopenHydration edits an adopted move so that it serves pulls, and returns the steps that create its pins.
-func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manifest *registry.Manifest) (steps []catalog.Option, err error) {
+// reopenHydration edits an adopted move so that it serves pulls.
+func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manifest *registry.Manifest) error {
 	move.State, move.EndedAt = registry.Hydrating, 0
 	switch restored, err := m.Catalog.GetVolume(ctx, move.Volume); {
 	case manifest != nil:
 		move.Departed = &manifest.Volume
 		if err := runConcurrently(manifest.Volume.Imports, func(earlierID id.Move) error { return m.findEarlierMove(ctx, earlierID, *move) }); err != nil {
-			return nil, err
+			return err
 		}
 	case err == nil:
 		move.Departed = &restored
 	case !errors.Is(err, catalog.ErrNotFound):
-		return nil, err
+		return err
 	}
-	open, listErr := m.Registry.ListMoves(ctx, false)
+	open, err := m.Registry.ListMoves(ctx, false)
 	for _, earlier := range open {
 		if earlier.Direction == registry.Incoming && earlier.State == registry.Hydrating && earlier.ImportedAt < move.ImportedAt {
 			move.Imports = append(move.Imports, earlier.ID)
 		}
 	}
-	pins := []catalog.Pin{{ID: id.Pin(move.ID), Volume: move.Volume, Purpose: catalog.PinAllBlocks}}
-	clusterVersion, versionErr := m.Catalog.GetClusterVersion(ctx)
-	if clusterVersion < version.Cluster2 { // Its garbage collector ignores PinAllBlocks.
-		pins = append(pins, newSourcePin(*move, derivePinID(move.ID, "root"), move.Root), newSourcePin(*move, derivePinID(move.ID, "heat"), move.HeatRoot))
-	}
-	for _, pin := range pins {
-		move.Pins, steps = append(move.Pins, pin.ID), append(steps, catalog.SetPin(pin))
-	}
-	return steps, errors.Join(listErr, versionErr)
+	return err
 }
 
 // findEarlierMove rebuilds an incoming move through which later reads, if no peer has listed it. Release 0.1.0 lists no outgoing moves.

@@ -92,7 +92,7 @@ func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move
 		return err
 	}
 	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
-	return errors.Join(err, retainRoot(move.Root, s.Registry.RequireState(move.ID, registry.Hydrating)),
+	return errors.Join(err, retainRoot(move.Root, catalog.RequirePin(move.Pins[0])),
 		runConcurrently(snapshots, func(snapshot catalog.Snapshot) error {
 			return retainRoot(snapshot.Root, catalog.RequireSnapshot(snapshot))
 		}))

@@ -3,6 +3,8 @@ package migration
 import (
 	"errors"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -228,5 +230,26 @@ func TestMoveCarriesAnAmbiguityOfTheWholeCluster(t *testing.T) {
 		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
 		_, err = b.Volumes.Map(m.ctx, volumeName, 0, volume.Instant{Time: skipped})
 		require.ErrorIs(m.t, err, volume.ErrTimeOutOfRange)
+	})
+}
+
+func TestRestoreReleasesAMoveWhosePinsTheBackupMissed(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		m.gate.closeAt(transition{registry.Incoming, registry.Releasing, true})
+		go func() { _ = moveVolume(m.ctx, a.Service, "b") }() // The test observes the move itself.
+		m.waitUntil("b has hydrated the volume", m.gate.hasSuspendedMoves)
+		hydrating, err := b.database.List(m.ctx, catalog.ListRequest{Prefix: "move/"})
+		require.NoError(m.t, err)
+		m.gate.open()
+		m.waitUntilSettled()
+		backup := b.createBackup()
+		isOutcome := func(entry catalog.Entry) bool { return strings.HasPrefix(entry.Key, "move-outcome/") }
+		backup.Entries = append(slices.DeleteFunc(backup.Entries, isOutcome), hydrating.Entries...)
+		m.collectGarbage()
+
+		b.crashAndRestore(backup)
+		m.waitUntilSettled()
+		m.collectGarbage()
+		m.requireExactHistory(m.getOnlyCopy(), 1)
 	})
 }

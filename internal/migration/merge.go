@@ -61,10 +61,19 @@ func (m *merger) applyToMoves(ctx context.Context, moves []registry.Move, apply 
 
 // prepareOpenMove marks a move of the backup, and keeps its departed volume, whose destination may no longer have it.
 func (m *merger) prepareOpenMove(ctx context.Context, move registry.Move) error {
-	if err := m.markRestored(ctx, move, cmp.Or(move.RestoreTime, m.restore.Time)); err != nil || move.Departed == nil || move.IsAdopted {
+	if err := m.markRestored(ctx, move, cmp.Or(move.RestoreTime, m.restore.Time)); err != nil || move.State != registry.Hydrating {
 		return err
 	}
-	err := m.createRecoveredVolume(ctx, m.newCandidate(move, *move.Departed), catalog.RequireRestore(m.restore))
+	// A backup of version.Cluster1 copies the pins after the move, and lacks them if it was released in between.
+	_, err := mapConcurrently(move.Pins, func(pinID id.Pin) (catalog.Pin, error) { return m.Catalog.GetPin(ctx, pinID) })
+	if errors.Is(err, catalog.ErrNotFound) {
+		_, err = m.startRelease(ctx, move.ID)
+		return err
+	}
+	if err != nil || move.Departed == nil || move.IsAdopted {
+		return err
+	}
+	err = m.createRecoveredVolume(ctx, m.newCandidate(move, *move.Departed), catalog.RequireRestore(m.restore))
 	if errors.Is(err, catalog.ErrExists) {
 		return nil
 	}
