@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -19,6 +20,9 @@ const (
 	// pacedNodeCount is a size at which puts are paced over seconds and share their syncs.
 	pacedNodeCount = 17
 )
+
+// lossPattern matches the problems of a status that no wait can end.
+var lossPattern = regexp.MustCompile("records are lost|found no copy")
 
 // settings are the same on all nodes of a cluster.
 type settings struct {
@@ -109,6 +113,9 @@ func (c *cluster) stopCluster() {
 func (c *cluster) waitUntilHealthy() {
 	c.retryUntilSuccess("wait until cluster "+c.name+" is healthy", func(ctx context.Context) error {
 		status, err := c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		if slices.ContainsFunc(status.GetProblems(), lossPattern.MatchString) {
+			c.failRun("cluster %s has lost data: %q", c.name, status.Problems)
+		}
 		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" }
 		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
 			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
