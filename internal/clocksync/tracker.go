@@ -135,7 +135,7 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 	estimates := slices.Collect(maps.Values(t.voters))
 	median, isCertain := computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
 	if !isCertain && t.median.Load() == nil {
-		expected := t.readVotersClusterTime(ctx)
+		expected := t.readVotersClusterTime(ctx, estimates)
 		median, _ = computeMedian(estimates, len(names), expected, t.config.Local.ReadMonotonic())
 	}
 	if isNewOffset := t.storeMedian(median); isNewOffset || isCertain {
@@ -144,18 +144,21 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 	t.confirmedAt.Store(&start)
 }
 
-// readVotersClusterTime gives a new process the previous estimate that it lacks. It returns
-// the local wall clock if no voter of the last round is synchronized.
-func (t *Tracker) readVotersClusterTime(ctx context.Context) clock.Timestamp {
+// readVotersClusterTime gives a new process the previous estimate that it lacks. If no voter of the last round is
+// synchronized, it returns the local wall clock or, on a voter, whose clock must not count twice, the median of estimates.
+func (t *Tracker) readVotersClusterTime(ctx context.Context, estimates []estimate) clock.Timestamp {
 	samples := measureAll(ctx, slices.Collect(maps.Keys(t.voters)), func(ctx context.Context, voter id.Node) (estimate, bool) {
 		sample, err := t.probeVoter(ctx, voter, estimateMethod)
 		return sample, err == nil
 	})
 	wall := t.config.Local.ReadWall()
-	if len(samples) == 0 {
+	_, isVoter := t.voters[t.config.Endpoint.GetSelf()]
+	if len(samples) > 0 {
+		estimates = slices.Collect(maps.Values(samples))
+	} else if !isVoter {
 		return wall
 	}
-	median, _ := computeMedian(slices.Collect(maps.Values(samples)), len(samples), wall, t.config.Local.ReadMonotonic())
+	median, _ := computeMedian(estimates, len(estimates), wall, t.config.Local.ReadMonotonic())
 	return median.interval.Midpoint()
 }
 

@@ -195,3 +195,14 @@ func TestNewProcessWithAWrongClockAdoptsTheTimeOfRunningVoters(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstVoterDoesNotPreferItsOwnWrongClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.Isolate("v1")
+		f.network.Isolate("v2")
+		f.clocks["v0"].wallError.Store(int64(9 * time.Hour))
+		f.tracker = f.startTracker(t, "v0")
+		f.requireTracking(t, 0, narrowBound)
+	})
+}
