@@ -110,33 +110,36 @@ func (c *cluster) stopCluster() {
 }
 
 // waitUntilHealthy returns at the first status that is healthy and shows all nodes as up.
+// A catalog restore can return a node to the state of draining.
 func (c *cluster) waitUntilHealthy() {
-	c.retryUntilSuccess("wait until cluster "+c.name+" is healthy", func(ctx context.Context) error {
+	err := c.retryUntilTimeout(func(ctx context.Context) error {
 		status, err := c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		if slices.ContainsFunc(status.GetProblems(), lossPattern.MatchString) {
 			c.failRun("cluster %s has lost data: %q", c.name, status.Problems)
 		}
-		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" }
+		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" && node.State != "draining" }
 		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
 			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
 		}
 		return err
 	})
+	if err != nil {
+		_ = c.retryUntilTimeout(c.scrubOnce) // Lost blocks explain more than the stall that they have caused.
+	}
+	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
 	c.logEvent("cluster %s: healthy", c.name)
 }
 
-// requireCleanScrub fails the run if a retained block has no copy.
-func (c *cluster) requireCleanScrub() {
-	c.retryUntilSuccess("scrub cluster "+c.name, func(ctx context.Context) error {
-		result, err := c.client.Scrub(ctx, &varvev1.ScrubRequest{})
-		if result.GetLostBlockCount() > 0 {
-			c.failRun("cluster %s has lost blocks: %v", c.name, result)
-		}
-		if err == nil && (len(result.Warnings) > 0 || len(result.Problems) > 0 || result.UnavailableBlockCount > 0) {
-			return fmt.Errorf("the scrub is incomplete: %v", result)
-		}
-		c.addCount("scrubbed blocks", int(result.GetCheckedBlockCount()))
-		c.logEvent("cluster %s: scrub: %v", c.name, result)
-		return err
-	})
+// scrubOnce fails the run if a retained block has no copy.
+func (c *cluster) scrubOnce(ctx context.Context) error {
+	result, err := c.client.Scrub(ctx, &varvev1.ScrubRequest{})
+	if result.GetLostBlockCount() > 0 {
+		c.failRun("cluster %s has lost blocks: %v", c.name, result)
+	}
+	if err == nil && (len(result.Warnings) > 0 || len(result.Problems) > 0 || result.UnavailableBlockCount > 0) {
+		return fmt.Errorf("the scrub is incomplete: %v", result)
+	}
+	c.addCount("scrubbed blocks", int(result.GetCheckedBlockCount()))
+	c.logEvent("cluster %s: scrub: %v", c.name, result)
+	return err
 }

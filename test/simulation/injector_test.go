@@ -88,6 +88,9 @@ func (i *injector) runRound() {
 		i.sleepUpTo(time.Second)
 	}
 	finishReplacement()
+	if i.hasLatentDamage { // A scrub reads no log files, but a start does.
+		applySteps(i.damageable, (*machine).killNode, (*machine).startNode)
+	}
 	i.waitUntilHealthy()
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)
@@ -95,7 +98,7 @@ func (i *injector) runRound() {
 		applySteps(targets, (*machine).cutPower, (*machine).eraseDisk, (*machine).startNode)
 		i.waitUntilHealthy()
 	}
-	i.requireCleanScrub()
+	i.retryUntilSuccess("scrub cluster "+i.name, i.scrubOnce)
 	i.waitUntilHealthy()
 }
 

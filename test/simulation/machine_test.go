@@ -141,8 +141,8 @@ func stopNodes(machines []*machine) {
 func (m *machine) waitForExit() {
 	select {
 	case <-m.process.exited:
-	case <-time.After(recoveryTimeout):
-		m.cluster.failRun("node %s has not stopped within %s", m, recoveryTimeout)
+	case <-time.After(*recoveryTimeout):
+		m.cluster.failRun("node %s has not stopped within %s", m, *recoveryTimeout)
 	}
 }
 

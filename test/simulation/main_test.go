@@ -25,13 +25,14 @@ import (
 )
 
 var (
-	firstSeed    = flag.Uint64("seed", 1, "first seed")
-	seedCount    = flag.Uint64("seeds", 8, "number of consecutive seeds")
-	faultCount   = flag.Int("faults", 30, "least number of faults per seed")
-	workerCount  = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
-	scenarioName = flag.String("scenario", "", "scenario of all seeds; by default the seed selects it")
-	kindNames    = flag.String("kinds", "", "comma-separated kinds of fault; by default all that the scenario allows")
-	seedOutput   = flag.String("seed-output", "", "run the first seed in this process, and write its logs and records to this directory")
+	firstSeed       = flag.Uint64("seed", 1, "first seed")
+	seedCount       = flag.Uint64("seeds", 10, "number of consecutive seeds")
+	faultCount      = flag.Int("faults", 40, "least number of faults per seed")
+	workerCount     = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
+	scenarioName    = flag.String("scenario", "", "scenario of all seeds; by default the seed selects it")
+	kindNames       = flag.String("kinds", "", "comma-separated kinds of fault; by default all that the scenario allows")
+	recoveryTimeout = flag.Duration("recovery-timeout", 5*time.Minute, "virtual time within which every wait must end")
+	seedOutput      = flag.String("seed-output", "", "run the first seed in this process, and write its logs and records to this directory")
 )
 
 const (

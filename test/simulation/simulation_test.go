@@ -19,9 +19,7 @@ import (
 )
 
 const (
-	// recoveryTimeout is the virtual time within which every wait must end.
-	recoveryTimeout = 5 * time.Minute
-	timeFormat      = "15:04:05.000000"
+	timeFormat = "15:04:05.000000"
 	// failurePrefix starts the line of output that states why a seed has failed.
 	failurePrefix = "simulation failed: "
 
@@ -33,10 +31,12 @@ type options struct {
 	seed            uint64
 	faultCount      int
 	scenario, kinds string
+	// extraFlags are passed to the subprocess.
+	extraFlags []string
 }
 
 func (o options) formatFlags() []string {
-	return []string{fmt.Sprintf("-seed=%d", o.seed), fmt.Sprintf("-faults=%d", o.faultCount), "-scenario=" + o.scenario, "-kinds=" + o.kinds}
+	return append([]string{fmt.Sprintf("-seed=%d", o.seed), fmt.Sprintf("-faults=%d", o.faultCount), "-scenario=" + o.scenario, "-kinds=" + o.kinds}, o.extraFlags...)
 }
 
 // simulation is one run. It lives in a synctest bubble.
@@ -139,16 +139,21 @@ func (s *simulation) requireNoError(err error, operation string) {
 
 // retryUntilSuccess fails the run after recoveryTimeout or a retry.Permanent error.
 func (s *simulation) retryUntilSuccess(operation string, attempt func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
+	s.requireNoError(s.retryUntilTimeout(attempt), operation)
+}
+
+// retryUntilTimeout returns the error of the last attempt that recoveryTimeout has not interrupted.
+func (s *simulation) retryUntilTimeout(attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(s.ctx, *recoveryTimeout)
 	defer cancel()
 	var lastErr error
-	s.requireNoError(retry.UntilSuccess(ctx, func() error {
+	return retry.UntilSuccess(ctx, func() error {
 		err := attempt(ctx)
 		if ctx.Err() == nil || lastErr == nil {
 			lastErr = err
 		}
 		return lastErr
-	}), operation)
+	})
 }
 
 func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }

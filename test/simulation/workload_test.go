@@ -25,7 +25,7 @@ func (s *simulation) newWorkload(name string) *workload {
 		VolumeCount: 8, RequestRate: 8, Retention: time.Hour, Actions: verify.ListActions(), ActionInterval: 2 * time.Second,
 		// A short timeout interrupts commands at every step.
 		AttemptTimeout: selectElement(s.random, 20*time.Millisecond, time.Second, 5*time.Second),
-		StallTimeout:   recoveryTimeout, DialExport: s.dialExport, Seed: s.random.Uint64(),
+		StallTimeout:   *recoveryTimeout, DialExport: s.dialExport, Seed: s.random.Uint64(),
 	}
 	for _, c := range s.clusters {
 		config.Clusters = append(config.Clusters, verify.Cluster{Name: c.name, Client: c.client, LocalNodes: c.listNames()})
