@@ -129,10 +129,16 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	return candidate{volume: record, move: move}, nil
 }
 
-// findLastOutgoingMove returns the newest outgoing move of a name, or the zero Move.
+// findLastOutgoingMove returns the newest outgoing move of a name, or the zero Move. Concurrent
+// attempts of Prepare can start several moves of one volume, so an imported one of those takes precedence.
 func findLastOutgoingMove(moves []registry.Move, name string) (last registry.Move) {
 	for _, move := range moves {
 		if move.Direction == registry.Outgoing && move.Name == name && move.StartedAt > last.StartedAt {
+			last = move
+		}
+	}
+	for _, move := range moves {
+		if move.Direction == registry.Outgoing && move.Volume == last.Volume && move.Name == name && move.State.IsImported() && !last.State.IsImported() {
 			last = move
 		}
 	}
