@@ -37,7 +37,7 @@ func TestRandomFaults(t *testing.T) {
 	t.Parallel()
 	runCampaign(t, [2]int{7, 5}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
 		config.GCInterval = 10 * time.Second
-		runRandomFaults(t, cluster, config, faultCount)
+		runRandomFaults(t, cluster, cluster.NewInjector(config.Seed), config, faultCount)
 	})
 }
 
@@ -49,12 +49,22 @@ func TestPacedPutsUnderRandomFaults(t *testing.T) {
 	}
 	runCampaign(t, [2]int{20, 18}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
 		config.GCInterval = 2 * time.Minute // Each collection can suspend the pacing for a minute.
-		runRandomFaults(t, cluster, config, faultCount)
+		runRandomFaults(t, cluster, cluster.NewInjector(config.Seed), config, faultCount)
 	})
 }
 
-func runRandomFaults(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
-	workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+func TestOperatorMistakes(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, [2]int{5, 7}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
+		config.Retention, config.GCInterval = 30*time.Second, time.Second
+		injector := cluster.NewInjector(config.Seed)
+		injector.AddMistakes()
+		runRandomFaults(t, cluster, injector, config, faultCount)
+	})
+}
+
+func runRandomFaults(t *testing.T, cluster *testbed.Cluster, injector *testbed.Injector, config verify.Config, faultCount int) {
+	workload := cluster.StartWorkload(config)
 	// A busy writer without failovers has long log tails, and must outlast every fault.
 	config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
 	busyWorkload := cluster.StartWorkload(config)

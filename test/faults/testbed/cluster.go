@@ -50,6 +50,7 @@ type Cluster struct {
 	// directory holds the configuration, node logs and records. It is kept if the test fails.
 	directory, socketDirectory string
 	subnet                     string
+	machineCount               int
 }
 
 // StartCluster starts a cluster and waits until it is healthy.
@@ -115,8 +116,16 @@ func (c *Cluster) createDirectories() {
 
 // AddNode adds a node that is not yet started.
 func (c *Cluster) AddNode() *Node {
-	name := fmt.Sprintf("%s-%d", c.options.Name, len(c.Nodes))
-	node := &Node{Name: name, host: fmt.Sprintf("%s.%d", c.subnet, len(c.Nodes)+1), directory: filepath.Join(c.directory, name)}
+	node := c.createMachine(fmt.Sprintf("%s-%d", c.options.Name, len(c.Nodes)))
+	c.Clock.addNode(node)
+	c.Nodes = append(c.Nodes, node)
+	return node
+}
+
+// createMachine returns a node with an address and a disk of its own.
+func (c *Cluster) createMachine(name string) *Node {
+	c.machineCount++
+	node := &Node{Name: name, host: fmt.Sprintf("%s.%d", c.subnet, c.machineCount), directory: filepath.Join(c.directory, name)}
 	node.DataDirectory = filepath.Join(node.directory, "disk", "data")
 	require.NoError(c.t, os.MkdirAll(node.directory, 0o700))
 	c.t.Cleanup(func() { require.NoError(c.t, os.RemoveAll(node.directory)) })
@@ -126,9 +135,7 @@ func (c *Cluster) AddNode() *Node {
 	if c.options.DataMode != "" {
 		node.fileSystem = c.CreateFileSystem(node, "disk", c.options.DataMode)
 	}
-	c.Clock.addNode(node)
 	c.t.Cleanup(func() { c.stopFinally(node) })
-	c.Nodes = append(c.Nodes, node)
 	return node
 }
 

@@ -87,6 +87,18 @@ func (f FileSystem) ShutDown(t testing.TB) {
 	require.NoError(t, errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdownRequest, shutdownWithoutFlush), root.Close()))
 }
 
+func (f FileSystem) getFillerPath() string { return filepath.Join(f.MountPoint, "filler") }
+
+// fillSpace allocates all free blocks until freeSpace.
+func (f FileSystem) fillSpace(t testing.TB) {
+	file, err := os.Create(f.getFillerPath())
+	require.NoError(t, err)
+	require.ErrorIs(t, unix.Fallocate(int(file.Fd()), 0, 0, 1<<40), unix.ENOSPC)
+	require.NoError(t, file.Close())
+}
+
+func (f FileSystem) freeSpace(t testing.TB) { require.NoError(t, os.Remove(f.getFillerPath())) }
+
 // remountImage retries the unmount, because a child that another test has just forked holds this process's descriptors.
 func (f FileSystem) remountImage(t testing.TB) {
 	var err error

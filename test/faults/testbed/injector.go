@@ -20,10 +20,13 @@ type fault struct {
 	damagesData bool
 	// needsNamespaces excludes the fault unless Options.DataMode is set, which requires namespaces.
 	needsNamespaces bool
+	// needsTwoTargets is set for faults that exchange something between nodes.
+	needsTwoTargets bool
 	inject          func(i *Injector, targets []*Node) (heal func())
 }
 
-var allFaults = []fault{
+// failures change whether a node runs, what it reaches and what its disk holds.
+var failures = []fault{
 	{name: "kill", inject: restartAfter((*Cluster).KillNodes, (*Cluster).SaveData)},
 	{name: "restart", inject: restartAfter((*Cluster).StopNodes)},
 	{name: "pause", inject: func(i *Injector, targets []*Node) func() {
@@ -71,15 +74,18 @@ type Injector struct {
 
 	cluster *Cluster
 	random  *rand.Rand
+	kinds   []fault
+	// spareMachines have an address and a disk that no node uses.
+	spareMachines []*Node
 	// queue holds the kinds that remain of one permutation, so that a short run has every kind.
 	queue            []fault
 	damageableNodes  []*Node
 	replacementCount int
 }
 
-// NewInjector returns an injector of all faults that the cluster supports.
+// NewInjector returns an injector of all failures that the cluster supports.
 func (c *Cluster) NewInjector(seed uint64) *Injector {
-	return &Injector{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), CountsByName: map[string]int{}}
+	return &Injector{cluster: c, kinds: failures, random: rand.New(rand.NewPCG(seed, 0)), CountsByName: map[string]int{}}
 }
 
 // RunRound injects and heals a few faults without waiting for recovery in between. It then
@@ -102,14 +108,21 @@ func (i *Injector) RunRound() {
 
 // runFault injects one fault into nodes other than busyNodes, sometimes overlaps it with a second, and heals it.
 func (i *Injector) runFault(busyNodes []*Node) {
-	next := i.peekFault()
+	if len(i.queue) == 0 {
+		i.queue = i.permuteKinds(i.kinds)
+	}
+	next := i.queue[0]
 	candidates, count := i.cluster.Nodes, []int{1, 1, 1, 2, 2, 2, 3, len(i.cluster.Nodes)}[i.random.IntN(8)]
 	if next.damagesData {
 		candidates = i.damageableNodes
 	}
+	minCount := 1
+	if next.needsTwoTargets {
+		minCount = 2
+	}
 	isExempt := func(node *Node) bool { return node.isLeaving || slices.Contains(busyNodes, node) }
-	targets := i.selectNodes(slices.DeleteFunc(slices.Clone(candidates), isExempt), count)
-	if len(targets) == 0 {
+	targets := i.selectNodes(slices.DeleteFunc(slices.Clone(candidates), isExempt), max(count, minCount))
+	if len(targets) < minCount {
 		return
 	}
 	i.queue = i.queue[1:]
@@ -126,15 +139,14 @@ func (i *Injector) runFault(busyNodes []*Node) {
 	i.cluster.Logf("healed: %s %v", next.name, targets)
 }
 
-func (i *Injector) peekFault() fault {
-	if len(i.queue) == 0 {
-		for _, index := range i.random.Perm(len(allFaults)) {
-			if !allFaults[index].needsNamespaces || i.cluster.options.DataMode != "" {
-				i.queue = append(i.queue, allFaults[index])
-			}
+// permuteKinds returns the kinds that the cluster supports, in random order.
+func (i *Injector) permuteKinds(kinds []fault) (supported []fault) {
+	for _, index := range i.random.Perm(len(kinds)) {
+		if !kinds[index].needsNamespaces || i.cluster.options.DataMode != "" {
+			supported = append(supported, kinds[index])
 		}
 	}
-	return i.queue[0]
+	return supported
 }
 
 func (i *Injector) sleepUpTo(limit time.Duration) {

@@ -53,17 +53,16 @@ func (n *Node) getNamespaceFlag() string { return "--net=" + namespaceDirectory 
 func DropPackets(t testing.TB, senders, receivers []*Node) (heal func()) {
 	t.Helper()
 	RequireNamespaces(t)
-	changeRules := func(verb string) {
-		var commands strings.Builder
-		for _, sender := range senders {
-			for _, receiver := range receivers {
-				fmt.Fprintf(&commands, "rule %s from %s to %s blackhole\n", verb, sender.host, receiver.host)
-			}
+	var commands strings.Builder
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			fmt.Fprintf(&commands, "rule add from %s to %s blackhole\n", sender.host, receiver.host)
 		}
-		runProgram(t, commands.String(), "ip", "-batch", "-")
 	}
-	changeRules("add")
-	return func() { changeRules("delete") }
+	runProgram(t, commands.String(), "ip", "-batch", "-")
+	return func() {
+		runProgram(t, strings.ReplaceAll(commands.String(), "rule add", "rule delete"), "ip", "-batch", "-")
+	}
 }
 
 // PartitionNodes is DropPackets in both directions.

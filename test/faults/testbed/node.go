@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/config"
@@ -31,8 +33,10 @@ type Node struct {
 	Arguments []string
 
 	host, directory string
-	fileSystem      FileSystem
-	clocks          nodeClocks
+	// advertisedHost, if set, differs from host, on which the node listens.
+	advertisedHost string
+	fileSystem     FileSystem
+	clocks         nodeClocks
 	// command is nil while the node is meant to be down.
 	command *exec.Cmd
 	exited  chan struct{}
@@ -69,7 +73,8 @@ func (c *Cluster) StartNodes(nodes ...*Node) {
 		arguments := slices.Concat([]string{
 			c.options.Binary, "node", "run", "--name", node.Name, "--join", filepath.Join(c.directory, config.JoinFileName),
 			"--data-dir", node.DataDirectory, "--runtime-dir", c.socketDirectory,
-			"--advertise", node.host + nodePort, "--listen", node.host + nodePort, "--metrics-address", node.host + metricsPort,
+			"--advertise", cmp.Or(node.advertisedHost, node.host) + nodePort,
+			"--listen", node.host + nodePort, "--metrics-address", node.host + metricsPort,
 		}, c.options.NodeArguments, node.Arguments)
 		if HasNamespaces() {
 			arguments = slices.Insert(arguments, 0, "nsenter", node.getNamespaceFlag())
@@ -100,6 +105,15 @@ func (c *Cluster) SignalNodes(signal syscall.Signal, nodes ...*Node) {
 	for _, node := range nodes {
 		require.NoError(c.t, node.command.Process.Signal(signal), "node %s has crashed", node.Name)
 	}
+}
+
+// waitUntilStopped waits until SIGSTOP has stopped every thread of node.
+func (c *Cluster) waitUntilStopped(node *Node) {
+	harness.WaitUntil(c.t, "node "+node.Name+" has stopped", func() bool {
+		var info unix.Siginfo
+		require.NoError(c.t, unix.Waitid(unix.P_PID, node.command.Process.Pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil))
+		return info.Signo != 0
+	})
 }
 
 // KillNodes sends SIGKILL to running nodes and waits until they have exited.

@@ -1,0 +1,174 @@
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/test/e2e/harness"
+)
+
+// mistakes are those of operators and infrastructure. Most change who answers at an address or under a name.
+var mistakes = []fault{
+	{name: "swapped-addresses", needsTwoTargets: true, inject: (*Injector).swapAddresses},
+	{name: "new-addresses", inject: (*Injector).changeAddresses},
+	{name: "wrong-resolution", needsTwoTargets: true, inject: (*Injector).misresolveAddresses},
+	{name: "swapped-disks", needsTwoTargets: true, inject: (*Injector).swapDisks},
+	{name: "cloned-disk", damagesData: true, inject: (*Injector).cloneDisks},
+	{name: "unmounted-disk", damagesData: true, inject: (*Injector).unmountDisks},
+	{name: "full-disk", damagesData: true, needsNamespaces: true, inject: (*Injector).fillDisks},
+}
+
+// AddMistakes adds the mistakes to the kinds of fault. Each is injected once before the next failure.
+func (i *Injector) AddMistakes() {
+	i.kinds, i.queue = slices.Concat(failures, mistakes), i.permuteKinds(mistakes)
+}
+
+// rotateField gives each node the value of the next one.
+func rotateField(nodes []*Node, getField func(*Node) *string) (undo func()) {
+	var values []string
+	for _, node := range nodes {
+		values = append(values, *getField(node))
+	}
+	assignValues := func(shift int) {
+		for index, node := range nodes {
+			*getField(node) = values[(index+shift)%len(nodes)]
+		}
+	}
+	assignValues(1)
+	return func() { assignValues(0) }
+}
+
+func getHost(node *Node) *string { return &node.host }
+
+// swapAddresses starts the targets one by one, each at the address of another. Until the fault is healed,
+// the first stays down while its address is in use. The new addresses are permanent.
+func (i *Injector) swapAddresses(targets []*Node) (heal func()) {
+	i.cluster.KillNodes(targets...)
+	rotateField(targets, getHost)
+	for _, node := range targets[1:] {
+		i.cluster.StartNodes(node)
+		i.sleepUpTo(time.Second)
+	}
+	return func() { i.cluster.StartNodes(targets[0]) }
+}
+
+// changeAddresses restarts at most two targets at unused addresses, for good. Later faults reuse the old ones.
+func (i *Injector) changeAddresses(targets []*Node) (heal func()) {
+	targets = targets[:min(len(targets), 2)] // Some address of the configuration files must keep a node.
+	i.cluster.KillNodes(targets...)
+	for _, node := range targets {
+		spare := i.takeSpareMachine()
+		node.host, spare.host = spare.host, node.host
+		i.spareMachines = append(i.spareMachines, spare)
+	}
+	return func() { i.cluster.StartNodes(targets...) }
+}
+
+// misresolveAddresses makes the advertised address of each target lead to another target.
+func (i *Injector) misresolveAddresses(targets []*Node) (heal func()) {
+	i.cluster.KillNodes(targets...)
+	for _, node := range targets {
+		node.advertisedHost = node.host
+	}
+	restoreHosts := rotateField(targets, getHost)
+	return i.runMisconfigured(targets, func() {
+		restoreHosts()
+		for _, node := range targets {
+			node.advertisedHost = ""
+		}
+	})
+}
+
+func (i *Injector) swapDisks(targets []*Node) (heal func()) {
+	i.cluster.KillNodes(targets...)
+	// An empty directory has no owner yet, so a node would adopt it.
+	owners := slices.DeleteFunc(slices.Clone(targets), func(node *Node) bool {
+		_, err := os.Stat(filepath.Join(node.DataDirectory, "identity"))
+		return err != nil
+	})
+	return i.runMisconfigured(targets, rotateField(owners, func(node *Node) *string { return &node.DataDirectory }))
+}
+
+// unmountDisks runs the targets on empty directories, and then on their own again.
+func (i *Injector) unmountDisks(targets []*Node) (heal func()) {
+	i.cluster.KillNodes(targets...)
+	i.cluster.SaveData(targets...)
+	i.cluster.EraseData(targets...)
+	return i.runMisconfigured(targets, func() { i.cluster.RollBackData(targets...) })
+}
+
+// runMisconfigured starts targets, which may refuse to run. heal restarts them after correctMistake.
+func (i *Injector) runMisconfigured(targets []*Node, correctMistake func()) (heal func()) {
+	i.cluster.StartNodes(targets...)
+	return func() {
+		i.cluster.killUnlessRefused(targets...)
+		correctMistake()
+		i.cluster.StartNodes(targets...)
+	}
+}
+
+// cloneDisks starts a copy of each running target on another machine, which advertises its own address or the target's.
+func (i *Injector) cloneDisks(targets []*Node) (heal func()) {
+	var clones []*Node
+	i.cluster.SignalNodes(syscall.SIGSTOP, targets...)
+	for _, node := range targets {
+		clone := i.takeSpareMachine()
+		clone.Name, clone.advertisedHost = node.Name, []string{clone.host, node.host}[i.random.IntN(2)]
+		i.cluster.waitUntilStopped(node)
+		i.cluster.replaceDirectory(clone.DataDirectory, node.DataDirectory)
+		clones = append(clones, clone)
+	}
+	i.cluster.StartNodes(clones...)
+	if i.random.IntN(3) == 0 { // The clone of a silent node can take its name.
+		i.sleepUpTo(15 * time.Second)
+	}
+	i.cluster.SignalNodes(syscall.SIGCONT, targets...)
+	return func() {
+		i.cluster.killUnlessRefused(slices.Concat(clones, targets)...)
+		i.spareMachines = append(i.spareMachines, clones...)
+		i.cluster.StartNodes(targets...)
+	}
+}
+
+// fillDisks lets another program take all space on the disks of the running targets.
+func (i *Injector) fillDisks(targets []*Node) (heal func()) {
+	for _, node := range targets {
+		node.fileSystem.fillSpace(i.cluster.t)
+	}
+	return func() {
+		for _, node := range targets {
+			node.fileSystem.freeSpace(i.cluster.t)
+		}
+		i.cluster.killUnlessRefused(targets...)
+		i.cluster.StartNodes(targets...)
+	}
+}
+
+func (i *Injector) takeSpareMachine() *Node {
+	if len(i.spareMachines) == 0 {
+		return i.cluster.createMachine(fmt.Sprintf("spare-%d", i.cluster.machineCount))
+	}
+	spare := i.spareMachines[0]
+	i.spareMachines = i.spareMachines[1:]
+	return spare
+}
+
+// killUnlessRefused is KillNodes for nodes that may have exited with an error, but not with a panic.
+func (c *Cluster) killUnlessRefused(nodes ...*Node) {
+	for _, node := range nodes {
+		if err := node.command.Process.Kill(); !errors.Is(err, os.ErrProcessDone) {
+			require.NoError(c.t, err)
+		}
+		harness.WaitUntil(c.t, "node "+node.Name+" has exited", node.hasExited)
+		state := node.command.ProcessState
+		require.True(c.t, !state.Exited() || state.ExitCode() == 1, "node %s ended with %s; see %s", node, state, node.getLogPath())
+		node.command = nil
+	}
+}
