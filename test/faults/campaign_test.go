@@ -57,6 +57,7 @@ func TestOperatorMistakes(t *testing.T) {
 	t.Parallel()
 	runCampaign(t, [2]int{5, 7}, *faultCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, faultCount int) {
 		config.Retention, config.GCInterval = 30*time.Second, time.Second
+		config.AttemptTimeout = 50 * time.Millisecond // This interrupts most commands several times.
 		injector := cluster.NewInjector(config.Seed)
 		injector.AddMistakes()
 		runRandomFaults(t, cluster, injector, config, faultCount)

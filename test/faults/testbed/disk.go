@@ -44,7 +44,7 @@ func (c *Cluster) RollBackData(nodes ...*Node) {
 }
 
 func (c *Cluster) replaceDirectory(destination, source string) {
-	require.NoError(c.t, errors.Join(os.MkdirAll(source, 0o700), os.RemoveAll(destination)))
+	require.NoError(c.t, errors.Join(os.MkdirAll(source, 0o700), os.MkdirAll(filepath.Dir(destination), 0o700), os.RemoveAll(destination)))
 	runProgram(c.t, "", "cp", "--archive", "--sparse=always", source, destination)
 }
 

@@ -31,6 +31,8 @@ type Node struct {
 	DataDirectory string
 	// Arguments follow Options.NodeArguments at the next start.
 	Arguments []string
+	// Binary, if set, replaces Options.Binary at the next start.
+	Binary string
 
 	host, directory string
 	// advertisedHost, if set, differs from host, on which the node listens.
@@ -71,7 +73,7 @@ func (n *Node) FindStatus(status *varvev1.ClusterStatus) *varvev1.NodeStatus {
 func (c *Cluster) StartNodes(nodes ...*Node) {
 	for _, node := range nodes {
 		arguments := slices.Concat([]string{
-			c.options.Binary, "node", "run", "--name", node.Name, "--join", filepath.Join(c.directory, config.JoinFileName),
+			cmp.Or(node.Binary, c.options.Binary), "node", "run", "--name", node.Name, "--join", filepath.Join(c.directory, config.JoinFileName),
 			"--data-dir", node.DataDirectory, "--runtime-dir", c.socketDirectory,
 			"--advertise", cmp.Or(node.advertisedHost, node.host) + nodePort,
 			"--listen", node.host + nodePort, "--metrics-address", node.host + metricsPort,
