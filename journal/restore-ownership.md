@@ -41,6 +41,7 @@ that hydration ends, and the destination walks its own roots as well as the sour
 
 The whole-cluster simulation then met collected roots in 2 of 240 seeds, both at cluster version 1. Reading the code gave three ways to that. An adopted move pinned
 a root that the source had already collected. A backup could hold a hydrating move without its pins. And a backup was invisible to an import between its listing and its first pin.
+Another seed lost a volume whose cut-over ended while such a backup ran, when both clusters were then restored. That backup now starts again.
 
 ## Omitted peers
 

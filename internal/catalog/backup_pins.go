@@ -3,6 +3,8 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,11 +16,23 @@ import (
 const (
 	// bulkConcurrency bounds the transactions that one operation on many records has in flight.
 	bulkConcurrency = 32
+	// maxCopyAttemptCount bounds the pins of one backup.
+	maxCopyAttemptCount = 3
 )
 
 // copyWithPins retains each root with a pin record, which a garbage collector of
 // version.Cluster1 understands. Records with a root are copied at different revisions.
-func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
+func (b backupCopier) copyWithPins(ctx context.Context) (entries []Entry, err error) {
+	for range maxCopyAttemptCount {
+		if entries, err = b.tryCopyWithPins(ctx); !errors.Is(err, ErrConflict) {
+			break
+		}
+	}
+	return entries, err
+}
+
+// tryCopyWithPins returns ErrConflict if a volume leaves the cluster between the listing and its copy.
+func (b backupCopier) tryCopyWithPins(ctx context.Context) ([]Entry, error) {
 	// A pin without a root makes GetBackupTimes include this backup from before its listing.
 	marker, markerErr := b.catalog.CreatePin(ctx, Pin{Purpose: PinBackup, BackupTime: b.time})
 	markerEntry, encodeErr := newEntry(b.catalog.pins.prefix+marker.ID.String(), marker)
@@ -34,7 +48,7 @@ func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
 			var pin Pin
 			copies[index], pin, err = b.copyEntry(entry)
 			if err == nil && !pin.Root.IsZero() {
-				copies[index], err = b.copyAndPinEntry(groupContext, entry.Key)
+				copies[index], err = b.copyAndPinEntry(groupContext, entry)
 			}
 			return err
 		})
@@ -44,13 +58,13 @@ func (b backupCopier) copyWithPins(ctx context.Context) ([]Entry, error) {
 }
 
 // copyAndPinEntry reads a record and pins its root in one transaction. The result is the copy and the pin.
-func (b backupCopier) copyAndPinEntry(ctx context.Context, key string) (copies []Entry, err error) {
+func (b backupCopier) copyAndPinEntry(ctx context.Context, listed Entry) (copies []Entry, err error) {
 	pinID := id.NewRandom[id.Pin]()
 	_, err = b.catalog.Transact(ctx, func(tx *Transaction) error {
 		copies = nil
-		entry, err := tx.readEntry(key)
+		entry, err := tx.readEntry(listed.Key)
 		if err != nil || entry.Value == nil {
-			return err
+			return cmp.Or(err, b.checkRemovedEntry(listed))
 		}
 		copied, pin, err := b.copyEntry(entry)
 		pin.ID = pinID
@@ -59,6 +73,19 @@ func (b backupCopier) copyAndPinEntry(ctx context.Context, key string) (copies [
 		return cmp.Or(err, pinErr, AddPin(pin)(tx))
 	})
 	return copies, err
+}
+
+// checkRemovedEntry refuses the omission of a volume that may have moved away. The listed
+// record of its move lacks the volume too, so no backup of either cluster might have it.
+func (b backupCopier) checkRemovedEntry(listed Entry) error {
+	if !b.catalog.volumes.containsKey(listed.Key) {
+		return nil
+	}
+	record, err := b.catalog.volumes.decodeRecord(listed)
+	if err == nil && record.Value.DeletedAt == 0 {
+		return fmt.Errorf("volume %q left the cluster during the backup; repeat the backup: %w", record.Value.Name, ErrConflict)
+	}
+	return err
 }
 
 // releaseBackupPins returns the BackupTime of each pin that it deletes.
