@@ -232,3 +232,15 @@ func TestBackupHasADepartingVolumeOrTheRecordOfItsDeparture(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, departures, 1)
 }
+
+func TestRestoreRequestsErasureOfLaterVolumes(t *testing.T) {
+	c, _ := newCatalogAtVersion(t, version.Cluster2)
+	for range 2 { // The second backup already has the request.
+		backup, err := c.CreateBackup(t.Context(), clock.FromTime(time.Now()))
+		require.NoError(t, err)
+		c = restoreBackup(t, backup, time.Now())
+		requests, err := c.ListErasureRequests(t.Context())
+		require.NoError(t, err)
+		require.Len(t, requests, 1)
+	}
+}

@@ -17,10 +17,14 @@ func (c *Catalog) openErasureRequests() *Collection[struct{}] {
 	return NewCollection[struct{}](c, "gc-erasure")
 }
 
+func getErasureKey(volumeID id.Volume) string {
+	return fmt.Sprintf("%02d", uint64(volumeID)%erasureKeyCount)
+}
+
 // RequestErasure stores an ErasureRequest in the transaction.
 func RequestErasure(volumeID id.Volume) Option {
 	return func(tx *Transaction) error {
-		return tx.catalog.openErasureRequests().Write(tx, fmt.Sprintf("%02d", uint64(volumeID)%erasureKeyCount), struct{}{})
+		return tx.catalog.openErasureRequests().Write(tx, getErasureKey(volumeID), struct{}{})
 	}
 }
 

@@ -39,6 +39,7 @@ func AddExpectedPeers(content []byte, peerNames []string) ([]byte, error) {
 // exceeds any count that it or an earlier restore can have reached.
 func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 	layout, restore := New(nil), b.describeRestore(now)
+	erasureKey := layout.openErasureRequests().prefix + getErasureKey(0)
 	var entries []Entry
 	var errs []error
 	addRecord := func(key string, value any) {
@@ -49,12 +50,15 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 	if restore.IsUnconfirmed {
 		addRecord(unconfirmedKey, now)
 	}
+	// The volumes that were created since the backup are gone, as are the requests of their purges.
+	addRecord(erasureKey, struct{}{})
 	var gcState GCState
 	for _, entry := range b.Entries {
 		switch {
 		case strings.HasPrefix(entry.Key, LivenessKeyPrefix), strings.HasPrefix(entry.Key, ViewCollection+"/"), layout.restores.containsKey(entry.Key),
 			layout.volumeNames.containsKey(entry.Key), layout.attachments.containsKey(entry.Key):
 			// No process is up, a view may have been detached since, and the indexes are rebuilt from the volumes.
+		case entry.Key == erasureKey:
 		case layout.gcState.containsKey(entry.Key):
 			errs = append(errs, decodeValue(entry, &gcState))
 		case layout.pins.containsKey(entry.Key):
