@@ -10,8 +10,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/node/nodetest"
+	"github.com/varve-storage/varve/internal/units"
 )
 
 // presentAge is a relative time with a no-break space, so that it stays one argument.
@@ -102,6 +107,34 @@ func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 		runner.requireFailure(ExitFailure, line, "already exists")
 	}
 	runner.requireFailure(ExitFailure, "volume clone other past --at "+presentAge, "already exists")
+	runner.requireSuccess("volume delete past")
+	runner.requireFailure(ExitFailure, "volume clone data past", "undelete or purge")
+}
+
+func TestCopyIsARepetitionOnlyWithinTheWindow(t *testing.T) {
+	now := time.Now()
+	app, cluster := &application{stderr: io.Discard}, &client.Client{ClusterServiceClient: fixedTimeClient{now: now}}
+	for _, at := range []units.Instant{{}, {Kind: units.InstantRelative, Age: 2 * time.Hour}} {
+		resolveAfter := func(elapsed time.Duration) error {
+			existing := newTimeInstant(timestamppb.New(now.Add(-elapsed - at.Age)))
+			if at.Age > 0 {
+				existing = newRelativeInstant(existing.GetTime(), at.Age)
+			}
+			_, err := app.resolveCopyInstant(t.Context(), cluster, at, "snapshot", existing)
+			return err
+		}
+		require.NoError(t, resolveAfter(59*time.Minute))
+		require.ErrorContains(t, resolveAfter(61*time.Minute), "already exists")
+	}
+}
+
+type fixedTimeClient struct {
+	varvev1.ClusterServiceClient
+	now time.Time
+}
+
+func (c fixedTimeClient) Ping(context.Context, *varvev1.PingRequest, ...grpc.CallOption) (*varvev1.PingResponse, error) {
+	return &varvev1.PingResponse{Time: timestamppb.New(c.now)}, nil
 }
 
 func TestRestoreReadsALocalTimeInTheZoneOfTZ(t *testing.T) {

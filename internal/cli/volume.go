@@ -185,6 +185,9 @@ func newVolumeCloneCommand(app *application) *cobra.Command {
 		if err != nil && status.Code(err) != codes.NotFound {
 			return nil, err
 		}
+		if existing.GetDeletedTime() != nil {
+			existing = nil // The cluster refuses the name, and says how to free it.
+		}
 		if request.At, err = app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("clone %q", request.Name), existing.GetSourceInstant()); err != nil {
 			return nil, err
 		}
