@@ -30,5 +30,7 @@ more is refused.
 An attached, idle volume of a salvaged replica is refused from its last write on. An empty log looks the same whether nothing was written or the
 members freed it after a publish that the replica missed.
 
-The range ends at the latest wall clock of the voters when they staged the backup. Closing it online would also cover nodes that were left
-running against the runbook, but then no restored cluster could attach a volume at once.
+The range first ended when the voters staged the backup. On 12 nodes, a writer that was left running then acknowledged a flushed write, and a restore
+to a later instant succeeded without it. The range now stays open until all nodes have registered again, for at most 10 minutes, or until the volume's
+first fence, so an attach never waits. No field marks it: the epoch of a restored volume equals the end of its range in milliseconds.
+A writer that stays cut off from the catalog beyond that end, together with a quorum of its log, is not covered.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -72,9 +73,35 @@ func (v *Volume) ShrinkLostTail(findLastStamp func(end id.Sequence) clock.Timest
 	}
 }
 
+// findOpenLoss returns the index of the range that ends at the time of a catalog restore, or -1.
+// The epoch of a restored volume is that time, until its first fence.
+func (v *Volume) findOpenLoss() int {
+	return slices.IndexFunc(v.AmbiguousTimes, func(lost clock.Interval) bool { return Restore{Time: lost.Latest}.GetEpoch() == v.Epoch })
+}
+
+// HasOpenLoss reports whether CloseLoss would change v.
+func (v *Volume) HasOpenLoss() bool { return v.findOpenLoss() >= 0 }
+
+// CloseLoss extends the range that a catalog restore has lost through end, once. A node that was not stopped for
+// the restore acknowledges writes after Restore.Time, until it reaches the restored catalog.
+func (v *Volume) CloseLoss(end clock.Timestamp) {
+	index := v.findOpenLoss()
+	if index < 0 {
+		return
+	}
+	lost := v.AmbiguousTimes[index]
+	extended := clock.Interval{Earliest: lost.Earliest, Latest: max(end, lost.Latest.Add(time.Millisecond))}
+	if v.LostTail != nil && v.LostTail.Times == lost {
+		v.LostTail = &LostTail{Times: extended, Epoch: v.LostTail.Epoch}
+	}
+	v.AmbiguousTimes = slices.Clone(v.AmbiguousTimes)
+	v.AmbiguousTimes[index] = extended
+}
+
 // advanceIdleTime raises PublishedTime to an instant that preceded the read of v, unless a log or another cluster may have writes.
 func (v *Volume) advanceIdleTime(instant clock.Timestamp) {
 	if len(v.Segments) == 0 && v.Leaving == 0 {
+		v.CloseLoss(instant)
 		v.PublishedTime = max(v.PublishedTime, instant)
 	}
 }

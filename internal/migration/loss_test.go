@@ -253,3 +253,48 @@ func TestRestoreReleasesAMoveWhosePinsTheBackupMissed(t *testing.T) {
 		m.requireExactHistory(m.getOnlyCopy(), 1)
 	})
 }
+
+func TestLostRangeLastsUntilNodesReachTheRestoredCatalog(t *testing.T) {
+	runWithPair(t, false, func(_ *volumeModel, a, _ *testCluster) {
+		f, backup := a.fleet, a.createBackup()
+		a.crashNodes()
+		a.restoreCatalog(backup)
+		time.Sleep(time.Minute)
+		beforeRejoin := a.readTime()
+		time.Sleep(time.Minute)
+		a.startNodes()
+		time.Sleep(time.Minute)
+		afterRejoin := a.readTime()
+		f.waitUntilSettled()
+		a.crashNodes()
+		time.Sleep(time.Minute)
+		a.startNodes()
+		f.waitUntilSettled()
+
+		_, err := a.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: beforeRejoin}})
+		require.ErrorIs(f.t, err, volume.ErrTimeOutOfRange)
+		_, err = a.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: afterRejoin}})
+		require.NoError(f.t, err)
+	})
+}
+
+func TestVolumeOfAnUnfinishedRestoreDoesNotMove(t *testing.T) {
+	runWithPair(t, false, func(_ *volumeModel, a, _ *testCluster) {
+		f := a.fleet
+		_, err := a.Volumes.Create(f.ctx, volume.CreateRequest{Name: "other", SizeBytes: 1 << 20})
+		require.NoError(f.t, err)
+		restoreVolume := func(name string, to volume.Instant) {
+			_, err := a.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: name, To: to, Force: true})
+			require.NoError(f.t, err)
+		}
+		restoreVolume(volumeName, volume.Instant{Time: a.readTime()}) // This detaches it.
+		time.Sleep(time.Second)
+		to := volume.Instant{Time: a.readTime()}
+		_, _, err = a.Volumes.BeginRestorePlan(f.ctx, volume.RestorePlan{Names: []string{volumeName, "other"}, To: to.Time})
+		require.NoError(f.t, err)
+		restoreVolume("other", to)
+		require.ErrorIs(f.t, moveVolume(f.ctx, a.Service, "b"), volume.ErrRestoreUnfinished)
+		restoreVolume(volumeName, to)
+		require.NoError(f.t, moveVolume(f.ctx, a.Service, "b"))
+	})
+}

@@ -49,6 +49,8 @@ type maintainer struct {
 	orphanedSince map[id.Pin]time.Time
 	// snapshotScanTime is the start of the last search for expired snapshots.
 	snapshotScanTime time.Time
+	// openLossSince is when a scan first found a volume with an open lost range, or zero.
+	openLossSince time.Time
 }
 
 // taskQueue runs a bounded number of tasks, and holds at most one for each volume.
@@ -119,6 +121,9 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
 			t.startTask(ctx, &t.trims, volume.ID, func() error { return t.manager.applyVolumeRetention(ctx, volume, horizon) })
 		}
+	}
+	if err == nil {
+		err = t.closeLosses(ctx, volumes, members)
 	}
 	return len(volumes), err
 }

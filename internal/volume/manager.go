@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,9 @@ type Config struct {
 // Manager runs volume commands. Every method works from any node, and is safe to call
 // again after an interruption.
 type Manager struct {
+	// allNodesUpSince is nil while a node is down.
+	allNodesUpSince atomic.Pointer[time.Time]
+
 	config    Config
 	datapath  datapath.Config
 	destage   *destage.Service
@@ -157,6 +161,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		return m.retention.Run(groupContext, min(clockSampleInterval, m.config.MaintenanceInterval))
 	})
 	group.Go(func() error { return newMaintainer(m).run(groupContext) })
+	group.Go(func() error { return m.trackRejoinTime(groupContext) })
 	m.startTask(m.pruneDevices)
 	m.startTask(func() { m.destage.Run(m.ctx) })
 	if err := group.Wait(); ctx.Err() == nil {

@@ -50,6 +50,7 @@ func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate 
 		if err := mutate(volume); err != nil {
 			return err
 		}
+		m.CloseLoss(volume)
 		volume.Epoch++
 		return nil
 	})
