@@ -141,10 +141,13 @@ func TestRunEndsWithItsContext(t *testing.T) {
 }
 
 func TestCPUMeasurementOmitsUnavailableNodes(t *testing.T) {
-	samples := []map[string]float64{{"up": 1, "restarted": 5, "late": 0}, {"up": 2, "restarted": 1, "late": 3}}
+	samples := []map[string]Metrics{
+		{"up": {metricCPUSeconds: 1}, "restarted": {metricCPUSeconds: 5}, "late": nil},
+		{"up": {metricCPUSeconds: 2}, "restarted": {metricCPUSeconds: 1}, "late": {metricCPUSeconds: 3}},
+	}
 	var sampleCount atomic.Int32
 	startTime := time.Now()
-	cores, warnings := measureCPU(t.Context(), func(context.Context) (map[string]float64, error) {
+	cores, warnings := measureCPU(t.Context(), func(context.Context) (map[string]Metrics, error) {
 		return samples[sampleCount.Add(1)-1], nil
 	}, startTime, 20*time.Millisecond)
 	require.Len(t, cores, 1)
@@ -157,9 +160,9 @@ func TestMetricsSamplerReadsProcessCPU(t *testing.T) {
 		fmt.Fprint(w, "# TYPE process_cpu_seconds_total counter\nprocess_cpu_seconds_total 1.5\n")
 	}))
 	defer server.Close()
-	seconds, err := NewMetricsSampler("a-0", server.URL)(t.Context())
+	samples, err := NewMetricsSampler(map[string]string{"a-0": server.URL})(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, map[string]float64{"a-0": 1.5}, seconds)
+	require.Equal(t, 1.5, samples["a-0"][metricCPUSeconds])
 }
 
 func encodeResult(t testing.TB, volume, startTime string, latency time.Duration) []byte {

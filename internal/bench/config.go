@@ -21,6 +21,14 @@ const (
 	maxTotalSize   = 1 << 40
 	maxVolumeCount = 20000
 	maxRequestRate = 10e6
+	maxRunDuration = 30 * 24 * time.Hour
+	minPhaseFactor = 0.01
+)
+
+// The mean load of one node.
+const (
+	VolumesPerNode   = 10
+	WriteRatePerNode = 208
 )
 
 // Shape is the access pattern of a volume.
@@ -35,6 +43,9 @@ const (
 )
 
 var allShapes = []Shape{ShapeDatabase, ShapeQueue, ShapeIdle, ShapeRandom}
+
+// DefaultShapes is the mix of the mean load.
+var DefaultShapes = []Shape{ShapeDatabase, ShapeQueue, ShapeDatabase, ShapeIdle, ShapeIdle}
 
 // Config describes a workload.
 type Config struct {
@@ -52,10 +63,17 @@ type Config struct {
 	BurstPeriod, BurstLength time.Duration
 	// Warmup precedes Duration. Its requests are verified but not measured.
 	Warmup, Duration time.Duration
+	// Phases follow each other from the start of Duration. Outside them the factor is 1.
+	Phases []Phase
+	// DrainTimeout, unless zero, makes the run sample the nodes every second, and wait this long
+	// for their backlog to drain after the prefill and after the load.
+	DrainTimeout time.Duration
 	// Prefill writes every block first, so that no read finds a hole.
 	Prefill bool
 	// StartAt, unless zero, is the start of the warm-up. It aligns runs on separate machines.
 	StartAt time.Time
+	// OnSchedule, unless nil, is called before the warm-up with the time at which Duration begins.
+	OnSchedule func(measurementStart time.Time)
 	// Seed determines the schedule. It does not affect the data.
 	Seed uint64
 }
@@ -67,8 +85,15 @@ func (c Config) Validate() error {
 			return fmt.Errorf("shape %q is not one of %q", shape, allShapes)
 		}
 	}
+	peakFactor := 1.0
+	for _, phase := range c.Phases {
+		if isValid := phase.Factor >= minPhaseFactor && phase.Duration > 0; !isValid {
+			return fmt.Errorf("a phase needs a factor of at least %g and a positive duration, not %g and %s", minPhaseFactor, phase.Factor, phase.Duration)
+		}
+		peakFactor = max(peakFactor, phase.Factor)
+	}
 	// These comparisons are false for NaN.
-	hasValidRates := c.WriteRate >= 1 && c.ReadRatio >= 0 && c.BurstFactor >= 1 && c.WriteRate*(1+c.ReadRatio)*c.BurstFactor <= maxRequestRate
+	hasValidRates := c.WriteRate >= 1 && c.ReadRatio >= 0 && c.BurstFactor >= 1 && c.WriteRate*(1+c.ReadRatio)*c.BurstFactor*peakFactor <= maxRequestRate
 	switch {
 	case len(c.Shapes) == 0:
 		return fmt.Errorf("the list of shapes is empty; choose from %q", allShapes)
@@ -83,6 +108,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("burst length %s must be positive and at most the burst period %s", c.BurstLength, c.BurstPeriod)
 	case c.Duration <= 0 || c.Warmup < 0:
 		return fmt.Errorf("duration %s must be positive, and warm-up %s must not be negative", c.Duration, c.Warmup)
+	case c.Duration > maxRunDuration-c.Warmup:
+		return fmt.Errorf("duration %s and warm-up %s exceed %s", c.Duration, c.Warmup, maxRunDuration)
 	}
 	return nil
 }

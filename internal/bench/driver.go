@@ -35,6 +35,7 @@ type driver struct {
 	client    *nbd.Client
 	content   Content
 	startTime time.Time // of the warm-up
+	timeline  *timelineRecorder
 	slots     chan struct{}
 	pending   sync.WaitGroup // counts submitted operations until they complete
 
@@ -46,6 +47,7 @@ type driver struct {
 	latencies      [classCount]Histogram
 	longestRequest LongestDelay
 	writtenBlocks  uint64
+	allWrites      WriteTotals // since startTime
 	lastCompletion time.Duration
 	failures       Failures
 }
@@ -55,7 +57,7 @@ func (d *driver) submitOperation(next operation) error {
 	d.mutex.Lock()
 	if len(d.backlog) >= maxBacklog {
 		d.mutex.Unlock()
-		return fmt.Errorf("volume %s is %d requests behind its schedule; lower the rate", d.target.Name, maxBacklog)
+		return fmt.Errorf("%w: volume %s is %d requests behind its schedule; lower the rate", ErrOverloaded, d.target.Name, maxBacklog)
 	}
 	d.pending.Add(1)
 	inline := len(d.backlog) == 0 && len(d.slots) < cap(d.slots) && next.class != classBulk && next.length <= maxInlineLength
@@ -84,8 +86,8 @@ func (d *driver) drainBacklog() {
 }
 
 // sweepVolume writes or reads all blocks in order, and waits for the replies.
-func (d *driver) sweepVolume(ctx context.Context, kind class) {
-	slots := make(chan struct{}, sweepDepth)
+func (d *driver) sweepVolume(ctx context.Context, kind class, queueDepth int) {
+	slots := make(chan struct{}, queueDepth)
 	for first := 0; first < len(d.blocks) && ctx.Err() == nil; first += sweepLength {
 		d.pending.Add(1)
 		d.sendOperation(operation{class: kind, first: block.Index(first), length: int32(min(sweepLength, len(d.blocks)-first))}, slots)
@@ -150,11 +152,15 @@ func (d *driver) completeOperation(completed operation, versions []Version, data
 			state := &d.blocks[completed.first:][index]
 			state.acknowledged = max(state.acknowledged, version)
 		}
+		d.allWrites.addTotals(WriteTotals{RequestCount: 1, BlockCount: uint64(completed.length)})
 	}
 	if completed.measured {
 		d.latencies[completed.class].RecordLatency(now - completed.scheduledAt)
 		d.longestRequest.recordDelay(d.startTime.Add(completed.scheduledAt), now-completed.scheduledAt)
 		d.lastCompletion = max(d.lastCompletion, now)
+		if completed.class == classCommit {
+			d.timeline.recordCommit(completed.scheduledAt, now-completed.scheduledAt)
+		}
 		if completed.class != classRead {
 			d.writtenBlocks += uint64(completed.length)
 		}

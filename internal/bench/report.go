@@ -32,6 +32,13 @@ func (r Result) WriteReport(w io.Writer) {
 		fmt.Fprintf(w, "CPU of %d nodes: %.2f cores, %.0f µs per write, %.0f µs per 4 KiB written\n",
 			len(r.NodeCPUCores), r.CPUCores, r.CPUMicrosecondsPerWrite, r.CPUMicrosecondsPerBlock)
 	}
+	if len(r.NodeUsage) > 0 {
+		fmt.Fprintln(w, r.Cost)
+	}
+	if series := r.Timeline.ListP99(); len(series) > 0 {
+		highest := slices.Max(series)
+		fmt.Fprintf(w, "Highest commit p99 of one second: %.3f ms, in second %d\n", highest, slices.Index(series, highest))
+	}
 	fmt.Fprintf(w, "Longest request: %s\nLongest pause of the generator: %s\n", r.LongestRequest, r.LongestPause)
 	fmt.Fprintf(w, "Verification: %d wrong blocks, %d failed requests\n", r.MismatchCount, r.ErrorCount)
 	for _, warning := range slices.Compact(slices.Sorted(slices.Values(r.Warnings))) {

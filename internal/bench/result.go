@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -42,7 +43,10 @@ type Result struct {
 	// DurationSeconds is the length of the measured schedule. ElapsedSeconds extends it to the last reply.
 	DurationSeconds float64 `json:"duration_seconds"`
 	ElapsedSeconds  float64 `json:"elapsed_seconds"`
+	WarmupSeconds   float64 `json:"warmup_seconds"`
 	WrittenBlocks   uint64  `json:"written_blocks"`
+	// AllWrites includes the warm-up, as NodeUsage does.
+	AllWrites WriteTotals `json:"writes_with_warmup"`
 	Failures
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -53,11 +57,16 @@ type Result struct {
 	CPUCores                float64 `json:"cpu_cores"`
 	CPUMicrosecondsPerWrite float64 `json:"cpu_us_per_write"`
 	CPUMicrosecondsPerBlock float64 `json:"cpu_us_per_block"`
+	Cost                    Cost    `json:"cost_until_drained,omitzero"`
 
 	NodeCPUCores map[string]float64 `json:"node_cpu_cores,omitempty"`
 	Commit       Histogram          `json:"commit"`
 	Bulk         Histogram          `json:"bulk_write"`
 	Read         Histogram          `json:"read"`
+	// LowRateCommit has the commits of the volumes that sent less than half of the mean number of writes.
+	LowRateCommit Histogram            `json:"commit_of_low_rate_volumes"`
+	Timeline      Timeline             `json:"commit_by_second"`
+	NodeUsage     map[string]NodeUsage `json:"node_usage,omitempty"`
 	// SendDelay is the load generator's own lag behind the schedule. The latencies include it.
 	SendDelay Histogram      `json:"send_delay"`
 	Volumes   []VolumeResult `json:"volumes"`
@@ -91,13 +100,18 @@ func (r *Result) addDrivers(config Config, drivers []*driver) {
 	for index, d := range drivers {
 		commit, bulk, read := d.latencies[classCommit], d.latencies[classBulk], d.latencies[classRead]
 		r.addTotals(Result{
-			ElapsedSeconds: (d.lastCompletion - config.Warmup).Seconds(), WrittenBlocks: d.writtenBlocks, Failures: d.failures,
+			ElapsedSeconds: (d.lastCompletion - config.Warmup).Seconds(), WrittenBlocks: d.writtenBlocks, AllWrites: d.allWrites, Failures: d.failures,
 			Commit: commit, Bulk: bulk, Read: read, LongestRequest: d.longestRequest,
 			Volumes: []VolumeResult{{
 				Name: d.target.Name, Node: d.target.Node, Shape: config.getShape(index), Failures: d.failures,
 				Commit: commit.ComputePercentiles(), Bulk: bulk.ComputePercentiles(), Read: read.ComputePercentiles(),
 			}},
 		})
+	}
+	for _, d := range drivers {
+		if 2*d.allWrites.RequestCount*uint64(len(drivers)) < r.AllWrites.RequestCount {
+			r.LowRateCommit.AddHistogram(d.latencies[classCommit])
+		}
 	}
 	r.deriveRates()
 }
@@ -108,6 +122,8 @@ func (r *Result) addTotals(part Result) {
 	r.addFailures(part.Failures)
 	r.Warnings = append(r.Warnings, part.Warnings...)
 	r.Commit.AddHistogram(part.Commit)
+	r.LowRateCommit.AddHistogram(part.LowRateCommit)
+	r.AllWrites.addTotals(part.AllWrites)
 	r.Bulk.AddHistogram(part.Bulk)
 	r.Read.AddHistogram(part.Read)
 	r.SendDelay.AddHistogram(part.SendDelay)
@@ -120,6 +136,7 @@ func (r *Result) deriveRates() {
 	r.WritesPerSecond = float64(r.Commit.Count+r.Bulk.Count) / r.ElapsedSeconds
 	r.WrittenBytesPerSecond = float64(r.WrittenBlocks) * block.Size / r.ElapsedSeconds
 	r.ReadsPerSecond = float64(r.Read.Count) / r.ElapsedSeconds
+	r.Cost = computeCost(r.NodeUsage, r.AllWrites)
 	for _, cores := range r.NodeCPUCores {
 		r.CPUCores += cores
 	}
@@ -141,14 +158,20 @@ func ParseResult(data []byte) (Result, error) {
 	if result.DurationSeconds <= 0 || result.ElapsedSeconds < result.DurationSeconds {
 		return Result{}, fmt.Errorf("duration_seconds %g is not positive or exceeds elapsed_seconds %g", result.DurationSeconds, result.ElapsedSeconds)
 	}
+	if result.WarmupSeconds < 0 || result.WarmupSeconds+result.DurationSeconds > maxRunDuration.Seconds() {
+		return Result{}, fmt.Errorf("warmup_seconds %g is negative, or exceeds %s together with duration_seconds %g", result.WarmupSeconds, maxRunDuration, result.DurationSeconds)
+	}
 	return result, nil
 }
 
 // MergeResults combines one or more runs. Rates add up only for simultaneous runs on distinct
 // volumes, so it refuses others. A node that several runs measured counts once, with its highest value.
 func MergeResults(results []Result) (Result, error) {
-	first := results[0]
-	merged := Result{FormatVersion: resultFormatVersion, StartTime: first.StartTime, DurationSeconds: first.DurationSeconds, NodeCPUCores: map[string]float64{}}
+	first := slices.MinFunc(results, func(a, b Result) int { return a.getStartTime().Compare(b.getStartTime()) })
+	merged := Result{
+		FormatVersion: resultFormatVersion, StartTime: first.StartTime, DurationSeconds: first.DurationSeconds, WarmupSeconds: first.WarmupSeconds,
+		NodeCPUCores: map[string]float64{}, NodeUsage: map[string]NodeUsage{},
+	}
 	seenVolumes := map[[2]string]bool{}
 	for _, part := range results {
 		if err := checkSimultaneous(first, part); err != nil {
@@ -164,10 +187,22 @@ func MergeResults(results []Result) (Result, error) {
 		for node, cores := range part.NodeCPUCores {
 			merged.NodeCPUCores[node] = max(merged.NodeCPUCores[node], cores)
 		}
+		for node, usage := range part.NodeUsage {
+			if usage.Counters[metricCPUSeconds] >= merged.NodeUsage[node].Counters[metricCPUSeconds] {
+				merged.NodeUsage[node] = usage
+			}
+		}
+		merged.Timeline.addTimeline(part.Timeline, part.getStartTime().Sub(first.getStartTime()))
 		merged.addTotals(part)
 	}
 	merged.deriveRates()
 	return merged, nil
+}
+
+// getStartTime returns the zero time for a malformed StartTime, which checkSimultaneous reports.
+func (r Result) getStartTime() time.Time {
+	startTime, _ := time.Parse(time.RFC3339Nano, r.StartTime)
+	return startTime
 }
 
 func checkSimultaneous(first, second Result) error {

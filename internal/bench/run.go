@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +20,12 @@ import (
 const (
 	// volumeConcurrency limits the volumes that are set up, prefilled or verified at one time.
 	volumeConcurrency = 16
-	// drainTimeout limits the wait for replies after the end of the schedule.
-	drainTimeout = 5 * time.Minute
+	// replyTimeout limits the wait for replies after the end of the schedule.
+	replyTimeout = 5 * time.Minute
 )
+
+// ErrOverloaded reports that a run ended because the exports fell too far behind the schedule.
+var ErrOverloaded = errors.New("the load is not served")
 
 // Target is an export whose content a run overwrites.
 type Target struct {
@@ -33,14 +37,17 @@ type Target struct {
 	Zeroed bool
 }
 
-// Run executes a workload on config.VolumeCount targets. sampleCPU may be nil. Failed requests
+// Run executes a workload on config.VolumeCount targets. sample may be nil. Failed requests
 // and wrong data are reported in the result, not as an error.
-func Run(ctx context.Context, config Config, targets []Target, sampleCPU CPUSampler, progress io.Writer) (Result, error) {
+func Run(ctx context.Context, config Config, targets []Target, sample Sampler, progress io.Writer) (Result, error) {
 	if err := config.Validate(); err != nil {
 		return Result{}, err
 	}
 	if len(targets) != config.VolumeCount {
 		return Result{}, fmt.Errorf("volume count is %d, but there are %d targets", config.VolumeCount, len(targets))
+	}
+	if config.DrainTimeout > 0 && sample == nil {
+		return Result{}, errors.New("a drain timeout requires the metrics of the nodes")
 	}
 	ctx, cancel := context.WithCancelCause(ctx) // Its end closes all connections.
 	defer cancel(nil)
@@ -51,7 +58,7 @@ func Run(ctx context.Context, config Config, targets []Target, sampleCPU CPUSamp
 	}
 	err := runConcurrently(ctx, len(targets), func(index int) (err error) {
 		if drivers[index], err = connectDriver(ctx, config, targets[index]); err == nil && config.Prefill {
-			drivers[index].sweepVolume(ctx, classBulk)
+			drivers[index].sweepVolume(ctx, classBulk, sweepDepth)
 		}
 		return err
 	})
@@ -59,22 +66,21 @@ func Run(ctx context.Context, config Config, targets []Target, sampleCPU CPUSamp
 		return Result{}, err
 	}
 
+	if config.Prefill && config.DrainTimeout > 0 {
+		if _, err := monitorUsage(ctx, sample, time.Now(), config.DrainTimeout, func() bool { return true }); err != nil {
+			return Result{}, err
+		}
+	}
+
 	fmt.Fprintf(progress, "Sending %.0f writes/s: %s of warm-up, then %s measured\n", config.WriteRate, config.Warmup, config.Duration)
-	result, err := runSchedule(ctx, config, drivers, sampleCPU)
+	result, err := runSchedule(ctx, config, drivers, sample, cancel)
 	if err != nil {
-		return Result{}, err
+		return Result{}, cmp.Or(context.Cause(ctx), err)
 	}
-	drainTimer := time.AfterFunc(drainTimeout, func() {
-		cancel(fmt.Errorf("requests are unanswered %s after the end of the schedule; check `varve cluster status`", drainTimeout))
-	})
-	for _, d := range drivers {
-		d.pending.Wait()
-	}
-	drainTimer.Stop()
 
 	fmt.Fprintln(progress, "Verifying every block")
 	err = runConcurrently(ctx, len(drivers), func(index int) error {
-		drivers[index].sweepVolume(ctx, classRead)
+		drivers[index].sweepVolume(ctx, classRead, sweepDepth)
 		return nil
 	})
 	if err != nil {
@@ -113,8 +119,9 @@ func connectDriver(ctx context.Context, config Config, target Target) (*driver, 
 	}, nil
 }
 
-// runSchedule submits all operations and measures the nodes' CPU use meanwhile.
-func runSchedule(ctx context.Context, config Config, drivers []*driver, sampleCPU CPUSampler) (Result, error) {
+// runSchedule submits all operations, waits for the replies and samples the nodes meanwhile.
+// disconnect fails the requests in flight.
+func runSchedule(ctx context.Context, config Config, drivers []*driver, sample Sampler, disconnect context.CancelCauseFunc) (Result, error) {
 	startTime := time.Now()
 	if !config.StartAt.IsZero() {
 		delay := config.StartAt.Sub(startTime)
@@ -123,15 +130,19 @@ func runSchedule(ctx context.Context, config Config, drivers []*driver, sampleCP
 		}
 		startTime = startTime.Add(delay) // This keeps the monotonic clock reading.
 	}
+	timeline := &timelineRecorder{warmup: config.Warmup}
 	for _, d := range drivers {
-		d.startTime = startTime
+		d.startTime, d.timeline, d.allWrites = startTime, timeline, WriteTotals{}
 	}
 	measurementStart := startTime.Add(config.Warmup)
-	result := Result{FormatVersion: resultFormatVersion, StartTime: clock.FromTime(measurementStart).String()}
+	if config.OnSchedule != nil {
+		config.OnSchedule(measurementStart)
+	}
+	result := Result{FormatVersion: resultFormatVersion, StartTime: clock.FromTime(measurementStart).String(), WarmupSeconds: config.Warmup.Seconds()}
 	group, ctx := errgroup.WithContext(ctx)
-	if sampleCPU != nil {
+	if sample != nil {
 		group.Go(func() error {
-			result.NodeCPUCores, result.Warnings = measureCPU(ctx, sampleCPU, measurementStart, config.Duration)
+			result.NodeCPUCores, result.Warnings = measureCPU(ctx, sample, measurementStart, config.Duration)
 			return nil
 		})
 	}
@@ -139,9 +150,34 @@ func runSchedule(ctx context.Context, config Config, drivers []*driver, sampleCP
 		result.LongestPause = measureLongestPause(ctx, measurementStart, config.Duration)
 		return nil
 	})
-	group.Go(func() error { return paceOperations(ctx, config, drivers, startTime, &result.SendDelay) })
+	var hasLoadEnded atomic.Bool
+	if config.DrainTimeout > 0 {
+		group.Go(func() (err error) {
+			result.NodeUsage, err = monitorUsage(ctx, sample, startTime, config.DrainTimeout, hasLoadEnded.Load)
+			return err
+		})
+	}
+	group.Go(func() error {
+		if err := paceOperations(ctx, config, drivers, startTime, &result.SendDelay); err != nil {
+			return err
+		}
+		waitForReplies(drivers, disconnect)
+		result.Timeline = timeline.seconds
+		hasLoadEnded.Store(true)
+		return nil
+	})
 	err := group.Wait()
 	return result, err
+}
+
+func waitForReplies(drivers []*driver, disconnect context.CancelCauseFunc) {
+	timer := time.AfterFunc(replyTimeout, func() {
+		disconnect(fmt.Errorf("%w: requests are unanswered %s after the end of the schedule; check `varve cluster status`", ErrOverloaded, replyTimeout))
+	})
+	defer timer.Stop()
+	for _, d := range drivers {
+		d.pending.Wait()
+	}
 }
 
 // measureLongestPause returns the longest pause of this process that overlaps the measurement.

@@ -68,7 +68,7 @@ func generateSchedule(config Config) iter.Seq[operation] {
 	}
 }
 
-// drawArrival returns the arrival after previous, for a rate that is constant between burst edges.
+// drawArrival returns the arrival after previous, for a rate that is constant between the edges of bursts and phases.
 func drawArrival(config Config, random *rand.Rand, previous time.Duration) time.Duration {
 	for {
 		rate := config.WriteRate * (1 + config.ReadRatio)
@@ -76,6 +76,8 @@ func drawArrival(config Config, random *rand.Rand, previous time.Duration) time.
 		if previous >= edge {
 			rate, edge = rate*config.BurstFactor, edge+config.BurstLength
 		}
+		factor, phaseEnd := config.findPhase(previous)
+		rate, edge = rate*factor, min(edge, phaseEnd)
 		if arrival := previous + time.Duration(random.ExpFloat64()/rate*float64(time.Second)); arrival < edge {
 			return arrival
 		}
