@@ -1,0 +1,154 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/devcluster"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	sourceCluster, destinationCluster = "a", "b"
+
+	clusterTimeout = 2 * time.Minute
+)
+
+// runOnNewCluster starts this machine's nodes, measures, and removes the nodes and their data.
+func (r *run) runOnNewCluster(parentCtx context.Context) (err error) {
+	directory, err := os.MkdirTemp(r.dataDirectory, "varve-peak-")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		err = errors.Join(err, os.RemoveAll(directory), syncFileSystem(r.dataDirectory))
+	}()
+	if r.environment, err = r.prepareEnvironment(directory); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(parentCtx)
+	defer cancel(nil)
+	go func() { cancel(r.watchFreeSpace(ctx)) }()
+	if r.isSeparate() {
+		timer := time.AfterFunc(time.Until(r.slotEnd), func() { cancel(fmt.Errorf("%w within the run's time slot", bench.ErrOverloaded)) })
+		defer timer.Stop()
+	}
+	if err = r.startCluster(ctx); err == nil {
+		err = r.measureScenario(ctx)
+		err = errors.Join(err, r.cluster.Close())
+	}
+	if err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	if r.isSeparate() {
+		<-ctx.Done() // The other machines need this node until the slot ends.
+	}
+	cleanupCtx, cancelCleanup := context.WithTimeout(context.WithoutCancel(ctx), clusterTimeout)
+	defer cancelCleanup()
+	return errors.Join(err, r.environment.KillAll(cleanupCtx))
+}
+
+// syncFileSystem keeps the deletion of one run's files from slowing the next run.
+func syncFileSystem(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+}
+
+func (r *run) prepareEnvironment(directory string) (*devcluster.Environment, error) {
+	if r.isSeparate() {
+		name := id.Node(fmt.Sprintf("%s-%d", sourceCluster, r.machineIndex))
+		return devcluster.PrepareMachine(directory, r.clusterDirectory, devcluster.Node{Cluster: sourceCluster, Name: name, Address: r.addresses[r.machineIndex]})
+	}
+	names := []string{sourceCluster}
+	if r.record.Scenario == scenarioMove {
+		names = append(names, destinationCluster)
+	}
+	return devcluster.Prepare(directory, devcluster.Options{ClusterNames: names})
+}
+
+func (r *run) startCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
+	defer cancel()
+	if err := r.environment.StartAll(ctx, devcluster.Launcher{Executable: r.binaryPath}); err != nil {
+		return err
+	}
+	status, err := r.environment.GetStatus()
+	if err != nil {
+		return err
+	}
+	for index, node := range status.Nodes {
+		switch {
+		case node.Cluster != sourceCluster:
+		case r.machineIndex+index < r.countWritingNodes(r.options):
+			r.writingNodes = append(r.writingNodes, node)
+		default:
+			r.otherNodes = append(r.otherNodes, node)
+		}
+	}
+	configuration, err := config.LoadClient(status.ConfigPath)
+	if err != nil {
+		return err
+	}
+	r.cluster, err = client.New(configuration.Clusters[0])
+	return err
+}
+
+// newSampler adds the kernel's count of written bytes, which includes indexes and the catalog. It is 0 on tmpfs.
+func newSampler(nodes []devcluster.NodeStatus) bench.Sampler {
+	urls := map[string]string{}
+	for _, node := range nodes {
+		urls[string(node.Name)] = node.MetricsURL
+	}
+	sampleMetrics := bench.NewMetricsSampler(urls)
+	return func(ctx context.Context) (map[string]bench.Metrics, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // A paused node never answers.
+		defer cancel()
+		samples, err := sampleMetrics(ctx)
+		for _, node := range nodes {
+			if metrics := samples[string(node.Name)]; metrics != nil {
+				metrics[bench.MetricDiskBytes] = readWrittenBytes(node.PID)
+			}
+		}
+		return samples, err
+	}
+}
+
+// readWrittenBytes returns 0 for a process that has exited.
+func readWrittenBytes(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	counters, _ := process.IO()
+	return float64(counters.WriteBytes)
+}
+
+// watchFreeSpace returns when ctx ends or the disk is nearly full.
+func (o *options) watchFreeSpace(ctx context.Context) error {
+	for {
+		var stat unix.Statfs_t
+		if err := unix.Statfs(o.dataDirectory, &stat); err != nil {
+			return err
+		}
+		if stat.Bavail*uint64(stat.Bsize) < o.minFreeGiB<<30 {
+			return fmt.Errorf("%s has less than %d GiB free; shorten --duration", o.dataDirectory, o.minFreeGiB)
+		}
+		if err := retry.Sleep(ctx, time.Second/2); err != nil {
+			return err
+		}
+	}
+}

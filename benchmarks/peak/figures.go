@@ -1,0 +1,137 @@
+package main
+
+import (
+	"math"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/bench"
+)
+
+// firstBinary, as a reference, is the same scenario with the first binary.
+const firstBinary = "first binary"
+
+// measure reads one number from a run. It is NaN if the run did not measure it.
+type measure struct {
+	name string
+	read func(record) float64
+}
+
+// figure is one line of the report. A row is all figures of one scenario.
+type figure struct {
+	scenario string
+	measure  measure
+	// reference is empty, firstBinary, or another scenario with the same binary.
+	reference string
+	// The goals bound the ratio to the reference or, without a reference, the value. 0 is no goal.
+	maximum, separateMaximum, minimum float64
+}
+
+var (
+	commitP99     = newCommitMeasure("commit p99 ms", func(p bench.Percentiles) uint64 { return p.P99 })
+	longestCommit = newCommitMeasure("longest commit ms", func(p bench.Percentiles) uint64 { return p.Max })
+	cpuPerWrite   = newCostMeasure("CPU µs per write", func(c bench.Cost) float64 { return c.CPUMicrosecondsPerWrite })
+	drainTime     = newCostMeasure("seconds to drain", func(c bench.Cost) float64 { return float64(c.DrainSeconds) })
+	diskBytes     = newCostMeasure("disk bytes per byte", func(c bench.Cost) float64 {
+		if c.DiskBytesPerByte == 0 { // tmpfs
+			return math.NaN()
+		}
+		return c.DiskBytesPerByte
+	})
+	completionTime = measure{"seconds to complete", func(r record) float64 {
+		if r.Disturbance == nil { // Another machine has recorded it.
+			return math.NaN()
+		}
+		return (r.Disturbance.End - r.Disturbance.Start).Seconds()
+	}}
+	bulkRate    = measure{"bulk writers' MiB/s", func(r record) float64 { return r.BulkBytesPerSecond / (1 << 20) }}
+	writeRate   = measure{"writes/s", func(r record) float64 { return r.Result.WritesPerSecond }}
+	servedShare = measure{"served share of capacity", func(r record) float64 {
+		return r.Result.WritesPerSecond / (r.Load / 2 * bench.WriteRatePerNode * float64(r.NodeCount))
+	}}
+	lowRateP99 = measure{"low-rate volumes' p99 ms", func(r record) float64 { return float64(r.Result.LowRateCommit.ComputePercentiles().P99) / 1000 }}
+)
+
+var figures = []figure{
+	{scenario: "1x", measure: commitP99, reference: firstBinary},
+	{scenario: "1x", measure: cpuPerWrite, reference: firstBinary, maximum: 1.0 / 3},
+	{scenario: "1x", measure: diskBytes, maximum: 6.5},
+	{scenario: "10x", measure: commitP99, reference: "1x", maximum: 2},
+	{scenario: "10x", measure: cpuPerWrite, reference: firstBinary, maximum: 1.0 / 3},
+	{scenario: "10x", measure: diskBytes, maximum: 5.5},
+	{scenario: "10x", measure: drainTime},
+	{scenario: "bursts", measure: commitP99, reference: "1x", maximum: 2},
+	{scenario: "step", measure: commitP99, reference: "1x", maximum: 3},
+	{scenario: "step", measure: drainTime},
+	{scenario: "capped", measure: commitP99, reference: "2.5x", maximum: 3},
+	{scenario: "capped", measure: drainTime},
+	{scenario: "kill", measure: commitP99, reference: "before-fault", maximum: 1.5},
+	{scenario: "kill", measure: longestCommit, maximum: 25, separateMaximum: 100},
+	{scenario: "pause", measure: commitP99, reference: "before-fault", maximum: 1.5},
+	{scenario: "pause", measure: longestCommit, maximum: 25, separateMaximum: 100},
+	{scenario: "bulk", measure: commitP99, reference: "small", maximum: 2},
+	{scenario: "bulk", measure: bulkRate, reference: firstBinary},
+	{scenario: scenarioMove, measure: commitP99, reference: "1x-stored", maximum: 1.2},
+	{scenario: scenarioMove, measure: completionTime, reference: firstBinary},
+	{scenario: "gc", measure: commitP99, reference: "1x-stored", maximum: 1.2},
+	{scenario: "gc", measure: completionTime, reference: firstBinary},
+	{scenario: "scrub", measure: commitP99, reference: "1x-stored", maximum: 1.2},
+	{scenario: "scrub", measure: completionTime, reference: firstBinary},
+	{scenario: "repair", measure: commitP99, reference: "1x-stored", maximum: 1.2},
+	{scenario: "repair", measure: completionTime, reference: firstBinary},
+	{scenario: scenarioCapacity, measure: writeRate, reference: firstBinary, minimum: 2},
+	{scenario: scenarioOverload, measure: servedShare, minimum: 0.9},
+	{scenario: scenarioOverload, measure: lowRateP99, reference: "1x", maximum: 3},
+}
+
+func newCommitMeasure(name string, selectMicroseconds func(bench.Percentiles) uint64) measure {
+	return measure{name, func(r record) float64 {
+		if commits := r.computeCommits(); commits.Count > 0 {
+			return float64(selectMicroseconds(commits)) / 1000
+		}
+		return math.NaN()
+	}}
+}
+
+// newCostMeasure returns a measure that is infinite if the backlog did not drain.
+func newCostMeasure(name string, selectValue func(bench.Cost) float64) measure {
+	return measure{name, func(r record) float64 {
+		switch {
+		case len(r.Result.NodeUsage) == 0:
+			return math.NaN()
+		case !r.Result.Cost.IsDrained:
+			return math.Inf(1)
+		}
+		return selectValue(r.Result.Cost)
+	}}
+}
+
+func appendDistinct[T comparable](list []T, item T) []T {
+	if slices.Contains(list, item) {
+		return list
+	}
+	return append(list, item)
+}
+
+func listRowNames() (names []string) {
+	for _, f := range figures {
+		names = appendDistinct(names, f.scenario)
+	}
+	return names
+}
+
+// listScenarioNames returns the scenarios of the selected rows, each after those that it depends on.
+func (o *options) listScenarioNames() (names []string) {
+	for _, f := range figures {
+		if len(o.rows) > 0 && !slices.Contains(o.rows, f.scenario) {
+			continue
+		}
+		if _, isScenario := scenarios[f.reference]; isScenario && o.measuresReferences {
+			names = appendDistinct(names, f.reference)
+		}
+		if f.scenario == scenarioOverload && len(o.capacities) == 0 {
+			names = appendDistinct(names, scenarioCapacity)
+		}
+		names = appendDistinct(names, f.scenario)
+	}
+	return names
+}
