@@ -124,7 +124,9 @@ func (c *cluster) waitUntilHealthy() {
 		return err
 	})
 	if err != nil {
-		_ = c.retryUntilTimeout(c.scrubOnce) // Lost blocks explain more than the stall that they have caused.
+		// A violation or a lost block explains more than the stall that it has caused.
+		c.interruptWorkloads()
+		_ = c.retryUntilTimeout(c.scrubOnce)
 	}
 	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
 	c.logEvent("cluster %s: healthy", c.name)

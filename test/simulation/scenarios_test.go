@@ -55,6 +55,7 @@ func (s *simulation) runUnderFaults(configure func(*verify.Config), extraKinds .
 	// A writer without operator actions has long log tails, and must outlast every fault.
 	steady.config.Actions, steady.config.VolumeCount, steady.config.RequestRate, steady.config.GCInterval = nil, 2, 20, 0
 	finishOperated, finishSteady := operated.startRun(), steady.startRun()
+	time.Sleep(drawDuration(s.random, 2*time.Second)) // The first faults should also meet data.
 	s.runOnClusters(func(c *cluster) { c.newInjector(extraKinds...).runRounds() })
 	s.countChecks(finishOperated())
 	s.countChecks(finishSteady())

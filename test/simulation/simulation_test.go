@@ -45,6 +45,9 @@ type simulation struct {
 	counters
 	ctx       context.Context
 	directory string
+	// interruptWorkloads ends workloadContext, which makes each workload check its record.
+	workloadContext    context.Context
+	interruptWorkloads context.CancelFunc
 	// events receives the faults. logger receives those and the logs of all nodes.
 	events io.Writer
 	logger *slog.Logger
@@ -59,6 +62,7 @@ type simulation struct {
 
 func newSimulation(ctx context.Context, selected options, directory string) *simulation {
 	s := &simulation{options: selected, ctx: ctx, directory: directory, random: newRandom(selected.seed), network: simnet.New(selected.seed)}
+	s.workloadContext, s.interruptWorkloads = context.WithCancel(ctx)
 	s.operator = s.network.NewStack(operatorHost)
 	logFile := s.createFile(logFileName)
 	s.events = io.MultiWriter(s.createFile(eventsFileName), logFile)

@@ -54,10 +54,12 @@ func (w *workload) startRun() (finish func() *verify.Report) {
 	stop, reports := make(chan struct{}), make(chan *verify.Report, 1)
 	go func() {
 		output := bufio.NewWriterSize(file, 64<<10)
-		err := errors.Join(verify.RecordWorkload(w.ctx, config, output, stop), output.Flush())
+		err := errors.Join(verify.RecordWorkload(w.workloadContext, config, output, stop), output.Flush())
 		report := w.checkRecords() // A violation explains more than the stall that it has caused.
-		w.requireNoError(err, "run workload "+w.name)
-		reports <- report
+		if w.workloadContext.Err() == nil {
+			w.requireNoError(err, "run workload "+w.name)
+			reports <- report
+		}
 	}()
 	return func() *verify.Report {
 		close(stop)
