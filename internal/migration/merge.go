@@ -151,10 +151,11 @@ func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Man
 	return &remaining, nil
 }
 
-// isRootStored does not wait for a holder that is down, because a catalog restore follows the loss of machines.
+// isRootStored fails, so that the merge is repeated, while only holders that are down can have root. A catalog
+// restore follows the loss of disks, so those can have the last copy.
 func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
 	_, err := m.Pool.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), root)
-	if pool.IsAbsent(err) {
+	if errors.Is(err, pool.ErrNotFound) {
 		return false, nil
 	}
 	return err == nil, err
