@@ -85,7 +85,7 @@ func (i *injector) runRound() {
 	finishReplacement := injectIntoEach(replaced, i.startReplacement)
 	for endCount := i.injectedCount + faultsPerRound; i.injectedCount < endCount; {
 		i.runFault(replaced, maxOverlapCount)
-		i.sleepUpTo(time.Second)
+		i.sleepUpTo(selectElement(i.random, time.Second, time.Second, time.Second, 5*time.Second)) // A start can take over 2 s.
 	}
 	finishReplacement()
 	if i.hasLatentDamage { // A scrub reads no log files, but a start does.
