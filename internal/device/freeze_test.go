@@ -92,9 +92,7 @@ func TestRefusedNBDSocketIsOfferedAgain(t *testing.T) {
 		return errStopped
 	}
 	file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
-	if !strings.Contains(file.Name(), "nbd") {
-		t.Skip("needs the kernel module nbd; test/devices/kernelnbd runs this test")
-	}
+	requireKernelNBD(t, file)
 	var write errgroup.Group
 	startTransfers(&write, file.WriteAt, data, testOffset)
 	<-received
@@ -105,4 +103,46 @@ func TestRefusedNBDSocketIsOfferedAgain(t *testing.T) {
 	require.NoError(t, waitForAttach())
 	require.NoError(t, write.Wait())
 	require.Equal(t, data, successor.CopyContent()[testOffset:][:block.Size])
+}
+
+func requireKernelNBD(t *testing.T, device *os.File) {
+	if !strings.Contains(device.Name(), "nbd") {
+		t.Skip("needs the kernel module nbd; test/devices/kernelnbd runs this test")
+	}
+}
+
+func TestNBDDeviceResumesAfterCrashDuringResize(t *testing.T) {
+	s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
+	received, results := make(chan struct{}, 2), make(chan error)
+	defer close(results)
+	backend.intercept = func() error {
+		received <- struct{}{}
+		return <-results
+	}
+	file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
+	requireKernelNBD(t, file)
+	crashed := s.entries[testKey].session
+	var writes errgroup.Group
+	startTransfers(&writes, file.WriteAt, data, testOffset)
+	<-received
+	backend.addedBytes.Store(block.Size)
+	waitForResize := startAttach(t, s, backend)
+	startTransfers(&writes, file.WriteAt, data, testOffset)
+	results <- nil
+	<-received
+	require.Eventually(t, func() bool { return isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)
+
+	// The kernel sees a crash as a closed socket with an unanswered request.
+	crashed.cancel()
+	crashed.replaceServer(nil)
+	t.Logf("result of the interrupted resize: %v", waitForResize())
+
+	successor.addedBytes.Store(block.Size)
+	require.NoError(t, startAttach(t, s, successor)())
+	t.Logf("result of the interrupted write: %v", writes.Wait())
+	require.NoError(t, getError(file.WriteAt(data, testSize)))
+	require.Equal(t, data, successor.CopyContent()[testSize:][:block.Size])
+	interval, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(file.Name()), "queue/io_timeout"))
+	require.NoError(t, err)
+	require.Equal(t, "2000\n", string(interval))
 }

@@ -81,14 +81,19 @@ func (s *session) resizeDevice() error {
 	if s.device.HasSize(sizeBytes) {
 		return nil
 	}
-	if s.device.Driver == kernel.DriverNBD {
-		if err := s.device.DrainRequests(s.ctx); err != nil {
-			return err
-		}
-		s.resizeMutex.Lock()
-		defer s.resizeMutex.Unlock()
+	if s.device.Driver != kernel.DriverNBD {
+		return s.device.Resize(s.ctx, sizeBytes)
 	}
-	return s.device.Resize(s.ctx, sizeBytes)
+	if err := s.device.DrainRequests(s.ctx); err != nil {
+		return err
+	}
+	s.resizeMutex.Lock()
+	err := s.device.Resize(s.ctx, sizeBytes)
+	s.resizeMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.device.RestoreResendInterval(s.ctx)
 }
 
 // replaceServer closes the present server, and also next if the session has stopped.

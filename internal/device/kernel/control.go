@@ -28,6 +28,8 @@ const (
 	operationRemove    operation = "remove"
 	// operationDeleteWhenClosed is for a removed loop device. The kernel does the same for an NBD device.
 	operationDeleteWhenClosed operation = "delete-when-closed"
+	// operationSetResendInterval is for an NBD device.
+	operationSetResendInterval operation = "set-resend-interval"
 )
 
 // controlRequest is the input of the child process, which is always the same binary as its parent.
@@ -65,8 +67,15 @@ func (d Device) DrainRequests(ctx context.Context) error {
 
 // Resize sets the size of the device, which may be in use. The server of an NBD device must answer its requests until
 // the call returns, also after ctx ends: from Linux 6.9, the driver waits for them with the lock of generic netlink held.
+// Requests that it does not answer fail after twice resizeTimeoutSeconds.
 func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationResize, SizeBytes: sizeBytes})
+	return err
+}
+
+// RestoreResendInterval must follow the Resize of an NBD device. It may wait for the requests in flight, but does not block Reconnect.
+func (d Device) RestoreResendInterval(ctx context.Context) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationSetResendInterval})
 	return err
 }
 

@@ -46,6 +46,8 @@ const (
 	// resendIntervalMilliseconds is the block layer's request timer, 30 s by default. Because the
 	// driver's own timeout is 0, its expiry fails nothing: it only resends the requests of a replaced socket.
 	resendIntervalMilliseconds = "2000"
+	// resizeTimeoutSeconds is both the request timeout and the dead connection timeout during a resize.
+	resizeTimeoutSeconds = 20
 )
 
 // SelectDriver returns DriverNBD if the kernel has it or can load it, and otherwise DriverLoop.
@@ -69,10 +71,21 @@ func useNBDFamily(use func(*genetlink.Conn, genetlink.Family) error) error {
 	return errors.Join(err, connection.Close())
 }
 
-func controlNBD(request controlRequest) error {
+func newNBDAttributes(device Device) *netlink.AttributeEncoder {
 	attributes := netlink.NewAttributeEncoder()
-	attributes.Uint32(nbdAttributeIndex, request.Index)
-	attributes.String(nbdAttributeBackendIdentifier, request.Label)
+	attributes.Uint32(nbdAttributeIndex, device.Index)
+	attributes.String(nbdAttributeBackendIdentifier, device.Label)
+	return attributes
+}
+
+// addTimeouts also makes the driver replace the resend interval.
+func addTimeouts(attributes *netlink.AttributeEncoder, requestTimeoutSeconds, reconnectTimeoutSeconds uint64) {
+	attributes.Uint64(nbdAttributeTimeout, requestTimeoutSeconds)
+	attributes.Uint64(nbdAttributeDeadConnectionTimeout, reconnectTimeoutSeconds)
+}
+
+func controlNBD(request controlRequest) error {
+	attributes := newNBDAttributes(request.Device)
 	switch request.Operation {
 	case operationCreate:
 		// Every acknowledged write is durable, so the kernel is not asked for flush or FUA.
@@ -84,14 +97,26 @@ func controlNBD(request controlRequest) error {
 		attributes.Uint64(nbdAttributeClientFlags, nbdClientFlagDestroyOnDisconnect)
 		attributes.Uint64(nbdAttributeSizeBytes, request.SizeBytes)
 		attributes.Uint64(nbdAttributeBlockSizeBytes, block.Size)
-		attributes.Uint64(nbdAttributeTimeout, 0)
-		attributes.Uint64(nbdAttributeDeadConnectionTimeout, deadConnectionTimeoutSeconds)
+		addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
 		return passSocket(request.Device, nbdCommandConnect, attributes)
 	case operationReconnect:
+		if request.readAttribute("queue/io_timeout") != resendIntervalMilliseconds { // A resize may have been interrupted.
+			addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
+		}
 		return passSocket(request.Device, nbdCommandReconfigure, attributes)
 	case operationResize:
+		// The driver accepts no socket while a resize waits for the requests in flight, so only a timeout can end those
+		// of a dead server. It applies the timeouts of a message after the size, so the second message restores them.
+		bounded := newNBDAttributes(request.Device)
+		addTimeouts(bounded, resizeTimeoutSeconds, resizeTimeoutSeconds)
+		if err := sendNBDCommand(nbdCommandReconfigure, bounded); err != nil {
+			return err
+		}
+		addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
 		attributes.Uint64(nbdAttributeSizeBytes, request.SizeBytes)
 		return sendNBDCommand(nbdCommandReconfigure, attributes)
+	case operationSetResendInterval:
+		return request.writeResendInterval()
 	case operationRemove:
 		return sendNBDCommand(nbdCommandDisconnect, attributes)
 	default:
@@ -110,11 +135,15 @@ func passSocket(device Device, command uint8, attributes *netlink.AttributeEncod
 	if err := sendNBDCommand(command, attributes); err != nil {
 		return err
 	}
+	return device.writeResendInterval()
+}
+
+func (d Device) writeResendInterval() error {
 	// The write can wait for the requests in flight, which never end if the kernel has ignored the socket.
-	if device.readAttribute("queue/io_timeout") == resendIntervalMilliseconds {
+	if d.readAttribute("queue/io_timeout") == resendIntervalMilliseconds {
 		return nil
 	}
-	return device.tuneQueue("io_timeout", resendIntervalMilliseconds)
+	return d.tuneQueue("io_timeout", resendIntervalMilliseconds)
 }
 
 func sendNBDCommand(command uint8, attributes *netlink.AttributeEncoder) error {
