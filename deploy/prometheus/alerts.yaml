@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "Every collection of the last day failed in {{ $labels.job }}"
           description: "Run `varve cluster gc` to see the cause."
+      - alert: VarveGarbageCollectionOverdue
+        expr: time() - max by (job) (varve_cluster_last_gc_timestamp_seconds) > 2 * 86400
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "No collection has completed for two days in {{ $labels.job }}"
+          description: "Run `varve cluster status` and `varve cluster gc` to see the cause."
       - alert: VarveClockBoundHigh
         expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
         for: 10m

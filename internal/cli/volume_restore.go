@@ -17,6 +17,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/units"
 )
 
@@ -208,13 +209,13 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 	var finishedCount atomic.Int64
 	progress := rate.Sometimes{Interval: time.Second}
 	var group errgroup.Group
-	group.SetLimit(restoreConcurrency)
+	slots := make(scheduling.ExpiringSlots, restoreConcurrency)
 	for _, volume := range report.Volumes {
 		if volume.Outcome == outcomeSkipped {
 			finishedCount.Add(1)
 			continue
 		}
-		group.Go(func() error {
+		slots.StartOperation(&group, func() error {
 			request := &varvev1.RestoreVolumeRequest{
 				Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun,
 			}

@@ -25,6 +25,9 @@ const (
 	idleRatio = 3
 )
 
+// MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
+const MaxIdleInterval = 24 * time.Hour
+
 var errPreempted = errors.New("a requested cycle replaces the automatic one")
 
 // coordinator runs this node's cycles, one at a time.
@@ -125,7 +128,7 @@ func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
 	if elapsed := time.Since(last.EndTime.Time()); elapsed.Abs() < interval {
 		return false, nil
 	}
-	if len(last.Problems) > 0 || last.Failure != "" || last.Recent.BlockCount > 0 {
+	if len(last.Problems) > 0 || last.Failure != "" || last.Recent.BlockCount > 0 || time.Since(last.EndTime.Time()) > MaxIdleInterval {
 		return true, nil
 	}
 	roots, err := c.config.Catalog.ListRoots(ctx)

@@ -39,6 +39,8 @@ var statusGauges = []statusGauge{
 		func(s *varvev1.ClusterStatus) float64 { return float64(len(s.WaitingRecoveries)) }),
 	newStatusGauge("varve_cluster_unique_bytes", "Size of the distinct blocks, uncompressed, one copy.",
 		func(s *varvev1.ClusterStatus) float64 { return float64(s.UniqueBytes) }),
+	newStatusGauge("varve_cluster_last_gc_timestamp_seconds", "End of the last complete garbage collection, or 0 before the first.",
+		func(s *varvev1.ClusterStatus) float64 { return float64(s.LastCollectionTime.GetSeconds()) }),
 	newStatusGauge("varve_cluster_down_nodes", "Nodes that do not answer this voter.", func(s *varvev1.ClusterStatus) (count float64) {
 		for _, node := range s.Nodes {
 			count += convertBool(node.State == stateDown || node.State == stateUnresponsive)

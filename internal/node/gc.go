@@ -55,6 +55,9 @@ func (o *observation) addCollectionStatus(status *varvev1.ClusterStatus) {
 		addFinding(&status.Warnings, "the last collection kept the data of a catalog backup from %s; "+
 			"run `varve cluster backup` again or `varve cluster release-backups`", last.OldestBackupTime)
 	}
+	if last.EndTime != 0 && time.Since(last.EndTime.Time()) > 2*gc.MaxIdleInterval {
+		addFinding(&status.Warnings, "no garbage collection has completed since %s; run `varve cluster gc` to see the cause", last.EndTime)
+	}
 	if last.Failure != "" {
 		addFinding(&status.Problems, "garbage collection fails; run `varve cluster scrub`, then `varve cluster gc`: %s", last.Failure)
 	}

@@ -103,6 +103,7 @@ type process struct {
 	logger      *slog.Logger
 	registry    *prometheus.Registry
 	isStarted   atomic.Bool
+	pathProblem atomic.Pointer[string]
 	// isDraining outlasts the node's membership record.
 	isDraining atomic.Bool
 

@@ -56,7 +56,7 @@ func (o *observation) addReachability(status *varvev1.ClusterStatus, node member
 	}
 	callers := slices.Sorted(maps.Keys(causes))
 	addFinding(&status.Problems, "node %s counts as running, but %s cannot reach it at %s: %s; "+
-		"unless it has just failed, check its --advertise and --listen, name resolution and the firewall",
+		"unless it has just failed, check its --advertise and --listen, name resolution, the firewall and the MTU",
 		node.Name, strings.Join(api.FormatNodes(callers[:min(len(callers), maxNamedCallerCount)]), ", "), node.Address, causes[callers[0]])
 	return true
 }

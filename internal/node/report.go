@@ -75,6 +75,10 @@ func (p *process) buildReport() report {
 	for _, loss := range p.volumes.ListLostLogs() {
 		result.Problems = append(result.Problems, loss.Error())
 	}
+	result.Problems = append(result.Problems, p.volumes.DetectStalls()...)
+	if problem := p.pathProblem.Load(); problem != nil {
+		result.Problems = append(result.Problems, *problem)
+	}
 	p.reportBlockStore(&result)
 	if err := reportResourceUsage(&result); err != nil {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)

@@ -19,6 +19,7 @@ func (p *process) startAPI() (stop func()) {
 	p.addCleanup(auditLog.Close)
 	service := &clusterService{process: p}
 	service.startClusterMetrics()
+	service.startTask("path probes", service.runPathProbes)
 	server := api.NewServer(api.Config{
 		Node: service, Volumes: p.volumes, Moves: p.moves, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
 		Catalog: p.catalog, Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,

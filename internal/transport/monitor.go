@@ -41,3 +41,11 @@ func (e *Endpoint) ProbePeer(ctx context.Context, peer id.Node, timeout time.Dur
 	_, err := e.Call(ctx, peer, probeMethod)
 	return err
 }
+
+// ProbePath sends a request of payloadBytes to peer, on the lane where a lost packet delays the least urgent calls.
+func (e *Endpoint) ProbePath(ctx context.Context, peer id.Node, payloadBytes int) error {
+	method := probeMethod
+	method.Lane = LaneBulk
+	_, err := e.Call(ctx, peer, method, make([]byte, payloadBytes))
+	return err
+}

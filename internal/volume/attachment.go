@@ -7,11 +7,13 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
 // localAttachment is the writer of one epoch on this node, with its export.
 type localAttachment struct {
+	name     string
 	node     id.Node
 	epoch    id.Epoch
 	exporter Exporter
@@ -27,6 +29,7 @@ type localAttachment struct {
 	mutex     sync.Mutex
 	writer    *datapath.Writer
 	openError error
+	opening   scheduling.ProgressWatch
 
 	// exportMutex serializes the calls of exporter, which may be slow.
 	exportMutex  sync.Mutex

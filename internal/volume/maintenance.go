@@ -6,12 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
@@ -25,6 +24,8 @@ const (
 
 	recoveryConcurrency = 256
 	trimConcurrency     = 32
+	// taskSlotTimeout is the time after which a recovery or trim counts as blocked.
+	taskSlotTimeout = 30 * time.Second
 	// A volume is trimmed once this share of its retention, or maxTrimDelay, has expired.
 	trimDelayDivisor = 8
 	maxTrimDelay     = time.Hour
@@ -53,17 +54,17 @@ type maintainer struct {
 	openLossSince time.Time
 }
 
-// taskQueue runs a bounded number of tasks, and holds at most one for each volume.
+// taskQueue runs a bounded number of tasks that are not blocked, and holds at most one for each volume.
 type taskQueue struct {
-	slots  *semaphore.Weighted
+	slots  scheduling.ExpiringSlots
 	queued sync.Map
 }
 
 func newMaintainer(manager *Manager) *maintainer {
 	return &maintainer{
 		manager:    manager,
-		recoveries: taskQueue{slots: semaphore.NewWeighted(recoveryConcurrency)},
-		trims:      taskQueue{slots: semaphore.NewWeighted(trimConcurrency)},
+		recoveries: taskQueue{slots: make(scheduling.ExpiringSlots, recoveryConcurrency)},
+		trims:      taskQueue{slots: make(scheduling.ExpiringSlots, trimConcurrency)},
 	}
 }
 
@@ -134,11 +135,8 @@ func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume id.
 	}
 	t.tasks.Go(func() {
 		defer queue.queued.Delete(volume)
-		if queue.slots.Acquire(ctx, 1) != nil {
-			return
-		}
-		defer queue.slots.Release(1)
-		t.manager.logFailure(ctx, run(), "volume maintenance failed and will be retried")
+		err := queue.slots.RunOperation(ctx, taskSlotTimeout, run)
+		t.manager.logFailure(ctx, err, "volume maintenance failed and will be retried")
 	})
 }
 

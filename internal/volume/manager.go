@@ -45,7 +45,7 @@ const (
 	defaultMaintenanceInterval = 5 * time.Second
 	// clockSampleInterval bounds the delay until a step that this node has followed is stored.
 	clockSampleInterval = time.Second
-	// maxTailCount bounds the log tails of other writers that a node holds in memory.
+	// maxTailCount bounds the log tails of other writers that a node publishes at once, apart from blocked ones.
 	maxTailCount = 8
 	// commandConcurrency is the number of volumes that one command works on at once.
 	commandConcurrency = 64
@@ -91,7 +91,7 @@ type Manager struct {
 	datapath  datapath.Config
 	destage   *destage.Service
 	retention *retention.Clock
-	tailSlots *semaphore.Weighted
+	tailSlots scheduling.ExpiringSlots
 	trimSlot  scheduling.StaggerSlot
 	views     viewSet
 
@@ -133,7 +133,7 @@ func NewManager(config Config) *Manager {
 		},
 		destage:     service,
 		retention:   retentionClock,
-		tailSlots:   semaphore.NewWeighted(maxTailCount),
+		tailSlots:   make(scheduling.ExpiringSlots, maxTailCount),
 		trimSlot:    scheduling.NewStaggerSlot(),
 		views:       newViewSet(config.Catalog),
 		started:     make(chan struct{}),
@@ -156,6 +156,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		return m.config.Catalog.WatchAttachments(groupContext, m.config.Self, m.observeAttachments)
 	})
 	group.Go(func() error { return m.saveHeatPeriodically(groupContext) })
+	group.Go(func() error { return m.sampleStalls(groupContext) })
 	group.Go(func() error { return m.watchViews(groupContext) })
 	group.Go(func() error {
 		return m.retention.Run(groupContext, min(clockSampleInterval, m.config.MaintenanceInterval))
@@ -227,9 +228,9 @@ func (m *Manager) logFailure(ctx context.Context, err error, message string, arg
 func runForEach[T any](items []T, operation func(T) error) error {
 	errs := make([]error, len(items))
 	var group errgroup.Group
-	group.SetLimit(commandConcurrency)
+	slots := make(scheduling.ExpiringSlots, commandConcurrency)
 	for index, item := range items {
-		group.Go(func() error {
+		slots.StartOperation(&group, func() error {
 			errs[index] = operation(item)
 			return nil
 		})

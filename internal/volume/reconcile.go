@@ -120,7 +120,7 @@ func (m *Manager) claimVolume(ctx context.Context, volume catalog.Volume, mutate
 	}
 	attachmentContext, cancel := context.WithCancel(m.ctx)
 	attachment := &localAttachment{
-		node: m.config.Self, epoch: taken.volume.Epoch, exporter: m.config.Exporter, cancel: cancel,
+		name: volume.Name, node: m.config.Self, epoch: taken.volume.Epoch, exporter: m.config.Exporter, cancel: cancel,
 		predecessorStopped: make(chan struct{}), attempted: make(chan struct{}), stopped: make(chan struct{}), removed: make(chan struct{}),
 		export: Export{Volume: volume.ID, Attachment: taken.volume.Attachment.ID, Name: volume.Name, Device: taken.volume.Attachment.Device},
 	}

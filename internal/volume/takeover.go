@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -164,10 +165,11 @@ func (m *Manager) completeFence(ctx context.Context, taken takeover, events []ti
 // publishTail publishes the closed segments of volume. The caller must close the result.
 func (m *Manager) publishTail(ctx context.Context, volume catalog.Volume, options destage.PublisherOptions) (*destage.Publisher, error) {
 	if len(volume.Segments) > 0 {
-		if err := m.tailSlots.Acquire(ctx, 1); err != nil {
+		release, err := m.tailSlots.AcquireSlot(ctx, scheduling.BlockedOperationTimeout)
+		if err != nil {
 			return nil, err
 		}
-		defer m.tailSlots.Release(1)
+		defer release()
 	}
 	publisher, err := m.destage.OpenPublisher(ctx, volume, options)
 	if err != nil {

@@ -14,6 +14,7 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -24,6 +25,7 @@ import (
 	"github.com/varve-storage/varve/internal/migration/link"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -51,6 +53,9 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+// slotTimeout is the time after which a batch of one move stops delaying those of other moves.
+const slotTimeout = 30 * time.Second
+
 // Gateway is one node's part in pulls: as a requester, as the owner of shards, and as a source.
 type Gateway struct {
 	config Config
@@ -58,10 +63,11 @@ type Gateway struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	failover                                            link.Failover[id.Node]
-	serveSlots, prefetchSlots, stampSlots, restampSlots *semaphore.Weighted
-	lookups                                             lookupSet
-	shards                                              sync.Map // From link.Route to *shard.
+	failover                  link.Failover[id.Node]
+	serveSlots, restampSlots  scheduling.ExpiringSlots
+	prefetchSlots, stampSlots *semaphore.Weighted
+	lookups                   lookupSet
+	shards                    sync.Map // From link.Route to *shard.
 
 	pulledBlocks, pulledBytes                *prometheus.CounterVec
 	mergedBlocks, presentBlocks, servedBytes prometheus.Counter
@@ -75,10 +81,10 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{
 		config:        config,
-		serveSlots:    semaphore.NewWeighted(backgroundServeConcurrency),
+		serveSlots:    make(scheduling.ExpiringSlots, backgroundServeConcurrency),
 		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
 		stampSlots:    semaphore.NewWeighted(stampConcurrency),
-		restampSlots:  semaphore.NewWeighted(restampConcurrency),
+		restampSlots:  make(scheduling.ExpiringSlots, restampConcurrency),
 		pulledBlocks:  factory.NewCounterVec(newOptions("pulled_blocks", "Blocks received from peers."), []string{"priority"}),
 		pulledBytes:   factory.NewCounterVec(newOptions("pulled_bytes", "Stored bytes of the blocks received from peers."), []string{"priority"}),
 		mergedBlocks:  factory.NewCounter(newOptions("merged_blocks", "Requested blocks that joined a fetch in progress.")),

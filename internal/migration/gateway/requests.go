@@ -168,10 +168,11 @@ func (s *shard) restampBlocks(ctx context.Context, request pullRequest, hashes [
 	if len(hashes) == 0 {
 		return nil
 	}
-	if err := s.restampSlots.Acquire(ctx, 1); err != nil {
+	release, err := s.restampSlots.AcquireSlot(ctx, slotTimeout)
+	if err != nil {
 		return err
 	}
-	defer s.restampSlots.Release(1)
+	defer release()
 	fetches, err := s.receiveBlocks(ctx, request, hashes)
 	if err != nil {
 		return err

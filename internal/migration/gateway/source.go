@@ -86,10 +86,11 @@ func (g *Gateway) readEncoded(ctx context.Context, move registry.Move, hashes []
 		return reader.GetMany(ctx, hashes, func(index int, content []byte) { reply[index] = block.AppendEncoded(nil, content) })
 	}
 	if pool.IsBackground(ctx) {
-		if err := g.serveSlots.Acquire(ctx, 1); err != nil {
+		release, err := g.serveSlots.AcquireSlot(ctx, slotTimeout)
+		if err != nil {
 			return err
 		}
-		defer g.serveSlots.Release(1)
+		defer release()
 	}
 	return g.config.Pool.GetManyEncoded(ctx, hashes, func(index int, encoded block.Encoded) { reply[index] = slices.Clone(encoded) })
 }

@@ -31,7 +31,9 @@ func (w *Writer) TryRead(offset block.Offset, buffer []byte, done func(isRead bo
 		return
 	}
 	read, image := w.startRead(offset, buffer)
+	readCount := w.stalls.activeReads.addRead()
 	read.TryFinish(image, func(isRead bool) {
+		readCount.Add(-1)
 		// As in checkLease, the test of w.ctx follows that of the lease.
 		isRead = isRead && (w.log.HasLease() || defect.IsEnabled(defect.SkipSerialReadLease)) && w.ctx.Err() == nil
 		if done(isRead); isRead {
@@ -71,6 +73,7 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 // readUnderLease runs read, which returns the image that it used. Nothing pins that
 // image, so a read that fails on a superseded view runs again.
 func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) error {
+	defer w.stalls.activeReads.addRead().Add(-1)
 	for w.ctx.Err() == nil {
 		image, err := read()
 		if err == nil {

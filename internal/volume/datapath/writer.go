@@ -32,6 +32,7 @@ type Writer struct {
 	sizeBytes      atomic.Uint64
 	isCheckingZero atomic.Bool
 	readahead      readahead
+	stalls         stallDetector
 	heat           *heat.Map
 	// heatLoaded is closed once heat includes the stored map.
 	heatLoaded chan struct{}

@@ -1,0 +1,85 @@
+package datapath
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/scheduling"
+)
+
+const (
+	// RequestStallTimeout is the wait of a request at which its volume counts as stalled.
+	RequestStallTimeout = 5 * time.Second
+	// destageStallTimeout exceeds the time over which the puts of a batch are paced.
+	destageStallTimeout = time.Minute
+)
+
+// stallDetector holds the samples of Writer.SampleStall. The writer's mutex guards the watches.
+type stallDetector struct {
+	writes, reads, destage scheduling.ProgressWatch
+	activeReads            readCounter
+}
+
+// readCounter counts the reads in flight in two generations, so that one blocked read is noticed among many that end.
+type readCounter struct {
+	generation atomic.Uint64
+	counts     [2]atomic.Int64
+}
+
+// addRead returns the count that the caller decrements at the end of the read.
+func (c *readCounter) addRead() *atomic.Int64 {
+	count := &c.counts[c.generation.Load()%2]
+	count.Add(1)
+	return count
+}
+
+// advanceGeneration starts a generation if all reads of the previous one have ended, and returns the current one.
+func (c *readCounter) advanceGeneration() uint64 {
+	if c.counts[(c.generation.Load()+1)%2].Load() == 0 {
+		c.generation.Add(1)
+	}
+	return c.generation.Load()
+}
+
+// SampleStall describes what has made no progress since earlier calls, or returns "". A wait for a write limit is no stall.
+func (w *Writer) SampleStall() string {
+	hasLease := w.log.HasLease()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	writeCause := w.describeWriteWait()
+	writeWait := w.stalls.writes.RecordSample(writeCause != "", uint64(w.tail.acknowledged))
+	readWait := w.stalls.reads.RecordSample(true, w.stalls.activeReads.advanceGeneration())
+	destageWait := w.stalls.destage.RecordSample(len(w.tail.image.Batches) > 0, uint64(w.tail.published))
+	switch {
+	case w.ctx.Err() != nil:
+		return ""
+	case writeWait >= RequestStallTimeout:
+		return fmt.Sprintf("writes have waited %s for %s", writeWait, writeCause)
+	case readWait >= RequestStallTimeout && !hasLease:
+		return fmt.Sprintf("a read has waited %s for the block pool, or for a lease from the log's members", readWait)
+	case readWait >= RequestStallTimeout:
+		return fmt.Sprintf("a read has waited %s for the block pool", readWait)
+	case destageWait >= destageStallTimeout && w.destager.stored[w.tail.image.Batches[0]] != nil:
+		return fmt.Sprintf("destage has waited %s to publish the index in the block pool and the catalog", destageWait)
+	case destageWait >= destageStallTimeout:
+		return fmt.Sprintf("destage has waited %s to store blocks in the block pool", destageWait)
+	}
+	return ""
+}
+
+// describeWriteWait returns what the oldest write waits for, or "". It requires the mutex.
+func (w *Writer) describeWriteWait() string {
+	switch pending := w.sequencer.pending; {
+	case len(pending) > 0 && pending[0].lastSequence <= w.sequencer.durable:
+		return "cluster time from the voters"
+	case len(pending) > 0:
+		return "three copies in the log"
+	case len(w.stager.groups) > 0:
+		return "three copies in the block pool"
+	case slices.ContainsFunc(w.admission.tickets, func(t *ticket) bool { return t.reservation != nil }):
+		return "memory of the node"
+	}
+	return ""
+}

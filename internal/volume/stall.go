@@ -1,0 +1,52 @@
+package volume
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+)
+
+const stallSampleInterval = time.Second
+
+// sampleStalls lets the first status after the start of a stall report it.
+func (m *Manager) sampleStalls(ctx context.Context) error {
+	for retry.Sleep(ctx, stallSampleInterval) == nil {
+		m.DetectStalls()
+	}
+	return nil
+}
+
+// DetectStalls samples the writers of this node, and describes each one that is stalled. It does no I/O.
+func (m *Manager) DetectStalls() (descriptions []string) {
+	m.mutex.Lock()
+	attachments := slices.Collect(maps.Values(m.attachments))
+	m.mutex.Unlock()
+	for _, attachment := range attachments {
+		if cause := attachment.sampleStall(); cause != "" {
+			descriptions = append(descriptions, fmt.Sprintf("volume %s is stalled: %s", attachment.name, cause))
+		}
+	}
+	slices.Sort(descriptions)
+	return descriptions
+}
+
+func (a *localAttachment) sampleStall() string {
+	a.mutex.Lock()
+	writer, openError := a.writer, a.openError
+	openWait := a.opening.RecordSample(writer == nil, 0)
+	a.mutex.Unlock()
+	switch {
+	case writer != nil:
+		return writer.SampleStall()
+	case openWait < datapath.RequestStallTimeout:
+		return ""
+	case openError != nil:
+		return fmt.Sprintf("its writer has failed to start for %s: %v", openWait, openError)
+	}
+	return fmt.Sprintf("its writer has waited %s for its log and index", openWait)
+}
