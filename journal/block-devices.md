@@ -79,6 +79,19 @@ and I/O resumed within a second of the kernel's "reconnected socket". Five nodes
 9 s passed until the node was ready, and 13 s until it had recovered the log and reconnected. In two profiled restarts it was 77% and 93% busy, with SHA-256 and TLS in software.
 With the other nodes outside the guest, `systemctl restart` took 5 to 8 s until I/O had resumed and the cluster was healthy, with either driver.
 
+## A crash during a resize on kernel NBD
+
+The driver freezes the queue for a resize, with its configuration lock and that of generic netlink held. Requests of a dead server waited for
+a new socket, which needs those locks.
+
+| Option | Result |
+| --- | --- |
+| A constant, large device with a partition, or with a loop device on top | No request would fail. But the device's name changes, udev sees two devices, and devices of 0.1.0 keep the deadlock. Not built. |
+| **Request and dead connection timeouts of 20 s during the resize only** | In the guest the wait ended 24 s after the socket closed, the one write in flight failed, and the next server resumed the device. |
+
+The driver applies a message's timeouts after its size, so the resize message itself restores them, even if its sender was killed. Setting a timeout also
+resets the block layer's timer, which is how a reconnect recognizes a crash between the two messages.
+
 ## What failed
 
 - Deleting the node of a still-open loop device from a goroutine leaked it after `dev down`. The PostgreSQL failover test

@@ -51,4 +51,4 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | Caveat | Kind |
 | --- | --- |
 | A catalog restore leaves `replica.before-TIME`, which may be the only copy of newer records. | Leak |
-| A crash during a resize deadlocks kernel NBD. | Outage |
+| A crash during a resize fails the requests in flight on kernel NBD. | Outage |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -31,11 +32,16 @@ func (c *cycle) readErasureRequests(ctx context.Context) (err error) {
 	return err
 }
 
+// holdPublishTimeout bounds the wait for a blocked writer, whose hold then limits the sweep.
+const holdPublishTimeout = time.Minute
+
 // advanceHolds publishes the logs whose GC holds would keep recent garbage for one more cycle. inspectRoots reports a hold that remains.
 func (c *cycle) advanceHolds(ctx context.Context) {
 	if len(c.erasure.requests) == 0 || c.config.PublishDirectWrites == nil {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, holdPublishTimeout)
+	defer cancel()
 	for range maxHoldPublishCount {
 		volumes, err := c.config.Catalog.ListVolumes(ctx)
 		if err != nil || (catalog.Roots{Volumes: volumes}).GetSweepLimit(c.report.Generation) == c.report.Generation {

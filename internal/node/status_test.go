@@ -30,3 +30,11 @@ func TestStatusNamesOnlyAnOldBackup(t *testing.T) {
 	o.lastCollection.OldestBackupTime = clock.FromTime(time.Now().Add(-2 * backupWarningAge))
 	require.Contains(t, o.computeStatus().Warnings[0], "release-backups")
 }
+
+func TestStatusWarnsOfOverdueCollection(t *testing.T) {
+	o := &observation{volumes: &volume.Health{}}
+	o.lastCollection.EndTime = clock.FromTime(time.Now().Add(-25 * time.Hour))
+	require.Empty(t, o.computeStatus().Warnings)
+	o.lastCollection.EndTime = clock.FromTime(time.Now().Add(-49 * time.Hour))
+	require.Contains(t, o.computeStatus().Warnings[0], "no garbage collection has completed since")
+}

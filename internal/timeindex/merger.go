@@ -18,6 +18,8 @@ const (
 	maxMergeBudget     = 256 << 20
 	// mergeTimeout ends a job that waits for an input page that GC has deleted.
 	mergeTimeout = 2 * time.Minute
+	// mergeSlotTimeout is the time after which a job stops delaying those of other indexes.
+	mergeSlotTimeout = 20 * time.Second
 )
 
 // merger schedules the merge jobs of one index, and holds the result of the
@@ -66,10 +68,11 @@ func (x *Index) NeedsMerge() bool { return x.store.geometry.needsMerge(&x.GetVie
 // Merge runs one bounded merge job, whose output the next Prepare includes. It
 // serves indexes without background merges, such as those of detached volumes.
 func (x *Index) Merge(ctx context.Context) error {
-	if err := x.store.mergeSlots.Acquire(ctx, 1); err != nil {
+	release, err := x.store.mergeSlots.AcquireSlot(ctx, mergeSlotTimeout)
+	if err != nil {
 		return err
 	}
-	defer x.store.mergeSlots.Release(1)
+	defer release()
 	ctx, cancel := context.WithTimeout(pool.WithBackground(ctx), mergeTimeout)
 	defer cancel()
 

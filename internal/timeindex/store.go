@@ -6,7 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -68,7 +69,7 @@ var defaultGeometry = geometry{
 type Store struct {
 	geometry   geometry
 	cache      *pageCache
-	mergeSlots *semaphore.Weighted
+	mergeSlots scheduling.ExpiringSlots
 	logger     *slog.Logger
 
 	fetchedPages, publishedBytes, mergedBytes, discardedMerges prometheus.Counter
@@ -86,7 +87,7 @@ func NewStore(config Config) *Store {
 	return &Store{
 		geometry:        defaultGeometry,
 		cache:           cache,
-		mergeSlots:      semaphore.NewWeighted(mergeConcurrency),
+		mergeSlots:      make(scheduling.ExpiringSlots, mergeConcurrency),
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		fetchedPages:    newCounter("varve_timeindex_fetched_pages_total", "Index pages read from the pool."),
 		publishedBytes:  newCounter("varve_timeindex_published_bytes_total", "Bytes of index pages put by publishes."),
