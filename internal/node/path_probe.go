@@ -19,6 +19,8 @@ const (
 	largeProbeBytes = 64 << 10
 	// largeProbeCount excludes a connection that failed once for another reason.
 	largeProbeCount = 2
+	// reconnectDelay keeps the next call from getting the error of the failed connection.
+	reconnectDelay = time.Second
 )
 
 // runPathProbes checks the path to the next running node. The nodes form a ring, so each is checked in both directions.
@@ -45,6 +47,7 @@ func (p *process) probeLargePacketLoss(ctx context.Context, peer id.Node) bool {
 		if err := p.endpoint.ProbePath(ctx, peer, largeProbeBytes); !errors.Is(err, transport.ErrUnreachable) {
 			return false
 		}
+		_ = retry.Sleep(ctx, reconnectDelay) // The next probe fails if ctx has ended.
 		if err := p.endpoint.ProbePath(ctx, peer, 0); err != nil {
 			return false
 		}
