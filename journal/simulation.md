@@ -22,7 +22,7 @@ Only one mutex was held during a catalog call, that of the GC hold. It is now a 
 ## Speed
 
 The goal was 0.14 s of CPU per fault. The first version took 0.33 to 0.42 s on a loaded machine, of which TLS handshakes were 27 to 35%: a restart
-reconnects a node to every other. Without TLS on most data connections, without ML-KEM and with fewer heap collections it takes 0.23 s on an idle machine.
+reconnects a node to every other. Without TLS on most data connections, without ML-KEM and with fewer heap collections it takes 0.25 s on an idle machine.
 These changes were not timed separately. No other function exceeded 4% of the profile, so more would have to come from a lighter workload.
 
 ## What makes it find bugs
@@ -33,6 +33,7 @@ These changes were not timed separately. No other function exceeded 4% of the pr
   Some gaps between faults are now longer than a start.
 - Lost data usually shows first as a cluster that stays unhealthy. A timeout is no proof, so the simulation then scrubs and checks the records.
 - Not found within 180 fitting faults: the lease of serial reads, the pin check, and removing a pack before the checkpoint.
+  An abort without a refusal was found once in over 80 seeds, too rarely for a test.
 
 ## Bugs found
 

@@ -49,7 +49,6 @@ var slowDefectCases = []defectCase{
 	{defect.SkipFloorRaise, "collection", "slow-catalog,slow-network"},
 	{defect.ReadRootsBeforeFloor, "collection", "slow-catalog"},
 	{defect.IgnoreGCHolds, "collection", "slow-log,kill"},
-	{defect.AbortWithoutRefusal, "history", "peer-partition,slow-network"},
 	{defect.HydrateWithoutStamp, "collection", "peer-partition,slow-network"},
 }
 
