@@ -19,7 +19,8 @@ The cost is that concurrency, and so memory, grows by one set of slots per timeo
 | Claim locks, the view lock | Unchanged: not held across a get |
 | Steps of moves | Unchanged: one goroutine per move |
 | GC's marking | Unchanged: a sweep without the marks of one root would delete live blocks. Its age is reported. |
-| Open | `cluster gc` first waits for the retention of every volume, unlike automatic cycles. A scrub, the CSI driver's rollbacks and the pool's put budget have fixed limits. |
+| Retention before `cluster gc` | Each volume gets 5 minutes; the cycle then runs |
+| Open | A scrub, the CSI driver's rollbacks and the pool's put budget have fixed limits. |
 
 An idle cluster skipped collections, so their age proved nothing. One now runs at least daily.
 

@@ -1,7 +1,9 @@
 package volume_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"sync"
 	"testing"
@@ -38,25 +40,53 @@ func TestRestorePassesVolumesWithUnreachableIndexes(t *testing.T) {
 	disk := f.createStableDisk("intact")
 	disk.writeData(0, []byte("old"))
 	instant := f.readInstant()
+	disk.writeData(0, []byte("later"))
+	f.publishVolume("intact") // Otherwise the restore has the writer publish the tail, and needs no slot.
 	roots := map[block.Hash]bool{}
 	for index := range blockedCount {
 		name := fmt.Sprint("v", index)
 		f.createStableDisk(name).writeData(0, []byte(name))
-		f.publishVolume(name)
+		require.NotEmpty(t, f.getRecord(name).Segments, "only a volume with a log takes a tail slot")
 		roots[f.getRecord(name).Root] = true
 	}
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
 	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
 	defer cancel()
-	blocked := make(chan block.Hash, blockedCount)
+	blocked := make(chan block.Hash, 100*blockedCount)
 	f.Pool.SetHooks(newBlockingHooks(ctx, roots, blocked))
 	for index := range blockedCount {
 		deletions.Go(func() { _ = f.manager.Delete(ctx, volume.DeleteRequest{Name: fmt.Sprint("v", index), Force: true}) })
 	}
-	require.Eventually(t, func() bool { return len(blocked) == blockedCount }, 30*time.Second, 10*time.Millisecond)
+	for reached := map[block.Hash]bool{}; len(reached) < blockedCount; {
+		select {
+		case hash := <-blocked:
+			reached[hash] = true
+		case <-ctx.Done():
+			require.FailNow(t, "some deletions did not block")
+		}
+	}
 
 	disk.writeData(0, []byte("new"))
 	_, err := f.manager.Restore(ctx, volume.RestoreRequest{Name: "intact", To: instant, Force: true})
 	require.NoError(t, err)
+}
+
+func TestBlockedReadOfViewIsAStallWhileOtherReadsEnd(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	content := bytes.Repeat([]byte("data"), block.Size/4)
+	f.createStableDisk("v").writeData(0, content)
+	view := f.openDisk(f.manager.AttachAt(f.ctx, volume.AttachAtRequest{Name: "v", At: f.readInstant(), Node: f.Nodes[4].Name}))
+	outage, endOutage := context.WithCancel(f.ctx)
+	defer endOutage()
+	f.Pool.SetHooks(newBlockingHooks(outage, map[block.Hash]bool{sha256.Sum256(content): true}, nil))
+	result := make(chan error, 1)
+	go func() { result <- view.Read(f.ctx, 0, make([]byte, block.Size)) }()
+	f.waitUntil("the view is stalled", func() bool {
+		return view.Read(f.ctx, 8*block.Size, make([]byte, block.Size)) == nil && len(f.manager.DetectStalls()) > 0
+	})
+	require.Contains(t, f.manager.DetectStalls()[0], "a view of volume v is stalled: a read has waited")
+	endOutage()
+	require.NoError(t, <-result)
+	require.Empty(t, f.manager.DetectStalls())
 }

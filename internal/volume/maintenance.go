@@ -26,6 +26,8 @@ const (
 	trimConcurrency     = 32
 	// taskSlotTimeout is the time after which a recovery or trim counts as blocked.
 	taskSlotTimeout = 30 * time.Second
+	// volumeRetentionTimeout is how long one volume may delay a requested collection. The maintainer has no limit.
+	volumeRetentionTimeout = 5 * time.Minute
 	// A volume is trimmed once this share of its retention, or maxTrimDelay, has expired.
 	trimDelayDivisor = 8
 	maxTrimDelay     = time.Hour

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/retry"
@@ -21,7 +22,7 @@ func (m *Manager) sampleStalls(ctx context.Context) error {
 	return nil
 }
 
-// DetectStalls samples the writers of this node, and describes each one that is stalled. It does no I/O.
+// DetectStalls samples the writers and views of this node, and describes each one that is stalled. It does no I/O.
 func (m *Manager) DetectStalls() (descriptions []string) {
 	m.mutex.Lock()
 	attachments := slices.Collect(maps.Values(m.attachments))
@@ -31,6 +32,7 @@ func (m *Manager) DetectStalls() (descriptions []string) {
 			descriptions = append(descriptions, fmt.Sprintf("volume %s is stalled: %s", attachment.name, cause))
 		}
 	}
+	descriptions = append(descriptions, m.views.stalls.detectStalls()...)
 	slices.Sort(descriptions)
 	return descriptions
 }
@@ -49,4 +51,36 @@ func (a *localAttachment) sampleStall() string {
 		return fmt.Sprintf("its writer has failed to start for %s: %v", openWait, openError)
 	}
 	return fmt.Sprintf("its writer has waited %s for its log and index", openWait)
+}
+
+// viewStallDetector samples the exported views. It does not use viewSet.lock, which is held during catalog calls.
+type viewStallDetector struct {
+	mutex    sync.Mutex
+	backends map[Export]*datapath.PastView
+}
+
+func (d *viewStallDetector) addView(view Export, backend *datapath.PastView) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.backends == nil {
+		d.backends = map[Export]*datapath.PastView{}
+	}
+	d.backends[view] = backend
+}
+
+func (d *viewStallDetector) removeView(view Export) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.backends, view)
+}
+
+func (d *viewStallDetector) detectStalls() (descriptions []string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for view, backend := range d.backends {
+		if cause := backend.SampleStall(); cause != "" {
+			descriptions = append(descriptions, fmt.Sprintf("a view of volume %s is stalled: %s", view.Name, cause))
+		}
+	}
+	return descriptions
 }

@@ -24,6 +24,8 @@ func (m *Manager) ApplyRetention(ctx context.Context) error {
 		return err
 	}
 	err = runForEach(volumes, func(volume catalog.Volume) error {
+		ctx, cancel := context.WithTimeout(ctx, volumeRetentionTimeout)
+		defer cancel()
 		return m.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
 	})
 	return errors.Join(err, m.expireSnapshots(ctx, volumes, state), m.removeLeakedViews(ctx))

@@ -22,6 +22,7 @@ type viewSet struct {
 	// It is not held while a view is opened, which waits for as long as its blocks are unreachable.
 	lock    *semaphore.Weighted
 	exports map[id.Attachment]*localView
+	stalls  viewStallDetector
 }
 
 // localView is a view that this node exports, or is resuming.
@@ -129,6 +130,7 @@ func (m *Manager) exportView(ctx context.Context, record viewRecord, state pinne
 		return ExportInfo{}, err
 	}
 	backend := datapath.NewPastView(m.ctx, tail.Image{View: view, Reader: m.destage.OpenReader(state.pin.Imports)})
+	m.views.stalls.addView(record.getExport(), backend)
 	info, err := m.config.Exporter.Export(record.getExport(), backend)
 	if err != nil {
 		m.unexportView(record.getExport())
@@ -138,6 +140,7 @@ func (m *Manager) exportView(ctx context.Context, record viewRecord, state pinne
 }
 
 func (m *Manager) unexportView(view Export) {
+	m.views.stalls.removeView(view)
 	m.config.Exporter.Unexport(view)
 	m.pruneDevices()
 }

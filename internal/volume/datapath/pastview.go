@@ -14,6 +14,9 @@ type PastView struct {
 	ctx       context.Context
 	image     tail.Image
 	readahead readahead
+
+	activeReads readCounter
+	readWatch   scheduling.ProgressWatch
 }
 
 // NewPastView returns a view of image. ctx bounds its readahead.
@@ -50,6 +53,7 @@ func (v *PastView) Read(ctx context.Context, offset block.Offset, buffer []byte)
 	if err := checkRange(offset, uint64(len(buffer)), v.GetSize()); err != nil || len(buffer) == 0 {
 		return err
 	}
+	defer v.activeReads.addRead().Add(-1)
 	v.readahead.observeRead(v.ctx, v.image, offset, len(buffer))
 	return tail.NewRead(offset, buffer).Finish(ctx, v.image)
 }

@@ -58,9 +58,9 @@ func (w *Writer) SampleStall() string {
 	case writeWait >= RequestStallTimeout:
 		return fmt.Sprintf("writes have waited %s for %s", writeWait, writeCause)
 	case readWait >= RequestStallTimeout && !hasLease:
-		return fmt.Sprintf("a read has waited %s for the block pool, or for a lease from the log's members", readWait)
+		return describeReadStall(readWait) + ", or for a lease from the log's members"
 	case readWait >= RequestStallTimeout:
-		return fmt.Sprintf("a read has waited %s for the block pool", readWait)
+		return describeReadStall(readWait)
 	case destageWait >= destageStallTimeout && w.destager.stored[w.tail.image.Batches[0]] != nil:
 		return fmt.Sprintf("destage has waited %s to publish the index in the block pool and the catalog", destageWait)
 	case destageWait >= destageStallTimeout:
@@ -82,4 +82,17 @@ func (w *Writer) describeWriteWait() string {
 		return "memory of the node"
 	}
 	return ""
+}
+
+// SampleStall is as for Writer, but its calls must not be concurrent.
+func (v *PastView) SampleStall() string {
+	readWait := v.readWatch.RecordSample(true, v.activeReads.advanceGeneration())
+	if readWait < RequestStallTimeout {
+		return ""
+	}
+	return describeReadStall(readWait)
+}
+
+func describeReadStall(wait time.Duration) string {
+	return fmt.Sprintf("a read has waited %s for the block pool", wait)
 }
