@@ -22,7 +22,7 @@ Only one mutex was held during a catalog call, that of the GC hold. It is now a 
 ## Speed
 
 The goal was 0.14 s of CPU per fault. The first version took 0.33 to 0.42 s on a loaded machine, of which TLS handshakes were 27 to 35%: a restart
-reconnects a node to every other. Without TLS on most data connections, without ML-KEM and with fewer heap collections it takes 0.25 s on an idle machine.
+reconnects a node to every other. Without TLS on most data connections, without ML-KEM and with fewer heap collections it takes 0.23 s on an idle machine, and 0.29 s with the longer gaps below.
 These changes were not timed separately. No other function exceeded 4% of the profile, so more would have to come from a lighter workload.
 
 ## What makes it find bugs
