@@ -36,6 +36,7 @@ var policy = map[string]methodRule{
 	varvev1.ClusterService_GetStatus_FullMethodName:      {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_CollectGarbage_FullMethodName: {roles: operators, isAudited: true},
 	varvev1.ClusterService_Scrub_FullMethodName:          {roles: operators, isAudited: true},
+	varvev1.ClusterService_SetMaintenance_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.ClusterService_RemoveNode_FullMethodName:     {roles: administrators, isAudited: true, worksWhileStarting: true},
 
 	varvev1.VolumeService_GetVolume_FullMethodName:      {roles: observers},

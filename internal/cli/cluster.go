@@ -19,6 +19,7 @@ func newClusterCommand(app *application) *cobra.Command {
 	command.AddCommand(
 		newClusterInitCommand(app),
 		newClusterStatusCommand(app),
+		newClusterRefreshCommand(app),
 		newClusterGCCommand(app),
 		newClusterScrubCommand(app),
 		newClusterHoldCommand(app),

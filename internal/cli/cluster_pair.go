@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -51,6 +52,9 @@ the gateways, or to renew the peer credentials.`,
 		if err != nil {
 			return err
 		}
+		if err := errors.Join(app.updateEndpoints(ctx, app.configPath, &local.Cluster), app.updateEndpoints(ctx, peerConfig, &remote.Cluster)); err != nil {
+			return err
+		}
 		peer, err := client.PairClusters(ctx, local, remote, bitsPerSecond)
 		if err == nil && isAdded {
 			err = configuration.Save(app.configPath)
@@ -61,6 +65,22 @@ the gateways, or to renew the peer credentials.`,
 		return app.printResult(peer, func(w io.Writer) { printPeers(w, peer) })
 	})
 	return command
+}
+
+// updateEndpoints replaces the endpoints of selected if they are outdated, because they are the default gateways.
+func (app *application) updateEndpoints(ctx context.Context, configPath string, selected *config.Cluster) error {
+	if selected.Authority == nil {
+		return nil // The pairing reports that without a connection.
+	}
+	cluster, err := app.connectToCluster(configPath, *selected)
+	if err != nil {
+		return err
+	}
+	addresses, isOutdated, err := cluster.ListEndpoints(ctx)
+	if isOutdated {
+		selected.Endpoints = addresses
+	}
+	return errors.Join(err, cluster.Close())
 }
 
 func loadPeerCluster(path, peerName, localName string) (config.Cluster, error) {
@@ -84,7 +104,7 @@ func (app *application) connectToPeer(name string) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(cluster)
+	return app.connectToCluster(app.configPath, cluster)
 }
 
 func printPeers(w io.Writer, peers ...*varvev1.Peer) {

@@ -50,7 +50,7 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 	if err != nil {
 		return err
 	}
-	cluster, err := client.New(selected)
+	cluster, err := app.connectToCluster(app.configPath, selected)
 	if err != nil {
 		return err
 	}
@@ -67,6 +67,21 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 	ctx, cancel := applyTimeout(ctx, timeout)
 	defer cancel()
 	return errors.Join(action(ctx, cluster, arguments), cluster.Close())
+}
+
+// connectToCluster returns a client of a cluster in the configuration at configPath. The caller must close it.
+func (app *application) connectToCluster(configPath string, selected config.Cluster) (*client.Client, error) {
+	cluster, err := client.New(selected)
+	if err != nil {
+		return nil, err
+	}
+	cluster.UseCache(client.CacheOptions{
+		Path: selected.GetCachePath(configPath), AcceptsNewCatalog: true,
+		OnWarning: func(message string) {
+			fmt.Fprintf(app.stderr, "Warning: cluster %s in %s: %s\n", selected.Name, configPath, message)
+		},
+	})
+	return cluster, nil
 }
 
 // loadCluster returns the cluster that --config and --cluster select.

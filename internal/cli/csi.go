@@ -97,6 +97,10 @@ func (app *application) runCSIDriver(ctx context.Context, options csiOptions) (e
 		return err
 	}
 	defer func() { err = errors.Join(err, options.Cluster.Close()) }()
+	options.Cluster.UseCache(client.CacheOptions{
+		Path:      filepath.Join(filepath.Dir(options.getSocketPath()), cluster.GetCacheName()),
+		OnWarning: func(message string) { options.Logger.Warn(message, "config", app.configPath) },
+	})
 	listener, err := replaceSocket(options.getSocketPath())
 	if err != nil {
 		return err

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -12,8 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/node"
@@ -23,8 +19,8 @@ import (
 )
 
 func newNodeCommand(app *application) *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Run and remove nodes"}
-	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app), newNodeSaveZoneCommand(app))
+	command := &cobra.Command{Use: "node", Short: "Run, maintain and remove nodes"}
+	command.AddCommand(newNodeRunCommand(app), newNodeRemoveCommand(app), newNodeMaintenanceCommand(app), newNodeSaveZoneCommand(app))
 	return command
 }
 
@@ -118,27 +114,4 @@ func (app *application) newLogger(level slog.Level) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(app.stderr, options))
 	}
 	return slog.New(slog.NewTextHandler(app.stderr, options))
-}
-
-func newNodeRemoveCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "remove NODE",
-		Short: "Drain a node and remove it, or declare its disk destroyed",
-		Long: `Move a node's data to the others and remove it; its process then exits.
-
---destroyed declares that the node's disk is gone for good. That releases every recovery
-that waits for it, also while the catalog is down. If the node starts after all, it joins again.`,
-		Example: "  varve node remove n6\n  varve node remove n3 --destroyed",
-		Args:    acceptNames(cobra.ExactArgs(1)),
-	}
-	request := &varvev1.RemoveNodeRequest{}
-	command.Flags().BoolVar(&request.Destroyed, "destroyed", false, "the node's disk is gone for good")
-	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
-		request.Node = arguments[0]
-		if _, err := cluster.RemoveNode(ctx, request); err != nil {
-			return err
-		}
-		return app.printResult(request, func(w io.Writer) { fmt.Fprintf(w, "Removed node %s.\n", request.Node) })
-	})
-	return command
 }

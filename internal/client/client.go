@@ -5,11 +5,12 @@
 //     moves to another node when that one stops answering.
 //   - A request that fences a writer carries a precondition, and every request its
 //     attempt number, so a copy that a paused node executes later undoes nothing.
+//   - A client follows the cluster's membership, and skips the nodes of another catalog than
+//     the first that it reached. CacheOptions.AcceptsNewCatalog is the only exception.
 package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -54,8 +56,8 @@ type Client struct {
 	OnRetry func(cause error)
 
 	cluster     string
-	endpoints   []*grpc.ClientConn
-	credentials []*endpointCredentials
+	connections connectionSet
+	members     memberTracker
 	credential  atomic.Pointer[pki.Credential]
 	// lastReady is the most recent ping that found a ready node.
 	lastReady atomic.Pointer[pingResult]
@@ -79,20 +81,9 @@ func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, erro
 	if len(cluster.Endpoints) == 0 {
 		return nil, fmt.Errorf("cluster %q has no endpoints", cluster.Name)
 	}
-	c := &Client{cluster: cluster.Name}
+	c := &Client{cluster: cluster.Name, connections: connectionSet{dial: dial, tlsConfig: tlsConfig, byAddress: map[string]*connection{}}}
+	c.members.configured = cluster.Endpoints
 	c.credential.Store(&cluster.Credential)
-	for _, address := range cluster.Endpoints {
-		endpoint, err := grpc.NewClient("passthrough:///"+address,
-			grpc.WithTransportCredentials(c.addEndpointCredentials(tlsConfig)),
-			grpc.WithAuthority(tlsConfig.ServerName),
-			grpc.WithContextDialer(dial),
-			grpc.WithConnectParams(connectParameters),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseSize)))
-		if err != nil {
-			return nil, errors.Join(fmt.Errorf("endpoint %s: %w", address, err), c.Close())
-		}
-		c.endpoints = append(c.endpoints, endpoint)
-	}
 	c.VolumeServiceClient = varvev1.NewVolumeServiceClient(c)
 	c.RestorePlanServiceClient = varvev1.NewRestorePlanServiceClient(c)
 	c.SnapshotServiceClient = varvev1.NewSnapshotServiceClient(c)
@@ -104,13 +95,7 @@ func NewWithDialer(cluster config.Cluster, dial transport.Dialer) (*Client, erro
 }
 
 // Close closes all connections.
-func (c *Client) Close() error {
-	var errs []error
-	for _, endpoint := range c.endpoints {
-		errs = append(errs, endpoint.Close())
-	}
-	return errors.Join(errs...)
-}
+func (c *Client) Close() error { return c.connections.closeAll() }
 
 // attemptState is shared by one attempt of a request and the pings that accompany it.
 type attemptState struct {
@@ -175,6 +160,8 @@ func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method str
 		return cause
 	}
 	switch ping := state.lastPing.Load(); {
+	case status.Code(err) == codes.Canceled && ctx.Err() == nil && selected.endpoint.GetState() == connectivity.Shutdown:
+		return status.Errorf(codes.Unavailable, "the connection to node %s was closed", selected.response.GetNode())
 	case status.Code(err) != codes.DeadlineExceeded || ping.response.GetReady():
 		return err
 	case ping.err != nil:

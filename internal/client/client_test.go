@@ -105,7 +105,7 @@ func TestClientSelectsTheOnlyReadyNode(t *testing.T) {
 	cluster.nodes[1].isPaused.Store(true)
 	cluster.nodes[2].isPaused.Store(true)
 	cluster.nodes[3].isUnready.Store(true)
-	require.NoError(t, pingEndpoint(cluster.ctx, cluster.endpoints[4]).err)
+	require.NoError(t, cluster.pingEndpoint(cluster.ctx, cluster.members.configured[4]).err)
 	for range 10 {
 		cluster.requireServedBy(t, cluster.nodes[4])
 	}

@@ -20,12 +20,6 @@ type endpointCredentials struct {
 	connection net.Conn
 }
 
-func (c *Client) addEndpointCredentials(config *tls.Config) *endpointCredentials {
-	added := &endpointCredentials{TransportCredentials: credentials.NewTLS(config), config: config}
-	c.credentials = append(c.credentials, added)
-	return added
-}
-
 func (e *endpointCredentials) Clone() credentials.TransportCredentials { return e }
 
 func (e *endpointCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -52,8 +46,6 @@ func (c *Client) SetCredential(credential pki.Credential) error {
 		return err
 	}
 	c.credential.Store(&credential)
-	for _, endpoint := range c.credentials {
-		endpoint.replaceConfig(config)
-	}
+	c.connections.replaceConfig(config)
 	return nil
 }

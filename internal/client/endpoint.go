@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,43 +30,56 @@ const (
 )
 
 type pingResult struct {
+	address    string
 	endpoint   *grpc.ClientConn
 	response   *varvev1.PingResponse
 	err        error
 	receivedAt time.Time
+	// foreignResponse is set, instead of response, for a node of another catalog.
+	foreignResponse *varvev1.PingResponse
 }
 
-func pingEndpoint(ctx context.Context, endpoint *grpc.ClientConn) *pingResult {
-	response, err := varvev1.NewClusterServiceClient(endpoint).Ping(ctx, &varvev1.PingRequest{})
-	return &pingResult{endpoint: endpoint, response: response, err: err, receivedAt: time.Now()}
+func (c *Client) pingEndpoint(ctx context.Context, address string) *pingResult {
+	result := &pingResult{address: address}
+	if result.endpoint, result.err = c.connections.openConnection(address); result.err != nil {
+		return result
+	}
+	result.response, result.err = varvev1.NewClusterServiceClient(result.endpoint).Ping(ctx, &varvev1.PingRequest{ConfiguredEndpoints: c.members.configured})
+	result.receivedAt = time.Now()
+	catalogErr := c.members.recordPing(result)
+	if catalogErr != nil {
+		result.response, result.foreignResponse, result.err = nil, result.response, catalogErr
+	}
+	return result
 }
 
 // selectEndpoint returns a ready node or, failing that, any node that answers.
 func (c *Client) selectEndpoint(ctx context.Context) (*pingResult, error) {
-	var preferred *grpc.ClientConn
+	var preferred string
 	if last := c.lastReady.Load(); last != nil {
 		if time.Since(last.receivedAt) < pingInterval {
 			return last, nil
 		}
-		preferred = last.endpoint
+		preferred = last.address
 	}
 	return c.searchEndpoints(ctx, preferred)
 }
 
-// searchEndpoints pings preferred (which may be nil) and then the other
-// endpoints in random order, without waiting for those that are slow.
-func (c *Client) searchEndpoints(ctx context.Context, preferred *grpc.ClientConn) (*pingResult, error) {
+// searchEndpoints pings preferred (which may be empty) and then the other
+// endpoints, without waiting for those that are slow.
+func (c *Client) searchEndpoints(ctx context.Context, preferred string) (*pingResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 
-	queue := c.orderEndpoints(preferred)
+	queue := c.members.orderAddresses(preferred)
 	results := make(chan *pingResult, len(queue))
 	var unready *pingResult
+	var foreign []*pingResult
 	var hedge, deadline <-chan time.Time
 	failure := "no endpoint answered"
 	for pendingCount := len(queue); pendingCount > 0; {
 		if len(queue) > 0 {
-			go func(endpoint *grpc.ClientConn) { results <- pingEndpoint(ctx, endpoint) }(queue[0])
+			go func(address string) { results <- c.pingEndpoint(ctx, address) }(queue[0])
 			queue, hedge = queue[1:], time.After(hedgeDelay)
 		}
 		select {
@@ -80,8 +92,10 @@ func (c *Client) searchEndpoints(ctx context.Context, preferred *grpc.ClientConn
 			case result.response.GetReady():
 				c.lastReady.Store(result)
 				return result, nil
-			case code == codes.Unauthenticated || code == codes.PermissionDenied:
+			case code == codes.Unauthenticated || code == codes.PermissionDenied || code == codes.Canceled && result.endpoint == nil:
 				return nil, result.err
+			case result.foreignResponse != nil:
+				foreign = append(foreign, result)
 			case code == codes.Unavailable:
 				failure = status.Convert(result.err).Message()
 			case code == codes.OK && unready == nil:
@@ -89,23 +103,16 @@ func (c *Client) searchEndpoints(ctx context.Context, preferred *grpc.ClientConn
 			}
 		}
 	}
-	if unready == nil {
+	switch {
+	case unready != nil:
+		return unready, nil
+	case len(foreign) == cap(results):
+		return c.members.acceptNewCatalog(foreign[0])
+	case len(foreign) > 0:
+		return nil, foreign[0].err
+	default:
 		return nil, status.Error(codes.Unavailable, failure)
 	}
-	return unready, nil
-}
-
-func (c *Client) orderEndpoints(preferred *grpc.ClientConn) []*grpc.ClientConn {
-	ordered := make([]*grpc.ClientConn, 0, len(c.endpoints))
-	if preferred != nil {
-		ordered = append(ordered, preferred)
-	}
-	for _, index := range rand.Perm(len(c.endpoints)) {
-		if c.endpoints[index] != preferred {
-			ordered = append(ordered, c.endpoints[index])
-		}
-	}
-	return ordered
 }
 
 // waitForFailover returns an Unavailable error once the selected node is not
@@ -122,10 +129,13 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 	for retry.Sleep(ctx, min(pingInterval+time.Since(state.requestStart)/8, maxPingInterval)) == nil {
 		unreadyTimeout := min(lastReadyAt.Sub(state.requestStart), maxUnreadyTimeout)
 		pingCtx, cancel := context.WithTimeout(ctx, max(failoverTimeout, unreadyTimeout))
-		current := pingEndpoint(pingCtx, selected.endpoint)
+		current := c.pingEndpoint(pingCtx, selected.address)
 		cancel()
 		if ctx.Err() != nil {
 			return nil
+		}
+		if selected.foreignResponse != nil && current.foreignResponse != nil { // The call has accepted that catalog.
+			current.response, current.err = current.foreignResponse, nil
 		}
 		if state.lastPing.Store(current); current.response.GetReady() {
 			lastReadyAt = current.receivedAt
@@ -134,7 +144,7 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 		if current.err == nil && time.Since(lastReadyAt) < unreadyTimeout {
 			continue
 		}
-		other, err := c.searchEndpoints(ctx, nil)
+		other, err := c.searchEndpoints(ctx, "")
 		if err == nil && other.endpoint != selected.endpoint && (other.response.GetReady() || current.err != nil) {
 			return status.Errorf(codes.Unavailable, "node %s stopped serving requests", selected.response.GetNode())
 		}

@@ -7,15 +7,13 @@ import (
 	"golang.org/x/time/rate"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
 	credentialPollInterval = 2 * time.Second
-	// expiryWarningInterval is shorter than the time for which a node remembers a caller's expiring credential.
-	expiryWarningInterval = time.Minute
-	expiryPingTimeout     = 10 * time.Second
+	expiryWarningInterval  = time.Minute
+	pingTimeout            = 2 * time.Second
 )
 
 // maintainCredential installs a rotated credential, and warns of an expiring one, until ctx ends.
@@ -32,18 +30,20 @@ func (d *driver) maintainCredential(ctx context.Context) {
 			loadWarning.Do(func() { d.Logger.Warn("cannot reload the credential", "error", err) })
 		}
 		if identity, err := current.GetIdentity(); err == nil && identity.ExpiresSoon(time.Now()) {
-			expiryWarning.Do(func() { d.warnOfExpiry(ctx, identity) })
+			expiryWarning.Do(func() {
+				d.Logger.Warn("the credential expires soon or has expired; renew it with `varve credential rotate --client`", "name", identity.Name, "expires", identity.NotAfter)
+			})
 		}
+		d.pingCluster(ctx)
 		if retry.Sleep(ctx, credentialPollInterval) != nil {
 			return
 		}
 	}
 }
 
-// warnOfExpiry also presents the credential to a node, so that the cluster status warns while the driver is idle.
-func (d *driver) warnOfExpiry(ctx context.Context, identity pki.Identity) {
-	d.Logger.Warn("the credential expires soon or has expired; renew it with `varve credential rotate --client`", "name", identity.Name, "expires", identity.NotAfter)
-	ctx, cancel := context.WithTimeout(ctx, expiryPingTimeout)
+// pingCluster lets an idle driver follow the membership, and the cluster status warn of its expiring credential.
+func (d *driver) pingCluster(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
 	defer cancel()
 	_, _ = d.Cluster.Ping(ctx, &varvev1.PingRequest{}) // A refusal has the same effect.
 }

@@ -214,6 +214,9 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 				node.DownSince = old.DownSince
 			}
 		}
+		if maintenance, exists := records[maintenanceKeyPrefix+name]; exists {
+			node.MaintenanceEnd = time.Unix(0, maintenance.Value.MaintenanceEnd)
+		}
 		if value.StoreFailed {
 			old, _ := previous.GetNode(node.Name)
 			node.StoreFailedSince = cmp.Or(old.StoreFailedSince, time.Now())

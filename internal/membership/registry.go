@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -19,6 +20,8 @@ const (
 	livenessKeyPrefix = "live/"
 	// A support record is separate because release 0.1.0 drops unknown fields when it rewrites a node record.
 	supportKeyPrefix = "support/"
+	// A maintenance record has only MaintenanceEnd. It outlives the restarts of its node.
+	maintenanceKeyPrefix = "maintenance/"
 )
 
 // nodeRecord is the stored form of a Node. A liveness record, which exists only while
@@ -34,6 +37,9 @@ type nodeRecord struct {
 	StoreFailed   bool         `cbor:",omitempty"`
 
 	ClusterVersion version.Cluster `cbor:",omitempty"`
+
+	// MaintenanceEnd is in Unix nanoseconds.
+	MaintenanceEnd int64 `cbor:",omitempty"`
 
 	Locks []LockID `cbor:",omitempty"`
 	// Claimant is a process that replaces Boot unless Boot clears the field, as it does if RejectsClaims.
@@ -77,6 +83,18 @@ func (r *Registry) SetVoter(ctx context.Context, name id.Node, isVoter bool) err
 	return r.updateNode(ctx, name, func(record *nodeRecord) { record.Voter = isVoter })
 }
 
+// SetMaintenanceEnd sets Node.MaintenanceEnd, or returns catalog.ErrNotFound.
+func (r *Registry) SetMaintenanceEnd(ctx context.Context, name id.Node, end time.Time) error {
+	_, err := r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		_, exists, err := r.records.Read(tx, nodeKeyPrefix+string(name))
+		if err == nil && !exists {
+			return fmt.Errorf("node %q: %w", name, catalog.ErrNotFound)
+		}
+		return err
+	}, r.records.PutRecord(maintenanceKeyPrefix+string(name), nodeRecord{MaintenanceEnd: end.UnixNano()}))
+	return err
+}
+
 // RemoveNode deletes the records of a node, if they exist, which stops its process.
 // It returns ErrStillVoter until the node has been replaced as a voter.
 func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...catalog.Option) error {
@@ -88,6 +106,7 @@ func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...cata
 		return err
 	}
 	steps := []catalog.Option{requireNonVoter, r.records.DeleteRecord(livenessKeyPrefix + string(name)), r.records.DeleteRecord(supportKeyPrefix + string(name))}
+	steps = append(steps, r.records.DeleteRecord(maintenanceKeyPrefix+string(name)))
 	return r.records.Delete(ctx, nodeKeyPrefix+string(name), append(steps, options...)...)
 }
 

@@ -68,6 +68,8 @@ type Node struct {
 	StoreFailedSince time.Time
 	// MaxClusterVersion is the highest cluster version that the process Boot supports.
 	MaxClusterVersion version.Cluster
+	// MaintenanceEnd is the wall-clock time until which downtime of the node is planned. It may have passed.
+	MaintenanceEnd time.Time
 }
 
 // IsStoreUp reports whether the node is up and its block store is available.

@@ -75,6 +75,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := newBaseService(config)
 	s.registerHistoryHandlers()
+	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
 	return s
 }
 
@@ -94,6 +95,7 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
 	group.Go(func() error { return s.driveMoves(ctx) })
 	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
+	group.Go(func() error { return s.followGateways(ctx) })
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
 	group.Go(func() error { return s.reconcileRestores(ctx, restoreChanged) })

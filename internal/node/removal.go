@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/voter"
 )
@@ -46,6 +48,30 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 		return s.members.MarkDestroyed(ctx, catalog.Member{Node: name, Boot: node.Boot})
 	}
 	return nil // The next catalog leader changes the record.
+}
+
+// addReleaseCommand names every missing node, not only the awaited ones: the log
+// recoveries start, and show what they wait for, only after the catalog is released.
+func addReleaseCommand(cluster *varvev1.ClusterStatus) {
+	var missing []string
+	isAwaited := false
+	for _, node := range cluster.Nodes {
+		if node.State == stateDown || node.State == stateUnresponsive {
+			missing = append(missing, node.Name)
+			isAwaited = isAwaited ||
+				slices.ContainsFunc(cluster.WaitingRecoveries, func(wait *varvev1.RecoveryWait) bool { return slices.Contains(wait.WaitingFor, node.Name) })
+		}
+	}
+	if !isAwaited {
+		return
+	}
+	summary := fmt.Sprintf("%d nodes are missing; start all but two before declaring any destroyed, or acknowledged writes may be lost", len(missing))
+	if len(missing) < placement.OwnerCount {
+		cluster.ReleaseCommand = fmt.Sprintf("varve node remove %s --destroyed", strings.Join(missing, " "))
+		summary = fmt.Sprintf("if %s cannot be started and all other disks are intact, release every waiting recovery with `%s`",
+			strings.Join(missing, " and "), cluster.ReleaseCommand)
+	}
+	cluster.Problems = append(cluster.Problems, summary)
 }
 
 // drainNode returns once the node holds no blocks, no log and no vote, and is no member.

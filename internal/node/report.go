@@ -69,6 +69,7 @@ func (p *process) buildReport() report {
 			"the node credential expires at %s; renew it with `varve credential rotate --join`", identity.NotAfter.Format(time.RFC3339)))
 	}
 	result.Warnings = append(result.Warnings, p.expiringCredentials.ListWarnings(time.Now())...)
+	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
 	}

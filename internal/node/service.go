@@ -32,10 +32,11 @@ func (p *process) startAPI() (stop func()) {
 
 func (s *clusterService) IsStarted() bool { return s.isStarted.Load() }
 
-func (s *clusterService) Ping(context.Context, *varvev1.PingRequest) (*varvev1.PingResponse, error) {
-	response := &varvev1.PingResponse{Node: string(s.self.Name)}
+func (s *clusterService) Ping(_ context.Context, request *varvev1.PingRequest) (*varvev1.PingResponse, error) {
+	response := &varvev1.PingResponse{Node: string(s.self.Name), Address: s.self.Address, CatalogId: string(s.directories.GetCatalogID())}
 	if s.IsStarted() {
 		response.Ready = s.readiness.isReady()
+		addEndpoints(response, s.members.GetSnapshot(), request.GetConfiguredEndpoints())
 		response.Time = api.FormatTimestamp(s.clock.ReadInterval().Earliest)
 	}
 	return response, nil

@@ -48,6 +48,8 @@ func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequ
 	status := s.observeCluster(ctx).computeStatus()
 	status.Cluster = s.join.Cluster
 	addVersionStatus(status, s.members.GetSnapshot())
+	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable())
+	addReleaseCommand(status)
 	return status, nil
 }
 

@@ -154,7 +154,8 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 		return c.planFirstTable(now)
 	}
 	current := table.listTargetNodes()
-	selection := selectNodes(current, c.config.Members.GetSnapshot(), c.config.GetDownTimeout(), now)
+	members := c.config.Members.GetSnapshot()
+	selection := selectNodes(current, members, c.config.GetDownTimeout(), table.FindPostponedNodes(members, now), now)
 	if table.CountFormerHolders() > MaxTargetCount*table.GetPartitionCount() {
 		selection.postponeJoins(current)
 	}
@@ -186,7 +187,7 @@ func (c *Controller) planFirstTable(now time.Time) (*Table, time.Time, error) {
 	if members.CountNodes() != c.registeredCount {
 		c.registeredCount, c.lastRegistration = members.CountNodes(), now
 	}
-	nodes := selectNodes(nil, members, 0, now).nodes
+	nodes := selectNodes(nil, members, 0, nil, now).nodes
 	deadline := trackDeadline(&c.reassignSince, len(nodes) >= OwnerCount, now, initialNodeTimeout)
 	if len(nodes) < OwnerCount {
 		return nil, deadline, nil

@@ -29,10 +29,10 @@ type nodeSelection struct {
 	expiry time.Time
 }
 
-// selectNodes selects the active nodes that are up, and those of current that have
-// been down for less than downTimeout. If these are too few to hold three copies,
+// selectNodes selects the active nodes that are up, and those of current that have been down
+// for less than downTimeout or whose time in postponedUntil has not passed. If these are too few to hold three copies,
 // it adds draining nodes and other nodes of current. A node whose block store has failed counts as down.
-func selectNodes(current []Node, members *membership.Snapshot, downTimeout time.Duration, now time.Time) nodeSelection {
+func selectNodes(current []Node, members *membership.Snapshot, downTimeout time.Duration, postponedUntil map[id.Node]time.Time, now time.Time) nodeSelection {
 	var selection nodeSelection
 	var excluded []membership.Node
 	for _, member := range members.ListNodes() {
@@ -43,6 +43,9 @@ func selectNodes(current []Node, members *membership.Snapshot, downTimeout time.
 			node.CapacityBytes = current[index].CapacityBytes
 		}
 		isActive, expiry := member.State == membership.Active, member.DownSince.Add(downTimeout)
+		if end := postponedUntil[member.Name]; end.After(expiry) {
+			expiry = end
+		}
 		switch {
 		case isActive && member.Up:
 			selection.nodes = append(selection.nodes, node)

@@ -9,6 +9,7 @@ package varvev1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	emptypb "google.golang.org/protobuf/types/known/emptypb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
@@ -24,9 +25,11 @@ const (
 )
 
 type PingRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The endpoints in the client's configuration.
+	ConfiguredEndpoints []string `protobuf:"bytes,1,rep,name=configured_endpoints,json=configuredEndpoints,proto3" json:"configured_endpoints,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PingRequest) Reset() {
@@ -59,15 +62,30 @@ func (*PingRequest) Descriptor() ([]byte, []int) {
 	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *PingRequest) GetConfiguredEndpoints() []string {
+	if x != nil {
+		return x.ConfiguredEndpoints
+	}
+	return nil
+}
+
 type PingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// True if the node has started and reaches a catalog quorum.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// A lower bound of cluster time. Unset until the node's clock is synchronized.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// The catalog that the node's data belongs to. Empty before it has joined one, and for release 0.1.0.
+	CatalogId string `protobuf:"bytes,4,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
+	// The advertised address of this node.
+	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	// The addresses of up to 16 nodes that are neither draining nor destroyed, running voters first.
+	Endpoints []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The number of configured_endpoints that are the address of any such node.
+	RemainingEndpointCount uint64 `protobuf:"varint,7,opt,name=remaining_endpoint_count,json=remainingEndpointCount,proto3" json:"remaining_endpoint_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PingResponse) Reset() {
@@ -121,6 +139,34 @@ func (x *PingResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PingResponse) GetCatalogId() string {
+	if x != nil {
+		return x.CatalogId
+	}
+	return ""
+}
+
+func (x *PingResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PingResponse) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *PingResponse) GetRemainingEndpointCount() uint64 {
+	if x != nil {
+		return x.RemainingEndpointCount
+	}
+	return 0
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -170,7 +216,9 @@ type ClusterStatus struct {
 	CatalogAvailable  bool            `protobuf:"varint,5,opt,name=catalog_available,json=catalogAvailable,proto3" json:"catalog_available,omitempty"`
 	Nodes             []*NodeStatus   `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	WaitingRecoveries []*RecoveryWait `protobuf:"bytes,7,rep,name=waiting_recoveries,json=waitingRecoveries,proto3" json:"waiting_recoveries,omitempty"`
-	VolumeCount       uint64          `protobuf:"varint,8,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
+	// The command that releases all waiting recoveries. Empty if none waits, or more than two nodes are missing.
+	ReleaseCommand string `protobuf:"bytes,30,opt,name=release_command,json=releaseCommand,proto3" json:"release_command,omitempty"`
+	VolumeCount    uint64 `protobuf:"varint,8,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	// The sum of the volume sizes.
 	LogicalBytes uint64 `protobuf:"varint,9,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	// Distinct blocks, uncompressed, one copy.
@@ -275,6 +323,13 @@ func (x *ClusterStatus) GetWaitingRecoveries() []*RecoveryWait {
 	return nil
 }
 
+func (x *ClusterStatus) GetReleaseCommand() string {
+	if x != nil {
+		return x.ReleaseCommand
+	}
+	return ""
+}
+
 func (x *ClusterStatus) GetVolumeCount() uint64 {
 	if x != nil {
 		return x.VolumeCount
@@ -368,6 +423,8 @@ type NodeStatus struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Voter   bool   `protobuf:"varint,5,opt,name=voter,proto3" json:"voter,omitempty"`
+	// Set while the node is in maintenance.
+	MaintenanceEndTime *timestamppb.Timestamp `protobuf:"bytes,30,opt,name=maintenance_end_time,json=maintenanceEndTime,proto3" json:"maintenance_end_time,omitempty"`
 	// The highest cluster version that the last registered process of the node supports.
 	MaxClusterVersion uint64 `protobuf:"varint,14,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The remaining fields are zero if the node did not answer.
@@ -448,6 +505,13 @@ func (x *NodeStatus) GetVoter() bool {
 		return x.Voter
 	}
 	return false
+}
+
+func (x *NodeStatus) GetMaintenanceEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.MaintenanceEndTime
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetMaxClusterVersion() uint64 {
@@ -876,17 +940,128 @@ func (x *RemoveNodeRequest) GetDestroyed() bool {
 	return false
 }
 
+type SetMaintenanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// At most 24 hours. Zero ends the maintenance.
+	Duration      *durationpb.Duration `protobuf:"bytes,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceRequest) Reset() {
+	*x = SetMaintenanceRequest{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetMaintenanceRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *SetMaintenanceRequest) GetDuration() *durationpb.Duration {
+	if x != nil {
+		return x.Duration
+	}
+	return nil
+}
+
+type SetMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	EndTime       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceResponse) Reset() {
+	*x = SetMaintenanceResponse{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceResponse) ProtoMessage() {}
+
+func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetMaintenanceResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *SetMaintenanceResponse) GetEndTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndTime
+	}
+	return nil
+}
+
 var File_varve_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x16varve/v1/cluster.proto\x12\bvarve.v1\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\r\n" +
-	"\vPingRequest\"h\n" +
+	"\x16varve/v1/cluster.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"@\n" +
+	"\vPingRequest\x121\n" +
+	"\x14configured_endpoints\x18\x01 \x03(\tR\x13configuredEndpoints\"\xf9\x01\n" +
 	"\fPingResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x12\n" +
-	"\x10GetStatusRequest\"\xac\x06\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1d\n" +
+	"\n" +
+	"catalog_id\x18\x04 \x01(\tR\tcatalogId\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
+	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
+	"\x10GetStatusRequest\"\xd5\x06\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -894,7 +1069,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\x04 \x03(\tR\bwarnings\x12+\n" +
 	"\x11catalog_available\x18\x05 \x01(\bR\x10catalogAvailable\x12*\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x14.varve.v1.NodeStatusR\x05nodes\x12E\n" +
-	"\x12waiting_recoveries\x18\a \x03(\v2\x16.varve.v1.RecoveryWaitR\x11waitingRecoveries\x12!\n" +
+	"\x12waiting_recoveries\x18\a \x03(\v2\x16.varve.v1.RecoveryWaitR\x11waitingRecoveries\x12'\n" +
+	"\x0frelease_command\x18\x1e \x01(\tR\x0ereleaseCommand\x12!\n" +
 	"\fvolume_count\x18\b \x01(\x04R\vvolumeCount\x12#\n" +
 	"\rlogical_bytes\x18\t \x01(\x04R\flogicalBytes\x12!\n" +
 	"\funique_bytes\x18\n" +
@@ -908,14 +1084,15 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x17pending_partition_count\x18\x10 \x01(\x04R\x15pendingPartitionCount\x128\n" +
 	"\x18degraded_partition_count\x18\x11 \x01(\x04R\x16degradedPartitionCount\x12+\n" +
 	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\x12'\n" +
-	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\"\x8b\x04\n" +
+	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\"\xd9\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05voter\x18\x05 \x01(\bR\x05voter\x12.\n" +
+	"\x05voter\x18\x05 \x01(\bR\x05voter\x12L\n" +
+	"\x14maintenance_end_time\x18\x1e \x01(\v2\x1a.google.protobuf.TimestampR\x12maintenanceEndTime\x12.\n" +
 	"\x13max_cluster_version\x18\x0e \x01(\x04R\x11maxClusterVersion\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12%\n" +
 	"\x0ecapacity_bytes\x18\a \x01(\x04R\rcapacityBytes\x12%\n" +
@@ -953,14 +1130,21 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x12remote_block_count\x18\b \x01(\x04R\x10remoteBlockCount\"E\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1c\n" +
-	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed2\xdb\x02\n" +
+	"\tdestroyed\x18\x02 \x01(\bR\tdestroyed\"d\n" +
+	"\x15SetMaintenanceRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x125\n" +
+	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\"e\n" +
+	"\x16SetMaintenanceResponse\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x125\n" +
+	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime2\xb0\x03\n" +
 	"\x0eClusterService\x125\n" +
 	"\x04Ping\x12\x15.varve.v1.PingRequest\x1a\x16.varve.v1.PingResponse\x12@\n" +
 	"\tGetStatus\x12\x1a.varve.v1.GetStatusRequest\x1a\x17.varve.v1.ClusterStatus\x12S\n" +
 	"\x0eCollectGarbage\x12\x1f.varve.v1.CollectGarbageRequest\x1a .varve.v1.CollectGarbageResponse\x128\n" +
 	"\x05Scrub\x12\x16.varve.v1.ScrubRequest\x1a\x17.varve.v1.ScrubResponse\x12A\n" +
 	"\n" +
-	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.EmptyB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
+	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.Empty\x12S\n" +
+	"\x0eSetMaintenance\x12\x1f.varve.v1.SetMaintenanceRequest\x1a .varve.v1.SetMaintenanceResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
 	file_varve_v1_cluster_proto_rawDescOnce sync.Once
@@ -974,7 +1158,7 @@ func file_varve_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_varve_v1_cluster_proto_rawDescData
 }
 
-var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_varve_v1_cluster_proto_goTypes = []any{
 	(*PingRequest)(nil),            // 0: varve.v1.PingRequest
 	(*PingResponse)(nil),           // 1: varve.v1.PingResponse
@@ -987,30 +1171,38 @@ var file_varve_v1_cluster_proto_goTypes = []any{
 	(*ScrubRequest)(nil),           // 8: varve.v1.ScrubRequest
 	(*ScrubResponse)(nil),          // 9: varve.v1.ScrubResponse
 	(*RemoveNodeRequest)(nil),      // 10: varve.v1.RemoveNodeRequest
-	(*timestamppb.Timestamp)(nil),  // 11: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),          // 12: google.protobuf.Empty
+	(*SetMaintenanceRequest)(nil),  // 11: varve.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil), // 12: varve.v1.SetMaintenanceResponse
+	(*timestamppb.Timestamp)(nil),  // 13: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
+	(*emptypb.Empty)(nil),          // 15: google.protobuf.Empty
 }
 var file_varve_v1_cluster_proto_depIdxs = []int32{
-	11, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
+	13, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
 	5,  // 2: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
-	11, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
-	11, // 4: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	0,  // 5: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
-	2,  // 6: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
-	6,  // 7: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
-	8,  // 8: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	10, // 9: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	1,  // 10: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 11: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 12: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 13: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	12, // 14: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	13, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
+	13, // 4: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
+	13, // 5: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	14, // 6: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
+	13, // 7: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
+	0,  // 8: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
+	2,  // 9: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
+	6,  // 10: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
+	8,  // 11: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
+	10, // 12: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	11, // 13: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
+	1,  // 14: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 15: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 16: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 17: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	15, // 18: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	12, // 19: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_cluster_proto_init() }
@@ -1024,7 +1216,7 @@ func file_varve_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_cluster_proto_rawDesc), len(file_varve_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

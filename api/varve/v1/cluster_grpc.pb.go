@@ -25,6 +25,7 @@ const (
 	ClusterService_CollectGarbage_FullMethodName = "/varve.v1.ClusterService/CollectGarbage"
 	ClusterService_Scrub_FullMethodName          = "/varve.v1.ClusterService/Scrub"
 	ClusterService_RemoveNode_FullMethodName     = "/varve.v1.ClusterService/RemoveNode"
+	ClusterService_SetMaintenance_FullMethodName = "/varve.v1.ClusterService/SetMaintenance"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -43,6 +44,8 @@ type ClusterServiceClient interface {
 	Scrub(ctx context.Context, in *ScrubRequest, opts ...grpc.CallOption) (*ScrubResponse, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
+	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
+	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -103,6 +106,16 @@ func (c *clusterServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeReq
 	return out, nil
 }
 
+func (c *clusterServiceClient) SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetMaintenanceResponse)
+	err := c.cc.Invoke(ctx, ClusterService_SetMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -119,6 +132,8 @@ type ClusterServiceServer interface {
 	Scrub(context.Context, *ScrubRequest) (*ScrubResponse, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error)
+	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
+	SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -143,6 +158,9 @@ func (UnimplementedClusterServiceServer) Scrub(context.Context, *ScrubRequest) (
 }
 func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
+}
+func (UnimplementedClusterServiceServer) SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -255,6 +273,24 @@ func _ClusterService_RemoveNode_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_SetMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetMaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).SetMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_SetMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).SetMaintenance(ctx, req.(*SetMaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -281,6 +317,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNode",
 			Handler:    _ClusterService_RemoveNode_Handler,
+		},
+		{
+			MethodName: "SetMaintenance",
+			Handler:    _ClusterService_SetMaintenance_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
