@@ -43,3 +43,16 @@ data was incompressible, but repeated among volumes. A neighbor volume alternate
 
 The first load took 6.1 s instead of 2.6 s, because it now waits for destage. Stalled clients on one volume delayed another volume's 32 MiB request by at most 0.2 s
 in the default budget. Spread over many volumes, each takes its turn first: 640 stalled readers delayed it by 25 s, and 64 half payloads by 27 s.
+
+## Under a kernel cap
+
+`TestLargeLoadsStayWithinAKernelMemoryCap` ran once in an emulated guest with 8 CPUs: five nodes on one ext4 disk, each in its own cgroup with
+`memory.max` of 1.5 GiB and the default budget. No cgroup reached its limit, and nothing was killed.
+
+| Load | Peak resident MiB: writer, largest other node |
+| --- | --- |
+| 30 volumes, one 32 MiB write each | 943, 285 |
+| Then 640 connections to 29 volumes that read no replies, during one verified 32 MiB read | 943, 307 |
+
+In samples every 30 s, the writer's cgroup had at most 23 MiB of page cache and 2 MiB of TCP buffers. Emulation made the 30 writes take about five minutes, so the test's
+last load, 300 such writes, was not run. A faster machine may also hold more dirty pages.
