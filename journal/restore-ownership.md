@@ -21,8 +21,9 @@ other's copies, and both order them alike. A volume in a cut-over makes the aske
 ## Repeating a lost import
 
 Both sides keep a manifest of each move. The destination adds the imported roots to its newest backup, since both clusters would otherwise collect
-them. Whether they survive is tested by reading the root pages, and the hydration that follows verifies the rest; a full walk beforehand
-would keep all volumes from attaching meanwhile.
+them. At first only the root pages were read, to let volumes attach sooner. A partly collected root then replaced an intact copy, and its hydration
+never ended. The merge now walks each root whose source is released, and asks the owners for presence without payloads. Dropping an incomplete import
+was rejected: three lost disks can take a few blocks of the only copy. It is kept without a hydration, ranks below every complete copy, and removes none.
 
 A restored source cannot know every root that the destination still needs, such as a deleted snapshot with a clone. It therefore sweeps nothing until
 that hydration ends, and the destination walks its own roots as well as the source's list.
@@ -36,7 +37,8 @@ that hydration ends, and the destination walks its own roots as well as the sour
 - A pull that joined a failed fetch recursed until the stack overflowed.
 - In a chain a, b, c with nothing hydrated, a restored b lost its move from a 0.1.0 source. It now finds that move through c's manifest.
 - If a and b are restored together in that chain, no cluster remembers the first move, and a removed the only blocks. It now keeps its copy under
-  another name. The hydration of c stays incomplete; rebuilding the move would need a second round of merging.
+  another name. That left c unable to hydrate. A second round of merging seemed necessary, but a confirms nothing and collects nothing until b has merged, so b
+  asks it during the merge to serve a replacement move. That has a new ID, because a may have aborted the first one.
 - That rule also renamed a copy, in one of 5,280 scenarios, when the owner was only verifying a repeated import. Such a move is now marked.
 
 The whole-cluster simulation then met collected roots in 2 of 240 seeds, both at cluster version 1. Reading the code gave three ways to that. An adopted move pinned

@@ -24,6 +24,11 @@ func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
 	if err != nil {
 		return err
 	}
+	return m.storeAdoptedMove(ctx, remote, manifest)
+}
+
+// storeAdoptedMove stores the source's record of remote. manifest may be nil.
+func (m *merger) storeAdoptedMove(ctx context.Context, remote registry.Move, manifest *registry.Manifest) error {
 	adopted := registry.Move{
 		Proposal: remote.Proposal, Direction: registry.Outgoing, Peer: remote.Peer, Volume: remote.SourceVolume, State: registry.Completed,
 		StartedAt: remote.StartedAt, ImportedAt: remote.ImportedAt, EndedAt: cmp.Or(remote.EndedAt, m.restore.Time),
@@ -38,7 +43,7 @@ func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
 		adopted.Pins = []id.Pin{id.Pin(adopted.ID)}
 		steps = append(steps, catalog.SetPin(catalog.Pin{ID: adopted.Pins[0], Volume: adopted.Volume, Purpose: catalog.PinAllBlocks}))
 	}
-	_, err = m.Registry.UpdateMove(ctx, remote.ID, func(move *registry.Move) error {
+	_, err := m.Registry.UpdateMove(ctx, remote.ID, func(move *registry.Move) error {
 		restored := *move
 		*move = adopted
 		move.Pins = slices.Compact(slices.Sorted(slices.Values(slices.Concat(restored.Pins, adopted.Pins))))
@@ -56,13 +61,19 @@ func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manif
 	switch restored, err := m.Catalog.GetVolume(ctx, move.Volume); {
 	case manifest != nil:
 		move.Departed = &manifest.Volume
-		if err := runConcurrently(manifest.Volume.Imports, func(earlierID id.Move) error { return m.findEarlierMove(ctx, earlierID, *move) }); err != nil {
+		if err := runConcurrently(manifest.Volume.Imports, func(earlierID id.Move) error {
+			return m.rebuildEarlierMove(ctx, earlierID, *move, getLineage(manifest.Volume))
+		}); err != nil {
 			return err
 		}
 	case err == nil:
 		move.Departed = &restored
 	case !errors.Is(err, catalog.ErrNotFound):
 		return err
+	default:
+		if err := m.rebuildEarlierMoveWithoutManifest(ctx, *move); err != nil {
+			return err
+		}
 	}
 	open, err := m.Registry.ListMoves(ctx, false)
 	for _, earlier := range open {
@@ -71,28 +82,4 @@ func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manif
 		}
 	}
 	return err
-}
-
-// findEarlierMove rebuilds an incoming move through which later reads, if no peer has listed it. Release 0.1.0 lists no outgoing moves.
-func (m *merger) findEarlierMove(ctx context.Context, earlierID id.Move, later registry.Move) error {
-	if known, err := m.Registry.GetMove(ctx, earlierID); !errors.Is(err, registry.ErrUnknownMove) && known.State != registry.Warming {
-		return err
-	}
-	return runConcurrently(m.peers, func(peer registry.Peer) error {
-		current, err := callPeer[offer](ctx, m.Service, peer.Name, offerMethod, earlierID)
-		if current.State != registry.Hydrating {
-			if errors.Is(err, registry.ErrUnknownMove) || errors.Is(err, ErrWrongState) { // A merging peer lists all its moves.
-				return nil
-			}
-			return err
-		}
-		earlier, err := m.createIncomingMove(ctx, peer.Name, registry.Proposal{ID: earlierID, Name: later.Name}, catalog.RequireRestore(m.restore))
-		if err != nil {
-			return err
-		}
-		_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.acceptMove(earlier, later.Root, func(move *registry.Move) {
-			move.ImportedAt, move.RestoreTime = later.StartedAt-1, m.restore.Time
-		}))
-		return err
-	})
 }

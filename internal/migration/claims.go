@@ -48,6 +48,16 @@ type claim struct {
 	Move   id.Move   `cbor:",omitempty"`
 	// IsHydrating means that the record may still need the blocks of another cluster.
 	IsHydrating bool `cbor:",omitempty"`
+	// IsIncomplete means that the record lacks blocks which no source retains.
+	IsIncomplete bool `cbor:",omitempty"`
+}
+
+// hasPrecedenceOver prefers a complete copy, and then the newer one.
+func (c claim) hasPrecedenceOver(other claim) bool {
+	if c.Kind == claimRestored && c.IsIncomplete != other.IsIncomplete {
+		return other.IsIncomplete
+	}
+	return cmp.Or(cmp.Compare(c.Time, other.Time), cmp.Compare(c.Volume, other.Volume)) > 0
 }
 
 // claimsRequest searches all clusters that are connected by pairings.
@@ -117,18 +127,19 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 }
 
 func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, moves []registry.Move) (claims []claim) {
-	importTimes, needsSource := map[id.Volume]clock.Timestamp{}, map[id.Move]bool{}
+	imports, needsSource := map[id.Volume]registry.Move{}, map[id.Move]bool{}
 	for _, move := range moves {
 		if move.Direction == registry.Incoming {
-			importTimes[move.Volume], needsSource[move.ID] = move.ImportedAt, move.State.NeedsSource() && !move.IsSourceReleased
+			imports[move.Volume], needsSource[move.ID] = move, move.State.NeedsSource() && !move.IsSourceReleased
 		}
 	}
 	claimsByLineage := map[lineage][]claim{}
 	for _, record := range volumes {
 		local := claim{
 			Lineage: getLineage(record), Kind: claimUndecided, Cluster: s.Cluster, Volume: record.ID,
-			Time:        max(record.PublishedTime, importTimes[record.ID]),
-			IsHydrating: slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }),
+			Time:         max(record.PublishedTime, imports[record.ID].ImportedAt),
+			IsIncomplete: imports[record.ID].IsIncomplete,
+			IsHydrating:  slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }),
 		}
 		switch {
 		case record.Root.IsZero(): // It is purged.

@@ -11,7 +11,6 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
-	"github.com/varve-storage/varve/internal/pool"
 )
 
 // merger adds to a restored catalog the moves that it has lost, from the records of its peers. It creates an
@@ -117,6 +116,12 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if manifest == nil || err != nil {
 		return err
 	}
+	var incompleteRoot block.Hash
+	if !remote.State.NeedsSource() {
+		if incompleteRoot, err = m.findIncompleteRoot(ctx, *manifest); err != nil {
+			return err
+		}
+	}
 	move, err := m.createIncomingMove(ctx, remote.Peer, remote.Proposal, catalog.RequireRestore(m.restore))
 	if err != nil {
 		return err
@@ -126,37 +131,18 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	}
 	record := m.newCandidate(move, manifest.Volume)
 	record.Imports = []id.Move{move.ID}
-	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), m.acceptMove(move, record.Root, func(move *registry.Move) {
-		move.ImportedAt, move.RestoreTime = max(record.PublishedTime+1, remote.StartedAt), m.restore.Time
-		move.IsSourceReleased = !remote.State.NeedsSource()
-	}))
+	editMove := func(move *registry.Move) {
+		move.Root, move.ImportedAt, move.RestoreTime = record.Root, max(record.PublishedTime+1, remote.StartedAt), m.restore.Time
+		move.IsSourceReleased, move.IsIncomplete = !remote.State.NeedsSource(), incompleteRoot == record.Root
+	}
+	acceptMove := m.acceptMove(move, record.Root, editMove)
+	if !incompleteRoot.IsZero() { // No cluster has the absent blocks, so a hydration would never end.
+		m.Logger.Warn("a volume that arrived after the backup, or one of its snapshots, lacks blocks", "volume", move.Name, "move", move.ID, "root", incompleteRoot)
+		acceptMove = m.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+			editMove(move)
+			return newTransition(registry.Releasing, registry.Warming)(move)
+		})
+	}
+	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), acceptMove)
 	return err
-}
-
-// removeCollectedRoots returns manifest without the snapshots whose root this cluster lacks, or nil if it lacks the volume's.
-func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Manifest) (*registry.Manifest, error) {
-	if isStored, err := m.isRootStored(ctx, manifest.Volume.Root); !isStored {
-		return nil, err
-	}
-	remaining := registry.Manifest{Volume: manifest.Volume}
-	for _, snapshot := range manifest.Snapshots {
-		isStored, err := m.isRootStored(ctx, snapshot.Root)
-		if err != nil {
-			return nil, err
-		}
-		if isStored {
-			remaining.Snapshots = append(remaining.Snapshots, snapshot)
-		}
-	}
-	return &remaining, nil
-}
-
-// isRootStored fails, so that the merge is repeated, while only holders that are down can have root. A catalog
-// restore follows the loss of disks, so those can have the last copy.
-func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
-	_, err := m.Pool.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), root)
-	if errors.Is(err, pool.ErrNotFound) {
-		return false, nil
-	}
-	return err == nil, err
 }

@@ -58,11 +58,11 @@ func findDepartures(moves []registry.Move) departures {
 
 // selectOwners confirms, renames or removes each unconfirmed volume, and fails if one is left.
 func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) error {
-	moves, err := s.Registry.ListMoves(ctx, true)
+	decisions, err := s.listDecisions(ctx)
 	if err != nil {
 		return err
 	}
-	decisions, err := s.listDecisions(ctx)
+	moves, err := s.Registry.ListMoves(ctx, true)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err 
 	return decisions, err
 }
 
-// decideOwner gives the volume to a confirmed copy, or else to the newest restored one. All clusters
+// decideOwner gives the volume to a confirmed copy, or else to the restored one with precedence. All clusters
 // order the copies alike, so concurrent decisions remove all but one.
 func decideOwner(cluster string, record catalog.Volume, claims []claim) decision {
 	ownIndex := slices.IndexFunc(claims, func(own claim) bool {
@@ -119,15 +119,18 @@ func decideOwner(cluster string, record catalog.Volume, claims []claim) decision
 	}
 	own := claims[ownIndex]
 	for _, rule := range []struct {
-		kind        claimKind
-		mustBeNewer bool
-		verdict     verdict
+		kind            claimKind
+		needsPrecedence bool
+		verdict         verdict
 	}{
 		{claimOwned, false, verdictRemove}, {claimUndecided, false, verdictWait}, {claimRestored, true, verdictRemove}, {claimUntraceable, true, verdictRename},
 	} {
 		for _, other := range claims {
-			isNewer := cmp.Or(cmp.Compare(other.Time, own.Time), cmp.Compare(other.Volume, own.Volume)) > 0
-			if other.Kind == rule.kind && (isNewer || !rule.mustBeNewer) {
+			if other.Kind == rule.kind && (other.hasPrecedenceOver(own) || !rule.needsPrecedence) {
+				// An incomplete copy replaces no other, and an older one lacks the writes of record.
+				if rule.verdict == verdictRemove && (other.IsIncomplete || own.IsIncomplete && other.Time < own.Time) {
+					rule.verdict = verdictRename
+				}
 				return decision{record: record, verdict: rule.verdict, cause: other}
 			}
 		}

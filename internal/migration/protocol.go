@@ -44,6 +44,7 @@ var (
 	historyMethod  = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
 	manifestMethod = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
 	claimsMethod   = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
+	reopenMethod   = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
 )
 
 // Either cluster calls this method before it deletes the records of closed moves.
@@ -103,6 +104,7 @@ func (s *Service) registerHandlers() {
 func (s *Service) registerHistoryHandlers() {
 	link.Handle(s.Link, historyMethod, s.handleHistory)
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
+	link.Handle(s.Link, reopenMethod, s.handleReopen)
 	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
 }

@@ -88,11 +88,6 @@ type scenario struct {
 	clusterVersion  version.Cluster
 }
 
-// forgetsOpenMove reports whether both ends lose the first move, while a third cluster still reads through it.
-func (s scenario) forgetsOpenMove() bool {
-	return s.sequel.name == "on-hydrating" && s.restores[0] == "ab" && !s.phase.isImported
-}
-
 func (s scenario) String() string {
 	return fmt.Sprintf("%s/%s/restore=%s/old=%s/gc=%t/version=%d", s.phase.name, s.sequel.name, strings.Join(s.restores, ","), s.oldCluster, s.collectsGarbage, s.clusterVersion)
 }
@@ -127,6 +122,16 @@ func TestCatalogRestoreLeavesOneOwnerAndNoOpenMove(t *testing.T) {
 	if *scenarioCount > 0 {
 		scenarios = scenarios[:min(*scenarioCount, len(scenarios))]
 	}
+	runScenarios(t, scenarios)
+}
+
+func TestThirdClusterHydratesAfterBothEndsLoseTheFirstMove(t *testing.T) {
+	runScenarios(t, slices.DeleteFunc(listScenarios(), func(s scenario) bool {
+		return s.sequel.name != "on-hydrating" || s.restores[0] != "ab" || s.phase.isImported || !s.collectsGarbage || s.clusterVersion != version.Cluster2
+	}))
+}
+
+func runScenarios(t *testing.T, scenarios []scenario) {
 	for _, selected := range scenarios {
 		t.Run(selected.String(), func(t *testing.T) {
 			t.Parallel()
@@ -134,10 +139,6 @@ func TestCatalogRestoreLeavesOneOwnerAndNoOpenMove(t *testing.T) {
 				r := startScenario(t, selected)
 				r.runUntilLoss()
 				r.restoreCatalogs()
-				if r.forgetsOpenMove() {
-					r.requireRenamedCopy()
-					return
-				}
 				r.waitUntilSettled()
 				r.requireOneOwner()
 				r.requireNoLeftovers()
@@ -318,12 +319,6 @@ func (r *scenarioRun) requireOneOwner() {
 		require.Equal(r.t, 1, len(owners)+len(renamed))
 		r.successor.requireExactHistory(slices.Concat(owners, renamed)[0], r.successor.getLastWriteNumber())
 	}
-}
-
-func (r *scenarioRun) requireRenamedCopy() {
-	owners, renamed := r.listCopies()
-	require.Equal(r.t, []int{1, 1}, []int{len(owners), len(renamed)})
-	r.requireExactHistory(renamed[0], r.backupWriteNumber)
 }
 
 // requireNoLeftovers releases the backups, and collects what only they retained.

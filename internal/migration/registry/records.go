@@ -89,6 +89,8 @@ type Move struct {
 	IsAdopted bool `cbor:",omitempty"`
 	// IsSourceReleased means that a restored destination repeats a completed hydration, which only verifies its own blocks.
 	IsSourceReleased bool `cbor:",omitempty"`
+	// IsIncomplete means that such a destination lacks blocks of Root.
+	IsIncomplete bool `cbor:",omitempty"`
 }
 
 // Proposal is the part of a Move that both clusters share from the start.

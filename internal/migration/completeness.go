@@ -1,0 +1,88 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/pool"
+)
+
+const hashesPerPresenceCheck = 16384
+
+// removeCollectedRoots returns manifest without the snapshots whose root this cluster lacks, or nil if it lacks the volume's.
+func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Manifest) (*registry.Manifest, error) {
+	if isStored, err := m.isRootStored(ctx, manifest.Volume.Root); !isStored {
+		return nil, err
+	}
+	remaining := registry.Manifest{Volume: manifest.Volume}
+	for _, snapshot := range manifest.Snapshots {
+		isStored, err := m.isRootStored(ctx, snapshot.Root)
+		if err != nil {
+			return nil, err
+		}
+		if isStored {
+			remaining.Snapshots = append(remaining.Snapshots, snapshot)
+		}
+	}
+	return &remaining, nil
+}
+
+// isRootStored fails, so that the merge is repeated, while only holders that are down can have root. A catalog
+// restore follows the loss of disks, so those can have the last copy.
+func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
+	_, err := m.Pool.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), root)
+	if errors.Is(err, pool.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// findIncompleteRoot returns a root of manifest that retains a block which this cluster lacks, or zero.
+// It checks the volume's root first, and fails as isRootStored does.
+func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manifest) (block.Hash, error) {
+	ctx, cancel := context.WithCancelCause(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }))
+	defer cancel(nil)
+	var batch []block.Hash
+	checkBatch := func() {
+		if err := m.checkBlocksStored(ctx, batch); err != nil {
+			cancel(err)
+		}
+		batch = nil
+	}
+	visitHash := func(hash block.Hash) {
+		if batch = append(batch, hash); len(batch) == hashesPerPresenceCheck {
+			checkBatch()
+		}
+	}
+	walker := m.Index.NewWalker(m.Pool, visitHash, visitHash)
+	for _, root := range append([]block.Hash{manifest.Volume.Root}, listSnapshotRoots(slices.Clone(manifest.Snapshots))...) {
+		walkErr := walker.Walk(ctx, root)
+		checkBatch()
+		switch err := cmp.Or(context.Cause(ctx), walkErr); {
+		case errors.Is(err, pool.ErrNotFound):
+			return root, nil
+		case err != nil:
+			return block.Hash{}, err
+		}
+	}
+	return block.Hash{}, nil
+}
+
+// checkBlocksStored transfers only the blocks that no owner confirms. Generation 0 changes no stamp.
+func (m *merger) checkBlocksStored(ctx context.Context, hashes []block.Hash) error {
+	copyCounts, err := m.Pool.RaiseStamps(ctx, hashes, 0)
+	if err != nil {
+		return err
+	}
+	var unconfirmed []block.Hash
+	for index, copyCount := range copyCounts {
+		if copyCount == 0 {
+			unconfirmed = append(unconfirmed, hashes[index])
+		}
+	}
+	return m.Pool.GetManyEncoded(ctx, unconfirmed, func(int, block.Encoded) {})
+}

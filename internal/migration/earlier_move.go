@@ -1,0 +1,126 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/transport"
+)
+
+// reopenRequest asks a restored peer to serve Replacement, because the catalogs of both ends have lost the move Lost.
+type reopenRequest struct {
+	Lost        id.Move
+	Lineage     lineage
+	Replacement registry.Move
+}
+
+// rebuildEarlierMove stores the incoming move through which later reads, if no peer has listed it.
+// Release 0.1.0 lists no outgoing moves, and a restored source may have lost the move too.
+func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, later registry.Move, volume lineage) error {
+	if known, err := m.Registry.GetMove(ctx, earlierID); !errors.Is(err, registry.ErrUnknownMove) && known.State != registry.Warming {
+		return err
+	}
+	earlier := registry.Move{
+		Proposal: registry.Proposal{ID: earlierID, Name: later.Name}, State: registry.Hydrating, Root: later.Root,
+		StartedAt: later.StartedAt - 1, ImportedAt: later.StartedAt - 1,
+	}
+	var err error
+	earlier.Peer, err = m.findHydratingSource(ctx, earlierID)
+	if err == nil && earlier.Peer == "" {
+		earlier, err = m.reopenAtRestoredSource(ctx, earlier, volume)
+	}
+	if err != nil || earlier.Peer == "" {
+		return err
+	}
+	created, err := m.createIncomingMove(ctx, earlier.Peer, earlier.Proposal, catalog.RequireRestore(m.restore))
+	if err != nil {
+		return err
+	}
+	_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.acceptMove(created, earlier.Root, func(move *registry.Move) {
+		move.ImportedAt, move.RestoreTime = earlier.ImportedAt, m.restore.Time
+	}))
+	return ignoreUnchanged(err)
+}
+
+// rebuildEarlierMoveWithoutManifest is rebuildEarlierMove for a destination of release 0.1.0, which names no earlier move.
+func (m *merger) rebuildEarlierMoveWithoutManifest(ctx context.Context, later registry.Move) error {
+	report, reportErr := m.getReport(ctx, later)
+	moves, movesErr := m.Registry.ListMoves(ctx, true)
+	if err := errors.Join(reportErr, movesErr); err != nil || report.Volume == nil {
+		return err
+	}
+	volume := lineage{Name: later.Name, CreatedAt: report.Volume.CreatedAt}
+	if slices.ContainsFunc(moves, func(move registry.Move) bool {
+		return move.Direction == registry.Incoming && move.Name == volume.Name && move.ImportedAt >= volume.CreatedAt
+	}) {
+		return nil
+	}
+	return m.rebuildEarlierMove(ctx, m.deriveMoveID(later.ID), later, volume)
+}
+
+// deriveMoveID returns the same ID in every attempt of one merge.
+func (m *merger) deriveMoveID(moveID id.Move) id.Move {
+	return id.Move(derivePinID(moveID, m.restore.Time.String()))
+}
+
+// findHydratingSource returns the peer that serves the pulls of moveID, or "".
+func (m *merger) findHydratingSource(ctx context.Context, moveID id.Move) (string, error) {
+	states, err := mapConcurrently(m.peers, func(peer registry.Peer) (registry.State, error) {
+		current, err := callPeer[offer](ctx, m.Service, peer.Name, offerMethod, moveID)
+		if errors.Is(err, registry.ErrUnknownMove) || errors.Is(err, ErrWrongState) { // A merging peer lists all its moves.
+			err = nil
+		}
+		return current.State, err
+	})
+	if index := slices.Index(states, registry.Hydrating); index >= 0 {
+		return m.peers[index].Name, nil
+	}
+	return "", err
+}
+
+// reopenAtRestoredSource returns the move that replaces lost, or the zero Move if no peer serves one.
+// It has another ID, because the source may have aborted its record of lost.
+func (m *merger) reopenAtRestoredSource(ctx context.Context, lost registry.Move, volume lineage) (registry.Move, error) {
+	if isStored, err := m.isRootStored(ctx, lost.Root); !isStored {
+		return registry.Move{}, err
+	}
+	replacement := lost
+	replacement.ID = m.deriveMoveID(lost.ID)
+	for _, peer := range m.peers {
+		sourceVolume, err := callPeer[id.Volume](ctx, m.Service, peer.Name, reopenMethod, reopenRequest{Lost: lost.ID, Lineage: volume, Replacement: replacement})
+		if err != nil && !errors.Is(err, transport.ErrUnknownMethod) {
+			return registry.Move{}, err
+		}
+		if sourceVolume != 0 {
+			replacement.Peer, replacement.SourceVolume = peer.Name, sourceVolume
+			return replacement, nil
+		}
+	}
+	return registry.Move{}, nil
+}
+
+// handleReopen returns the unconfirmed volume whose blocks this cluster now serves, or zero if it has none.
+// Such a volume stays unconfirmed, which suspends GC, until peer has merged its moves.
+func (s *Service) handleReopen(ctx context.Context, peer string, request reopenRequest) (id.Volume, error) {
+	restore, restoreErr := s.Catalog.GetRestore(ctx)
+	known, knownErr := s.Registry.GetMove(ctx, request.Lost)
+	if errors.Is(knownErr, registry.ErrUnknownMove) {
+		knownErr = nil
+	}
+	if err := errors.Join(restoreErr, knownErr); err != nil || !restore.IsUnconfirmed || known.State.IsImported() {
+		return 0, err
+	}
+	volumes, err := s.Catalog.ListVolumesByPrefix(ctx, request.Lineage.Name)
+	for _, record := range volumes {
+		if record.Leaving == catalog.UnconfirmedMove && getLineage(record) == request.Lineage {
+			remote, m := request.Replacement, &merger{Service: s, restore: restore}
+			remote.Peer, remote.SourceVolume = peer, record.ID
+			return record.ID, m.storeAdoptedMove(ctx, remote, nil)
+		}
+	}
+	return 0, err
+}
