@@ -31,6 +31,13 @@ An attached, idle volume of a salvaged replica is refused from its last write on
 members freed it after a publish that the replica missed.
 
 The range first ended when the voters staged the backup. On 12 nodes, a writer that was left running then acknowledged a flushed write, and a restore
-to a later instant succeeded without it. The range now stays open until all nodes have registered again, for at most 10 minutes, or until the volume's
-first fence, so an attach never waits. No field marks it: the epoch of a restored volume equals the end of its range in milliseconds.
-A writer that stays cut off from the catalog beyond that end, together with a quorum of its log, is not covered.
+to a later instant succeeded without it. Keeping it open for 10 minutes or until the first fence was wrong too: a writer can stay cut off
+with its log quorum for longer, and a failover fences on a timer. No field marks an open range: the volume's epoch equals its end in milliseconds.
+
+| End of the range | Outcome |
+| --- | --- |
+| Only when every node is up or destroyed | One dead node would cost the whole history of every attached volume since the restore. |
+| **That, or a fence while fewer than three nodes are down** | Chosen. A member drops unlisted segments when it sees the restore, so the others are no quorum. Any other fence raises the epoch to the present, which keeps the range open. |
+
+Not covered: nodes that joined after the backup and stay cut off, because the restored catalog cannot count them; and the time between a running
+node's registration and its sweep.

@@ -28,8 +28,14 @@ recovered ones offline. A plan that has restored nothing refuses nothing.
 ## What counts as a repetition
 
 The same words can mean "finish that" or "again, now". A first design resumed any unfinished plan, so Friday's `"5m ago"` would have
-restored Monday's instant. An age now resumes for one hour, and not once every volume is restored and one is in use. After the hour
+restored Monday's instant. An age now resumes for one hour, and not once a single volume is restored and in use. After the hour
 a half-restored group makes the command an error that names the instant, and any other plan is dropped.
+
+A repetition first restored the whole group again, so that it ended at one instant. But restored volumes may attach, and finishing one stuck
+volume then fenced them and rolled back their new writes. It now skips them. The operator who expects the other result repeats once more, which loses nothing.
+
+A plan does not move, so none of its volumes may: a restored one that left would make the rest look consistent. A check before the warm-up missed later
+plans, so the cut-over's transaction reads a marker that each plan writes.
 
 A clone or snapshot stores the requested age instead, because its name identifies the result even after the command has ended.
 Comparing instants alone would accept `"5m ago"` for a copy of `"10m ago"`.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/volume"
@@ -18,7 +19,15 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 	plan, isResumed, err := s.Volumes.BeginRestorePlan(ctx, volume.RestorePlan{
 		Names: request.Names, Selector: request.Selector, To: parseTimestamp(request.To), Age: request.Age.AsDuration(),
 	})
-	return &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed}, err
+	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed, UndoTimes: map[string]*timestamppb.Timestamp{}}
+	if err != nil || !isResumed {
+		return response, err
+	}
+	undoTimes, err := s.Volumes.ListUndoTimes(ctx, plan)
+	for name, undoTime := range undoTimes {
+		response.UndoTimes[name] = FormatTimestamp(undoTime)
+	}
+	return response, err
 }
 
 func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {

@@ -100,6 +100,7 @@ func (b Backup) describeRestore(now clock.Timestamp) Restore {
 }
 
 func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {
+	v.CloseLoss(backupTime)
 	v.Epoch = max(v.Epoch+1, restore.GetEpoch())
 	v.MarkLostWrites(max(restore.Time, backupTime))
 	// A salvaged record may predate the end of a format, while its log has the user's later writes.

@@ -74,7 +74,7 @@ func (v *Volume) ShrinkLostTail(findLastStamp func(end id.Sequence) clock.Timest
 }
 
 // findOpenLoss returns the index of the range that ends at the time of a catalog restore, or -1.
-// The epoch of a restored volume is that time, until its first fence.
+// The epoch of a restored volume is that time, until a fence that does not call ExtendOpenLoss.
 func (v *Volume) findOpenLoss() int {
 	return slices.IndexFunc(v.AmbiguousTimes, func(lost clock.Interval) bool { return Restore{Time: lost.Latest}.GetEpoch() == v.Epoch })
 }
@@ -96,6 +96,13 @@ func (v *Volume) CloseLoss(end clock.Timestamp) {
 	}
 	v.AmbiguousTimes = slices.Clone(v.AmbiguousTimes)
 	v.AmbiguousTimes[index] = extended
+}
+
+// ExtendOpenLoss is CloseLoss, but also raises v.Epoch so that the range stays open. HasOpenLoss must be true.
+func (v *Volume) ExtendOpenLoss(end clock.Timestamp) {
+	index := v.findOpenLoss()
+	v.CloseLoss(end)
+	v.Epoch = Restore{Time: v.AmbiguousTimes[index].Latest}.GetEpoch()
 }
 
 // advanceIdleTime raises PublishedTime to an instant that preceded the read of v, unless a log or another cluster may have writes.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,6 +89,28 @@ func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
 	runner.interruptCommand(restoreLine, "Restoring")
 	require.Contains(t, runner.requireSuccess("volume restore --abort "+last), "Ended the restore")
 	runner.attachVolume(last)
+}
+
+func TestRepeatedGroupRestoreKeepsLaterWrites(t *testing.T) {
+	runner := startTestCluster(t)
+	for index := range restoreConcurrency + 2 {
+		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+	}
+	instant := runner.interruptCommand("volume restore -l team=shop --to "+presentAge, "Restoring")
+	restoredIndex := 0
+	for !strings.Contains(runner.requireSuccess(fmt.Sprintf("volume history data-%02d --json", restoredIndex)), `"restore"`) {
+		restoredIndex++
+	}
+	attachment := runner.attachVolume(fmt.Sprintf("data-%02d", restoredIndex))
+	require.NoError(t, attachment.Write(t.Context(), 0, []byte("new")))
+
+	volumes := runner.requireObject("volume restore -l team=shop --force --to " + instant)["volumes"].([]any)
+	require.Equal(t, "new", readText(t, attachment, 0))
+	require.Equal(t, true, volumes[restoredIndex].(jsonObject)["already_restored"])
+	for _, volume := range volumes {
+		require.Equal(t, "restored", volume.(jsonObject)["outcome"])
+		require.Greater(t, volume.(jsonObject)["undo_time"], instant)
+	}
 }
 
 func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {

@@ -46,6 +46,8 @@ type volumeRestore struct {
 	Error   string         `json:"error,omitempty"`
 	// UndoTime is the instant whose restore undoes this one.
 	UndoTime string `json:"undo_time,omitempty"`
+	// IsAlreadyRestored means that the interrupted command restored the volume, and that this one left it unchanged.
+	IsAlreadyRestored bool `json:"already_restored,omitempty"`
 	// ChangedBytes is the size of the blocks that would change. Only --dry-run sets it.
 	ChangedBytes *uint64 `json:"changed_bytes,omitempty"`
 
@@ -68,7 +70,8 @@ of them cannot be restored, none is changed. A restore is part of the history, s
 restoring to an instant before it undoes it.
 
 After an interruption, run the same command again, on any machine: it finishes at the
-same instant. Until then, or --abort, the remaining volumes cannot be attached.
+same instant, and leaves the volumes that are already restored unchanged. Until then,
+or --abort, the remaining volumes cannot be attached.
 
 ` + timeHelp,
 		Example: `  varve volume restore orders --to "15m ago"
@@ -127,9 +130,10 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 			return err
 		}
 	}
-	checkVolumes := func(to *timestamppb.Timestamp) (*restoreReport, error) {
+	checkVolumes := func(to *timestamppb.Timestamp, undoTimes map[string]*timestamppb.Timestamp) (*restoreReport, error) {
 		report := newRestoreReport(sortedNames, to, instant, hasSnapshot)
 		report.DryRun = options.dryRun
+		report.markAlreadyRestored(undoTimes)
 		if options.skipNewer {
 			if err := report.skipNewerVolumes(ctx, cluster, to); err != nil {
 				return nil, err
@@ -139,7 +143,7 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	}
 	if options.dryRun {
 		app.reportInstant(request.To)
-		return app.printRestoreReport(checkVolumes(request.To))
+		return app.printRestoreReport(checkVolumes(request.To, nil))
 	}
 
 	if options.selector == "" {
@@ -150,7 +154,7 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 		return err
 	}
 	isEnded := func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id && !begun.Resumed }
-	report, err := checkVolumes(begun.Plan.To)
+	report, err := checkVolumes(begun.Plan.To, begun.UndoTimes)
 	if err == nil {
 		if err := app.runRestorePass(ctx, cluster, report, outcomeRestored, options.force); err != nil {
 			return app.printRestoreReport(report, err)
@@ -186,6 +190,14 @@ func newRestoreReport(names []string, to *timestamppb.Timestamp, snapshot *varve
 	return report
 }
 
+func (r *restoreReport) markAlreadyRestored(undoTimes map[string]*timestamppb.Timestamp) {
+	for _, volume := range r.Volumes {
+		if undoTime := undoTimes[volume.Name]; undoTime != nil {
+			volume.Outcome, volume.UndoTime, volume.IsAlreadyRestored = outcomeRestored, formatTime(undoTime), true
+		}
+	}
+}
+
 func (r *restoreReport) skipNewerVolumes(ctx context.Context, cluster *client.Client, to *timestamppb.Timestamp) error {
 	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{})
 	isNewer := map[string]bool{}
@@ -211,7 +223,7 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 	var group errgroup.Group
 	slots := make(scheduling.ExpiringSlots, restoreConcurrency)
 	for _, volume := range report.Volumes {
-		if volume.Outcome == outcomeSkipped {
+		if volume.Outcome == outcomeSkipped || volume.IsAlreadyRestored {
 			finishedCount.Add(1)
 			continue
 		}
@@ -255,7 +267,11 @@ func (r *restoreReport) printText(w io.Writer) {
 		case outcomeSkipped:
 			fmt.Fprintf(w, "%s\tskipped: created after the instant\n", volume.Name)
 		case outcomeRestored:
-			fmt.Fprintf(w, "%s\trestored; undo with --to %s\n", volume.Name, volume.UndoTime)
+			result := "restored"
+			if volume.IsAlreadyRestored {
+				result = "already restored, later writes kept"
+			}
+			fmt.Fprintf(w, "%s\t%s; undo with --to %s\n", volume.Name, result, volume.UndoTime)
 		case outcomeRestorable:
 			fmt.Fprintf(w, "%s\trestorable, not changed", volume.Name)
 			if volume.ChangedBytes != nil {

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -44,7 +45,7 @@ func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Mov
 	case move.State == registry.Aborted:
 		err = s.newAbortedError(move)
 	case move.State == registry.Warming:
-		err = s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}})
+		err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}}))
 	}
 	return move, err
 }
@@ -62,7 +63,7 @@ func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
 		err := volume.CheckMovable(*record)
 		record.Leaving = move.ID
 		return err
-	}, s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))
+	}, s.Volumes.RequireNoRestorePlan(ctx, move.Name), s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))
 	if err != nil {
 		if current, getErr := s.Registry.GetMove(ctx, move.ID); getErr == nil && current.State != registry.Warming {
 			return nil // A concurrent command has committed or aborted the move.

@@ -254,30 +254,6 @@ func TestRestoreReleasesAMoveWhosePinsTheBackupMissed(t *testing.T) {
 	})
 }
 
-func TestLostRangeLastsUntilNodesReachTheRestoredCatalog(t *testing.T) {
-	runWithPair(t, false, func(_ *volumeModel, a, _ *testCluster) {
-		f, backup := a.fleet, a.createBackup()
-		a.crashNodes()
-		a.restoreCatalog(backup)
-		time.Sleep(time.Minute)
-		beforeRejoin := a.readTime()
-		time.Sleep(time.Minute)
-		a.startNodes()
-		time.Sleep(time.Minute)
-		afterRejoin := a.readTime()
-		f.waitUntilSettled()
-		a.crashNodes()
-		time.Sleep(time.Minute)
-		a.startNodes()
-		f.waitUntilSettled()
-
-		_, err := a.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: beforeRejoin}})
-		require.ErrorIs(f.t, err, volume.ErrTimeOutOfRange)
-		_, err = a.Volumes.Restore(f.ctx, volume.RestoreRequest{Name: volumeName, To: volume.Instant{Time: afterRejoin}})
-		require.NoError(f.t, err)
-	})
-}
-
 func TestVolumeOfAnUnfinishedRestoreDoesNotMove(t *testing.T) {
 	runWithPair(t, false, func(_ *volumeModel, a, _ *testCluster) {
 		f := a.fleet
@@ -296,5 +272,22 @@ func TestVolumeOfAnUnfinishedRestoreDoesNotMove(t *testing.T) {
 		require.ErrorIs(f.t, moveVolume(f.ctx, a.Service, "b"), volume.ErrRestoreUnfinished)
 		restoreVolume(volumeName, to)
 		require.NoError(f.t, moveVolume(f.ctx, a.Service, "b"))
+	})
+}
+
+func TestAttachedOrPreparedVolumeOfARestorePlanDoesNotMove(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
+		m.gate.closeAt(transition{registry.Outgoing, registry.Leaving, false})
+		moveResult := make(chan error, 1)
+		go func() { moveResult <- moveVolume(m.ctx, a.Service, "b") }()
+		m.waitUntil("the move has passed its checks", m.gate.hasSuspendedMoves)
+		plan, _, err := a.Volumes.BeginRestorePlan(m.ctx, volume.RestorePlan{Names: []string{volumeName}, To: m.instants[0]})
+		require.NoError(m.t, err)
+		m.gate.open()
+		require.ErrorIs(m.t, <-moveResult, volume.ErrRestoreUnfinished)
+		require.NoError(m.t, a.Abort(m.ctx, volumeName))
+		require.ErrorIs(m.t, moveVolume(m.ctx, a.Service, "b"), volume.ErrRestoreUnfinished)
+		require.NoError(m.t, a.Volumes.EndRestorePlan(m.ctx, plan.ID))
+		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
 	})
 }

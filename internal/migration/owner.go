@@ -181,8 +181,7 @@ func (s *Service) confirmVolume(ctx context.Context, record catalog.Volume, name
 		err := checkUnconfirmed(*current)
 		current.Name, current.ClaimedName, current.Leaving = name, "", 0
 		if current.Attachment != nil {
-			s.Volumes.CloseLoss(current)
-			current.Epoch++ // This makes the attachment's node start its writer.
+			s.Volumes.AdvanceEpoch(current) // This makes the attachment's node start its writer.
 		}
 		return err
 	}, catalog.RequireRestore(restore))

@@ -107,8 +107,7 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	if err := volume.CheckMovable(record); err != nil {
 		return candidate{}, err
 	}
-	// The plan of a restore does not move, so the destination would attach the volume.
-	if err := s.Volumes.CheckRestoreFinished(ctx, name); err != nil {
+	if err := s.Volumes.CheckNoRestorePlan(ctx, name); err != nil {
 		return candidate{}, err
 	}
 	// The space estimate reads the root, so it would miss the writes that are only in the log.

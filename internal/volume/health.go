@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -21,7 +22,7 @@ type Health struct {
 	Problems []Problem
 	// MisdirectedLogs names the volumes whose writer, of release 0.1.0, sends a member's records to another node.
 	MisdirectedLogs []string
-	// UnfinishedRestores describes each restore that has left its volumes at two instants.
+	// UnfinishedRestores describes each restore that has left its volumes at two instants, and a catalog restore that nodes have not reached.
 	UnfinishedRestores []error
 }
 
@@ -52,6 +53,10 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 			health.LogicalBytes += volume.SizeBytes
 		}
 		health.addLogFindings(volume, members)
+	}
+	if down := listDownNodes(members); len(down) > 0 && slices.ContainsFunc(volumes, func(volume catalog.Volume) bool { return volume.HasOpenLoss() }) {
+		health.UnfinishedRestores = append(health.UnfinishedRestores, fmt.Errorf("catalog restore has not reached %d nodes, such as %s, so volumes refuse the instants since: those nodes "+
+			"may still acknowledge writes of the lost catalog; start them or run `varve node remove --destroyed`", len(down), down[0]))
 	}
 	return health, err
 }

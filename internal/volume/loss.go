@@ -6,22 +6,27 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
-// rejoinTimeout is how long the lost range of a restored volume stays open for nodes that are down.
-const rejoinTimeout = 10 * time.Minute
-
-func hasDownNode(members *membership.Snapshot) bool {
-	return slices.ContainsFunc(members.ListNodes(), func(node membership.Node) bool { return !node.Up && node.State != membership.Destroyed })
+// listDownNodes omits the destroyed nodes.
+func listDownNodes(members *membership.Snapshot) (names []id.Node) {
+	for _, node := range members.ListNodes() {
+		if !node.Up && node.State != membership.Destroyed {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // trackRejoinTime maintains m.allNodesUpSince until ctx ends.
 func (m *Manager) trackRejoinTime(ctx context.Context) error {
 	for {
 		changed := m.config.Members.Changed()
-		if hasDownNode(m.config.Members.GetSnapshot()) {
+		if len(listDownNodes(m.config.Members.GetSnapshot())) > 0 {
 			m.allNodesUpSince.Store(nil)
 		} else {
 			m.allNodesUpSince.CompareAndSwap(nil, new(time.Now()))
@@ -32,8 +37,8 @@ func (m *Manager) trackRejoinTime(ctx context.Context) error {
 	}
 }
 
-// CloseLoss ends the open lost range of volume, if any, when the last node reached the restored catalog, or else at the present.
-func (m *Manager) CloseLoss(volume *catalog.Volume) {
+// closeLoss ends the open lost range of volume, if any, when the last node reached the restored catalog, or else at the present.
+func (m *Manager) closeLoss(volume *catalog.Volume) {
 	if !volume.HasOpenLoss() {
 		return
 	}
@@ -48,22 +53,26 @@ func (m *Manager) CloseLoss(volume *catalog.Volume) {
 	volume.CloseLoss(end)
 }
 
-// closeLosses stores CloseLoss for volumes once all nodes are up, or after rejoinTimeout.
+// AdvanceEpoch raises the epoch of volume. An open lost range stays open if the nodes
+// that are down can form a log quorum for a writer of the lost catalog.
+func (m *Manager) AdvanceEpoch(volume *catalog.Volume) {
+	if volume.HasOpenLoss() && writelog.CanFormQuorum(len(listDownNodes(m.config.Members.GetSnapshot()))) {
+		volume.ExtendOpenLoss(m.config.Clock.ReadInterval().Midpoint())
+		return
+	}
+	m.closeLoss(volume)
+	volume.Epoch++
+}
+
+// closeLosses stores closeLoss for volumes once every node is up or destroyed.
 func (t *maintainer) closeLosses(ctx context.Context, volumes []catalog.Volume, members *membership.Snapshot) error {
+	if len(listDownNodes(members)) > 0 {
+		return nil
+	}
 	volumes = slices.DeleteFunc(slices.Clone(volumes), func(volume catalog.Volume) bool { return !volume.HasOpenLoss() })
-	if len(volumes) == 0 {
-		t.openLossSince = time.Time{}
-		return nil
-	}
-	if t.openLossSince.IsZero() {
-		t.openLossSince = time.Now()
-	}
-	if hasDownNode(members) && time.Since(t.openLossSince) < rejoinTimeout {
-		return nil
-	}
 	return runForEach(volumes, func(volume catalog.Volume) error {
 		_, err := t.manager.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
-			t.manager.CloseLoss(current)
+			t.manager.closeLoss(current)
 			return nil
 		})
 		return err

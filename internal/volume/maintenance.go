@@ -52,8 +52,6 @@ type maintainer struct {
 	orphanedSince map[id.Pin]time.Time
 	// snapshotScanTime is the start of the last search for expired snapshots.
 	snapshotScanTime time.Time
-	// openLossSince is when a scan first found a volume with an open lost range, or zero.
-	openLossSince time.Time
 }
 
 // taskQueue runs a bounded number of tasks that are not blocked, and holds at most one for each volume.

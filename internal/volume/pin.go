@@ -98,7 +98,7 @@ func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant cl
 		return pinnedState{}, err
 	}
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
-	m.CloseLoss(&volume)
+	m.closeLoss(&volume)
 	volume.AmbiguousTimes = append(clockState.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
 	return state, checkInstant(volume, instant, now)
 }

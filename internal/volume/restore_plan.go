@@ -20,7 +20,11 @@ import (
 // and so means the same instant by "the present" or by an age.
 const RepetitionWindow = time.Hour
 
-const maxRestorePlanCount = 1000
+const (
+	maxRestorePlanCount = 1000
+	// planMarkerKey is written with every plan, because a transaction cannot compare a range.
+	planMarkerKey = "latest"
+)
 
 // ErrRestoreUnfinished reports that only some volumes of a RestorePlan are restored.
 var ErrRestoreUnfinished = errors.New("restore is unfinished")
@@ -98,7 +102,8 @@ func (p RestorePlan) checkConsistent(volumes []catalog.Volume) error {
 // isObsolete reports whether the plan has nothing to finish and no repetition to expect.
 func (p RestorePlan) isObsolete(volumes []catalog.Volume, now clock.Timestamp) bool {
 	progress := p.computeProgress(volumes...)
-	isSuperseded := len(progress.pending) == 0 && (progress.hasLaterWrites || len(progress.restored) == 0)
+	// A repetition only finishes a group, so it keeps the later writes even if no volume is pending.
+	isSuperseded := len(progress.pending) == 0 && (progress.hasLaterWrites && len(p.Names) == 1 || len(progress.restored) == 0)
 	return isSuperseded || p.hasExpired(now) && p.checkConsistent(volumes) == nil
 }
 
@@ -108,6 +113,10 @@ func (p RestorePlan) hasExpired(now clock.Timestamp) bool {
 
 func (m *Manager) getRestorePlans() *catalog.Collection[RestorePlan] {
 	return catalog.NewCollection[RestorePlan](m.config.Catalog, "restore-plan")
+}
+
+func (m *Manager) getPlanMarkers() *catalog.Collection[string] {
+	return catalog.NewCollection[string](m.config.Catalog, "restore-marker")
 }
 
 // BeginRestorePlan stores request, which has To and either Names or Selector. If request repeats an
@@ -130,8 +139,20 @@ func (m *Manager) BeginRestorePlan(ctx context.Context, request RestorePlan) (pl
 		}
 		plan.Names = request.Names
 		return nil
-	})
+	}, m.getPlanMarkers().PutRecord(planMarkerKey, request.ID))
 	return record.Value, record.Value.ID != request.ID, err
+}
+
+// ListUndoTimes returns, by name, the undo time of each volume that plan has restored. A repetition must leave those unchanged.
+func (m *Manager) ListUndoTimes(ctx context.Context, plan RestorePlan) (map[string]clock.Timestamp, error) {
+	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	undoTimes := map[string]clock.Timestamp{}
+	for _, volume := range volumes {
+		if len(plan.computeProgress(volume).restored) > 0 && volume.LastRestore.UndoTime >= plan.StartedAt {
+			undoTimes[volume.Name] = volume.LastRestore.UndoTime
+		}
+	}
+	return undoTimes, err
 }
 
 func (m *Manager) selectPlanVolumes(ctx context.Context, request RestorePlan) (names []string, err error) {
@@ -236,6 +257,34 @@ func (m *Manager) CheckRestoreFinished(ctx context.Context, name string) error {
 	}
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	return errors.Join(append(checkRestorePlans(plans, volumes), err)...)
+}
+
+// CheckNoRestorePlan returns ErrRestoreUnfinished if a plan includes the volume called name and has
+// any volume left to restore. A plan does not move, so its volumes stay in this cluster.
+func (m *Manager) CheckNoRestorePlan(ctx context.Context, name string) error {
+	plans, err := m.ListRestorePlans(ctx)
+	plans = slices.DeleteFunc(plans, func(plan RestorePlan) bool { return !plan.hasVolume(name) })
+	if err != nil || len(plans) == 0 {
+		return err
+	}
+	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	for _, plan := range plans {
+		if pending := plan.computeProgress(volumes...).pending; len(pending) > 0 && !plan.isObsolete(volumes, m.config.Clock.ReadInterval().Earliest) {
+			return fmt.Errorf("%w: the command that started at %s includes volume %q, and has not restored %q; "+
+				"repeat it with --to %s, or run `varve volume restore %[3]s --abort`", ErrRestoreUnfinished, plan.StartedAt, name, pending[0], plan.To)
+		}
+	}
+	return err
+}
+
+// RequireNoRestorePlan is CheckNoRestorePlan as a condition of a transaction.
+func (m *Manager) RequireNoRestorePlan(ctx context.Context, name string) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		if _, hasMarker, err := m.getPlanMarkers().Read(tx, planMarkerKey); err != nil || !hasMarker {
+			return err
+		}
+		return m.CheckNoRestorePlan(ctx, name)
+	}
 }
 
 func checkRestorePlans(plans []RestorePlan, volumes []catalog.Volume) (errs []error) {

@@ -28,7 +28,7 @@ func TestRestorePlanOutlivesItsWindowOnlyAtTwoInstants(t *testing.T) {
 		"half and undone":          {a: undone, b: pending, isResumed: true},
 		"remainder deleted":        {a: restored, b: catalog.Volume{DeletedAt: 30}, isResumed: true},
 		"complete":                 {a: restored, b: restored, isResumed: true},
-		"complete and in use":      {a: restored, b: written},
+		"complete and in use":      {a: restored, b: written, isResumed: true},
 		"restored to another time": {a: undone, b: undone},
 	} {
 		test.a.Name, test.b.Name = "a", "b"

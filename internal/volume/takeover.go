@@ -51,8 +51,7 @@ func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate 
 		if err := mutate(volume); err != nil {
 			return err
 		}
-		m.CloseLoss(volume)
-		volume.Epoch++
+		m.AdvanceEpoch(volume)
 		return nil
 	})
 	return result, err

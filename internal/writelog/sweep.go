@@ -3,6 +3,7 @@ package writelog
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/logstore"
@@ -15,6 +16,9 @@ const emptySegmentSweeps = 180
 // Run frees the segments for which no writer sends trim or drop requests, until
 // ctx ends. It then returns nil.
 func (s *Server) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.sweepAfterRestores(ctx) })
 	var unchangedSweeps map[logstore.SegmentInfo]int
 	for {
 		previous := unchangedSweeps

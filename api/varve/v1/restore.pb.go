@@ -168,7 +168,9 @@ type BeginRestorePlanResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Plan  *RestorePlan           `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`
 	// An earlier request recorded the plan, whose instant replaces the requested one.
-	Resumed       bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// By name, the volumes that the plan has restored. Restoring them again would roll back their later writes.
+	UndoTimes     map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=undo_times,json=undoTimes,proto3" json:"undo_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *BeginRestorePlanResponse) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *BeginRestorePlanResponse) GetUndoTimes() map[string]*timestamppb.Timestamp {
+	if x != nil {
+		return x.UndoTimes
+	}
+	return nil
 }
 
 type ListRestorePlansRequest struct {
@@ -355,10 +364,15 @@ const file_varve_v1_restore_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\tR\bselector\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"_\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x8b\x02\n" +
 	"\x18BeginRestorePlanResponse\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x15.varve.v1.RestorePlanR\x04plan\x12\x18\n" +
-	"\aresumed\x18\x02 \x01(\bR\aresumed\"\x19\n" +
+	"\aresumed\x18\x02 \x01(\bR\aresumed\x12P\n" +
+	"\n" +
+	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x1aX\n" +
+	"\x0eUndoTimesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01\"\x19\n" +
 	"\x17ListRestorePlansRequest\"G\n" +
 	"\x18ListRestorePlansResponse\x12+\n" +
 	"\x05plans\x18\x01 \x03(\v2\x15.varve.v1.RestorePlanR\x05plans\"'\n" +
@@ -381,7 +395,7 @@ func file_varve_v1_restore_proto_rawDescGZIP() []byte {
 	return file_varve_v1_restore_proto_rawDescData
 }
 
-var file_varve_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_varve_v1_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_varve_v1_restore_proto_goTypes = []any{
 	(*RestorePlan)(nil),              // 0: varve.v1.RestorePlan
 	(*BeginRestorePlanRequest)(nil),  // 1: varve.v1.BeginRestorePlanRequest
@@ -389,28 +403,31 @@ var file_varve_v1_restore_proto_goTypes = []any{
 	(*ListRestorePlansRequest)(nil),  // 3: varve.v1.ListRestorePlansRequest
 	(*ListRestorePlansResponse)(nil), // 4: varve.v1.ListRestorePlansResponse
 	(*EndRestorePlanRequest)(nil),    // 5: varve.v1.EndRestorePlanRequest
-	(*timestamppb.Timestamp)(nil),    // 6: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 7: google.protobuf.Duration
-	(*emptypb.Empty)(nil),            // 8: google.protobuf.Empty
+	nil,                              // 6: varve.v1.BeginRestorePlanResponse.UndoTimesEntry
+	(*timestamppb.Timestamp)(nil),    // 7: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 8: google.protobuf.Duration
+	(*emptypb.Empty)(nil),            // 9: google.protobuf.Empty
 }
 var file_varve_v1_restore_proto_depIdxs = []int32{
-	6, // 0: varve.v1.RestorePlan.to:type_name -> google.protobuf.Timestamp
-	6, // 1: varve.v1.RestorePlan.started_time:type_name -> google.protobuf.Timestamp
-	6, // 2: varve.v1.BeginRestorePlanRequest.to:type_name -> google.protobuf.Timestamp
-	7, // 3: varve.v1.BeginRestorePlanRequest.age:type_name -> google.protobuf.Duration
-	0, // 4: varve.v1.BeginRestorePlanResponse.plan:type_name -> varve.v1.RestorePlan
-	0, // 5: varve.v1.ListRestorePlansResponse.plans:type_name -> varve.v1.RestorePlan
-	1, // 6: varve.v1.RestorePlanService.BeginRestorePlan:input_type -> varve.v1.BeginRestorePlanRequest
-	3, // 7: varve.v1.RestorePlanService.ListRestorePlans:input_type -> varve.v1.ListRestorePlansRequest
-	5, // 8: varve.v1.RestorePlanService.EndRestorePlan:input_type -> varve.v1.EndRestorePlanRequest
-	2, // 9: varve.v1.RestorePlanService.BeginRestorePlan:output_type -> varve.v1.BeginRestorePlanResponse
-	4, // 10: varve.v1.RestorePlanService.ListRestorePlans:output_type -> varve.v1.ListRestorePlansResponse
-	8, // 11: varve.v1.RestorePlanService.EndRestorePlan:output_type -> google.protobuf.Empty
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: varve.v1.RestorePlan.to:type_name -> google.protobuf.Timestamp
+	7,  // 1: varve.v1.RestorePlan.started_time:type_name -> google.protobuf.Timestamp
+	7,  // 2: varve.v1.BeginRestorePlanRequest.to:type_name -> google.protobuf.Timestamp
+	8,  // 3: varve.v1.BeginRestorePlanRequest.age:type_name -> google.protobuf.Duration
+	0,  // 4: varve.v1.BeginRestorePlanResponse.plan:type_name -> varve.v1.RestorePlan
+	6,  // 5: varve.v1.BeginRestorePlanResponse.undo_times:type_name -> varve.v1.BeginRestorePlanResponse.UndoTimesEntry
+	0,  // 6: varve.v1.ListRestorePlansResponse.plans:type_name -> varve.v1.RestorePlan
+	7,  // 7: varve.v1.BeginRestorePlanResponse.UndoTimesEntry.value:type_name -> google.protobuf.Timestamp
+	1,  // 8: varve.v1.RestorePlanService.BeginRestorePlan:input_type -> varve.v1.BeginRestorePlanRequest
+	3,  // 9: varve.v1.RestorePlanService.ListRestorePlans:input_type -> varve.v1.ListRestorePlansRequest
+	5,  // 10: varve.v1.RestorePlanService.EndRestorePlan:input_type -> varve.v1.EndRestorePlanRequest
+	2,  // 11: varve.v1.RestorePlanService.BeginRestorePlan:output_type -> varve.v1.BeginRestorePlanResponse
+	4,  // 12: varve.v1.RestorePlanService.ListRestorePlans:output_type -> varve.v1.ListRestorePlansResponse
+	9,  // 13: varve.v1.RestorePlanService.EndRestorePlan:output_type -> google.protobuf.Empty
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_restore_proto_init() }
@@ -424,7 +441,7 @@ func file_varve_v1_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_restore_proto_rawDesc), len(file_varve_v1_restore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
