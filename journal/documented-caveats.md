@@ -41,6 +41,7 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 | A clock step that no process survives is unknown. | A step back is refused through the stored time. A step forward equals a longer outage. |
 | The newest backup pins its history without a limit. | An expiry would make the only backup unrestorable. |
 | A catalog restore leaves `catalog/backup`. | It is deleted once the catalog runs. |
+| A catalog restore leaves `replica.before-TIME`. | It may be the only copy of newer records, so the status names it until an administrator deletes it. |
 | Findings are estimates. | The manual gives the misses, and a restore can be undone. |
 | `NO_HOLE` reserves nothing, and a full pool gives `ENOSPC`. | An error, with no loss. |
 | The audit log has one bounded copy; no encryption at rest; one node credential; no command lists views. | Missing features. |
@@ -50,5 +51,4 @@ result, a loss or a leak under default settings? If so, a note does not excuse i
 
 | Caveat | Kind |
 | --- | --- |
-| A catalog restore leaves `replica.before-TIME`, which may be the only copy of newer records. | Leak |
 | A crash during a resize fails the requests in flight on kernel NBD. | Outage |

@@ -89,3 +89,10 @@ func (p *process) followRevocations() <-chan struct{} {
 	})
 	return loaded
 }
+
+func (p *process) reportDisplacedReplicas(result *report) {
+	for _, path := range voter.ListDisplacedReplicas(p.environment.FS, p.getDataPath(catalogDirectoryName)) {
+		result.Warnings = append(result.Warnings,
+			"a catalog restore has left the replica "+path+", which may be the only copy of newer records; delete it once the restored volumes are verified")
+	}
+}

@@ -81,6 +81,7 @@ func (p *process) buildReport() report {
 		result.Problems = append(result.Problems, *problem)
 	}
 	p.reportBlockStore(&result)
+	p.reportDisplacedReplicas(&result)
 	if err := reportResourceUsage(&result); err != nil {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)
 	}

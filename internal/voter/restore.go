@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -26,7 +27,8 @@ import (
 )
 
 const (
-	seedFileName = "backup"
+	seedFileName           = "backup"
+	displacedReplicaPrefix = replicaDirectoryName + ".before-"
 	// seedRuleVersion rises whenever Backup.ListRestoredEntries changes its result.
 	seedRuleVersion = 2
 )
@@ -54,11 +56,22 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 		return catalog.Backup{}, err
 	}
 	incarnation := max(now, previous.Configuration.Incarnation+1)
-	if err := os.Rename(replicaPath, fmt.Sprintf("%s.before-%d", replicaPath, incarnation)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(replicaPath, filepath.Join(directory, fmt.Sprintf("%s%d", displacedReplicaPrefix, incarnation))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return catalog.Backup{}, err
 	}
 	staged := storedState{CatalogID: catalogID, Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content), FirstVoters: previous.FirstVoters}
 	return backup, catalog.SaveCacheFile(statePath, staged)
+}
+
+// ListDisplacedReplicas returns the paths to which StageRestore has renamed replicas.
+func ListDisplacedReplicas(fileSystem vfs.FS, directory string) (paths []string) {
+	names, _ := fileSystem.List(directory) // The directory may not exist.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, displacedReplicaPrefix) {
+			paths = append(paths, filepath.Join(directory, name))
+		}
+	}
+	return paths
 }
 
 func findCatalogID(entries []catalog.Entry) (id.Catalog, error) {
