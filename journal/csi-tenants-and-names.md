@@ -25,3 +25,9 @@ That leaves a race between two controllers: one creates `x.1` while the other, a
 volumes. Creating first and deleting the loser does not converge, because a third call may already have returned it. An index from request to
 volume would need maintenance in purge, moves and catalog restores. Instead the creating transaction repeats the listing and writes one of 256
 marker keys, which makes concurrent creations of one name conflict.
+
+## A delayed delete reached a successor
+
+An ID is a name, and a purge freed it. The creation time in the ID would be exact, but scripts pass a `volumeHandle` to `varve volume`. A suffix on
+every name would break the documented rule that a volume is named after its PersistentVolume. A purge therefore retires the name in a bounded set of
+hashes, at most 1.2 MB, and the driver answers a refusal with a random suffix. Purges before cluster version 2 are not recorded.

@@ -48,9 +48,12 @@ func (s *controllerService) DeleteVolume(ctx context.Context, request *spec.Dele
 	volume, err := s.getVolume(ctx, request.VolumeId)
 	if err == nil && volume.AttachedNode != "" {
 		err = s.detachDeadWriter(ctx, volume)
+		if err == nil {
+			volume, err = s.getVolume(ctx, request.VolumeId) // The detach has raised the epoch.
+		}
 	}
 	if err == nil {
-		_, err = s.Cluster.DeleteVolume(ctx, &varvev1.DeleteVolumeRequest{Name: volume.Name})
+		_, err = s.Cluster.DeleteVolume(ctx, &varvev1.DeleteVolumeRequest{Name: volume.Name, Precondition: newPrecondition(volume)})
 	}
 	return &spec.DeleteVolumeResponse{}, ignoreNotFound(err)
 }

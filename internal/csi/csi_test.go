@@ -76,7 +76,7 @@ func FuzzSnapshotID(f *testing.F) {
 	f.Add("A/b", "é.1")
 	f.Add(strings.Repeat("a", maxNameLength), strings.Repeat("b", maxNameLength))
 	f.Fuzz(func(t *testing.T, volumeName, snapshotName string) {
-		snapshot := &varvev1.Snapshot{Volume: fmt.Sprintf("%s.%d", encodeName(volumeName), maxNameReuseCount), Name: snapshotPrefix + encodeName(snapshotName)}
+		snapshot := &varvev1.Snapshot{Volume: fmt.Sprintf("%s.%d", encodeName(volumeName), maxNameSuffix), Name: fmt.Sprintf("%s.%d", snapshotPrefix+encodeName(snapshotName), maxNameSuffix)}
 		require.LessOrEqual(t, len(formatSnapshotID(snapshot)), 128)
 		parsedVolume, parsedName, isValid := parseSnapshotID(formatSnapshotID(snapshot))
 		require.True(t, isValid)

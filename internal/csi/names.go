@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -37,8 +38,10 @@ const (
 	snapshotPrefix = "csi-"
 	// maxNameReuseCount limits the deleted but recoverable volumes or snapshots of one CSI name.
 	maxNameReuseCount = 1000
-	// maxCreateAttemptCount limits the lost races of one call against other controllers.
-	maxCreateAttemptCount = 3
+	// maxCreateAttemptCount limits the lost races of one call against other controllers, and its retired names.
+	maxCreateAttemptCount = 32
+	// maxNameSuffix has the most digits that fit in a snapshot ID.
+	maxNameSuffix = 9999
 )
 
 // encodeName maps any CSI name to a valid name without a dot.
@@ -58,8 +61,9 @@ type namedObject interface {
 // getOrCreate returns the object of a CSI name, encoded as stem. A deleted object keeps its name while it is
 // recoverable, so its successor gets a suffix, and a purge leaves gaps between the suffixes. list must return
 // all objects with that stem, oldest first, and create must fail with ALREADY_EXISTS if one of them is not deleted.
+// It must also fail so for the name of a purged object, because a delayed delete may still have that ID.
 func getOrCreate[Object namedObject](stem string, list func() ([]Object, error), create func(name string) (Object, error)) (result Object, err error) {
-	for range maxCreateAttemptCount {
+	for attempt := range maxCreateAttemptCount {
 		objects, listErr := list()
 		if listErr != nil {
 			return result, listErr
@@ -77,6 +81,9 @@ func getOrCreate[Object namedObject](stem string, list func() ([]Object, error),
 				return result, status.Errorf(codes.ResourceExhausted, "%d deleted objects have the name %q; purge them", suffix, stem)
 			}
 			name = fmt.Sprintf("%s.%d", stem, suffix)
+		}
+		if attempt > 0 {
+			name = fmt.Sprintf("%s.%d", stem, 1+rand.N(maxNameSuffix))
 		}
 		result, err = create(name)
 		if status.Code(err) != codes.AlreadyExists {

@@ -76,7 +76,7 @@ func (m *Manager) purgeVolume(ctx context.Context, volume catalog.Volume) error 
 		current.Epoch++
 		current.Root, current.Segments, current.GCHold, current.Imports = block.Hash{}, nil, nil, nil
 		return checkNotHeld(*current)
-	}, m.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volume.ID))
+	}, m.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volume.ID), catalog.RetireName(volume.Name))
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil // Another purge has finished.
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,13 +9,14 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
-// requireExclusiveVolume fails the creation of a volume if another one that is not deleted has the stem of name.
+// requireExclusiveVolume fails the creation of a volume if another one that is not deleted has the stem of name,
+// or if a purged one had name.
 func (m *Manager) requireExclusiveVolume(ctx context.Context, name string, isRequired bool) catalog.Option {
 	if !isRequired {
 		return func(*catalog.Transaction) error { return nil }
 	}
 	stem := id.GetNameStem(name)
-	return catalog.RequireExclusively(stem, func() error {
+	requireStem := catalog.RequireExclusively(stem, func() error {
 		volumes, err := m.config.Catalog.ListVolumesByPrefix(ctx, stem)
 		for _, other := range volumes {
 			if other.Name != name && other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {
@@ -23,13 +25,18 @@ func (m *Manager) requireExclusiveVolume(ctx context.Context, name string, isReq
 		}
 		return err
 	})
+	return func(tx *catalog.Transaction) error {
+		return cmp.Or(catalog.RequireUnretiredName(name, ErrExists)(tx), requireStem(tx))
+	}
 }
 
+func formatSnapshotPath(volumeName, name string) string { return volumeName + "/" + name }
+
 // CreateExclusiveSnapshot is CreateSnapshot, but fails if any volume has another snapshot
-// that is not deleted and has the stem of name.
+// that is not deleted and has the stem of name, or if a soft-deleted snapshot of this volume had name.
 func (m *Manager) CreateExclusiveSnapshot(ctx context.Context, volumeName, name string, at Instant) (Snapshot, error) {
 	stem := id.GetNameStem(name)
-	return m.CreateSnapshot(ctx, volumeName, name, at, catalog.RequireExclusively(stem, func() error {
+	return m.CreateSnapshot(ctx, volumeName, name, at, catalog.RequireUnretiredName(formatSnapshotPath(volumeName, name), ErrExists), catalog.RequireExclusively(stem, func() error {
 		snapshots, err := m.config.Catalog.ListSnapshots(ctx, 0)
 		for _, other := range snapshots {
 			if other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {

@@ -32,7 +32,7 @@ func (m *Manager) SoftDeleteSnapshot(ctx context.Context, volumeName, name strin
 	err = m.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
 		snapshot.DeletedAt = cmp.Or(snapshot.DeletedAt, m.config.Clock.ReadInterval().Latest)
 		return nil
-	}, catalog.RequireVolume(volume, checkNotLeaving))
+	}, catalog.RequireVolume(volume, checkNotLeaving), catalog.RetireName(formatSnapshotPath(volumeName, name)))
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil
 	}

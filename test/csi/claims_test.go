@@ -3,6 +3,7 @@ package csi
 import (
 	"crypto/rand"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -153,6 +154,32 @@ func TestClaimFromPastInstant(t *testing.T) {
 	// The source comes only from dataSource, which Kubernetes confines to the claim's namespace.
 	requireCreateFailure(t, driver, codes.InvalidArgument, f.applyClaim("other", "orders", fmt.Sprintf("varve.io/source-time: %q", harness.FormatTime(earlierTime))))
 	source.unmountVolume()
+}
+
+func TestClaimsRefuseAnInstantWithLostWrites(t *testing.T) {
+	f, cluster, backupPath := startClaimFixture(t), startCluster(t), filepath.Join(t.TempDir(), "backup")
+	driver := f.startController(cluster, "a-0")
+	volume := driver.provisionVolume(t, f.applyClaim("shop", "orders", ""))
+	f.bindClaim("shop", "orders", volume.id)
+	mount := driver.mountVolume(t, volume)
+	savedData, savedTime := mount.writeRandomData(), harness.FormatTime(time.Now())
+	cluster.Run(t, "cluster", "backup", "--out", backupPath)
+	mount.writeRandomData()
+	lostTime := harness.FormatTime(time.Now())
+	mount.unmountVolume()
+	cluster.StopAllNodes(t)
+	for _, node := range cluster.ListNodes(t) {
+		cluster.Run(t, "cluster", "restore", "--no-peers", backupPath, "--data-dir", node.DataDirectory)
+	}
+	cluster.StartAllNodes(t)
+	require.Contains(t, cluster.Run(t, "cluster", "status"), "catalog/replica.before-")
+
+	require.Contains(t, f.rollBackClaim("shop", "orders", lostTime), "writes were lost")
+	request := f.applyClaim("shop", "past", fmt.Sprintf("varve.io/source-time: %q", lostTime))
+	request.VolumeContentSource = newVolumeSource(volume.id)
+	requireCreateFailure(t, driver, codes.OutOfRange, request)
+	require.Equal(t, "Succeeded", f.rollBackClaim("shop", "orders", savedTime))
+	driver.requireVolumeData(t, volume, savedData)
 }
 
 // One API server stands for the Kubernetes clusters of both Varve clusters.

@@ -26,6 +26,7 @@ func TestNamesAreIdempotent(t *testing.T) {
 func checkVolumeNameIsIdempotent(t *testing.T, cluster *harness.Cluster, drivers []*driverProcess) {
 	request := newCreateRequest("x", rawBlock)
 	var deletedIDs []string
+	purgedCount := 0
 	for round := range 9 {
 		var calls sync.WaitGroup
 		volumeIDs := make([]string, len(drivers))
@@ -40,8 +41,12 @@ func checkVolumeNameIsIdempotent(t *testing.T, cluster *harness.Cluster, drivers
 		require.Equal(t, volumeIDs[0], volumeIDs[1])
 		require.NotContains(t, deletedIDs, volumeIDs[0])
 		if round%3 > 0 {
-			cluster.Run(t, "volume", "purge", deletedIDs[0])
-			deletedIDs = deletedIDs[1:]
+			cluster.Run(t, "volume", "purge", deletedIDs[purgedCount])
+			purgedCount++
+		}
+		for _, deletedID := range deletedIDs { // These are delayed duplicates.
+			_, err := drivers[1].DeleteVolume(t.Context(), &spec.DeleteVolumeRequest{VolumeId: deletedID})
+			require.NoError(t, err)
 		}
 		require.Equal(t, volumeIDs[0], drivers[0].provisionVolume(t, request).id)
 		var volumes []harness.Volume
@@ -61,6 +66,7 @@ func checkSnapshotNameIsIdempotent(t *testing.T, cluster *harness.Cluster, drive
 		requests = append(requests, &spec.CreateSnapshotRequest{Name: "nightly", SourceVolumeId: source.id})
 	}
 	var deleted *spec.Snapshot
+	var deletedIDs []string
 	for range 10 {
 		var calls sync.WaitGroup
 		responses, results := make([]*spec.CreateSnapshotResponse, len(drivers)), make([]codes.Code, len(drivers))
@@ -75,7 +81,7 @@ func checkSnapshotNameIsIdempotent(t *testing.T, cluster *harness.Cluster, drive
 		index := slices.Index(results, codes.OK)
 		created := responses[index].Snapshot
 		if deleted != nil {
-			require.NotEqual(t, deleted.SnapshotId, created.SnapshotId)
+			require.NotContains(t, deletedIDs, created.SnapshotId)
 			cluster.Run(t, "snapshot", "delete", deleted.SourceVolumeId, deleted.SnapshotId[len(deleted.SourceVolumeId+"/"):])
 		}
 		repeated, err := drivers[0].CreateSnapshot(t.Context(), requests[index])
@@ -83,6 +89,6 @@ func checkSnapshotNameIsIdempotent(t *testing.T, cluster *harness.Cluster, drive
 		require.Equal(t, created.SnapshotId, repeated.Snapshot.SnapshotId)
 		_, err = drivers[1].DeleteSnapshot(t.Context(), &spec.DeleteSnapshotRequest{SnapshotId: created.SnapshotId})
 		require.NoError(t, err)
-		deleted = created
+		deleted, deletedIDs = created, append(deletedIDs, created.SnapshotId)
 	}
 }

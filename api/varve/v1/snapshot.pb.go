@@ -116,6 +116,7 @@ type CreateSnapshotRequest struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	At     *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	// Fail if another snapshot of any volume has this name, apart from a suffix of a dot and digits, and is not deleted.
+	// Also fail if a soft-deleted snapshot of this volume had this name.
 	Exclusive     bool `protobuf:"varint,4,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

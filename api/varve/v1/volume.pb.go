@@ -356,6 +356,7 @@ type CreateVolumeRequest struct {
 	MaxWritesPerSecond     uint64 `protobuf:"varint,5,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
 	MaxWriteBytesPerSecond uint64 `protobuf:"varint,6,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
 	// Fail if another volume that is not deleted has this name, apart from a suffix of a dot and digits.
+	// Also fail if a purged volume had this name.
 	Exclusive     bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
