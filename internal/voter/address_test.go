@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/testenv"
@@ -103,6 +104,30 @@ func TestColdStartFindsOnlyHolderOfCommitAtAnotherAddress(t *testing.T) {
 	require.Contains(t, c.service.GetStatus(c.ctx).Message, "node n-1 answers at its address")
 	c.startNodes(0)
 	c.requireVolumes("committed")
+}
+
+func TestOutdatedMemberSendsToTheNewestAddress(t *testing.T) {
+	applied := configuration{Index: 1, Members: []member{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}}}
+	newest := configuration{Index: 2, Members: []member{{ID: 1, Address: "b"}, {ID: 2, Address: "c"}}}
+	book := addressBook{routes: map[types.ID]string{2: "d"}}
+	require.Equal(t, "b", book.resolveAddress("a", applied, newest))
+	require.Equal(t, "d", book.resolveAddress("b", applied, newest))
+	require.Equal(t, "b", book.resolveAddress("b", newest, applied))
+}
+
+// A member that has just copied its replica has applied no entry, and others miss the latest address changes.
+func TestAddressesChangeAgainDuringColdStarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.createVolume("committed")
+	for _, runTime := range []time.Duration{1500, 700, 2000, 1000, 0} {
+		c.killNodes(c.listIndexes()...)
+		c.changeAddresses(1, 2, 3, 4, 0)
+		c.startNodes(c.listIndexes()...)
+		time.Sleep(runTime * time.Millisecond)
+	}
+	c.requireVolumes("committed")
+	c.waitUntilRedundant()
 }
 
 func TestColdStartWithTwoAddressesThatReachOneVoter(t *testing.T) {

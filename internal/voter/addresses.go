@@ -83,6 +83,19 @@ func (b *addressBook) getEndpoint(m member) string {
 	return cmp.Or(b.routes[m.ID], m.Address)
 }
 
+// resolveAddress returns the endpoint of the member that has address in applied, the configuration that this
+// node's own member uses. The routes are relative to newest, which can be ahead of it during a cold start.
+func (b *addressBook) resolveAddress(address string, applied, newest configuration) string {
+	recipient, exists := applied.findMemberAt(address)
+	if !exists {
+		return address
+	}
+	if newer, exists := newest.findMember(func(m member) bool { return m.ID == recipient.ID }); exists && newest.Index > applied.Index {
+		recipient = newer
+	}
+	return b.getEndpoint(recipient)
+}
+
 func (b *addressBook) listEndpoints(members []member) (endpoints []string) {
 	for _, m := range members {
 		endpoints = append(endpoints, b.getEndpoint(m))

@@ -18,6 +18,10 @@ import (
 	"github.com/varve-storage/varve/internal/pki"
 )
 
+// advertisedURLUser marks the URL that a sender has stated for itself. etcd replies there if its configuration
+// lacks the sender, and that configuration may have the same address for another member.
+const advertisedURLUser = "advertised"
+
 // getPrivateField returns a field of etcd that has no API. It panics if an upgrade has changed the field.
 func getPrivateField[T any](owner any, path ...string) *T {
 	field := reflect.ValueOf(owner).Elem()
@@ -59,8 +63,9 @@ type raftRoundTripper struct {
 
 func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	if recipient, exists := t.running.getConfiguration().findMemberAt(request.URL.Host); exists {
-		request.URL.Host = t.service.addresses.getEndpoint(recipient)
+	if request.URL.User.Username() != advertisedURLUser {
+		applied := configuration{Index: t.running.etcd.AppliedIndex(), Members: convertMembers(t.running.etcd.Cluster().Members())}
+		request.URL.Host = t.service.addresses.resolveAddress(request.URL.Host, applied, t.service.getState().Configuration)
 	}
 	t.service.getIdentity().writeHeader(request.Header)
 	response, err := t.next.RoundTrip(request)
@@ -104,6 +109,7 @@ func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 			return
 		}
+		request.Header.Set("X-PeerURLs", strings.Replace(request.Header.Get("X-PeerURLs"), "://", "://"+advertisedURLUser+"@", 1))
 		if strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
 			running.streams.trackStream(request.Context(), sender)
 		}
