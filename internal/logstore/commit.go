@@ -183,4 +183,5 @@ func (s *Store) indexGroupLocked(synced *group) {
 	}
 	file.writeOffset += int64(alignUp(len(synced.buffer)))
 	file.entryCount += uint32(len(synced.entries))
+	file.synced = syncedEntries{salt: file.salt, count: file.entryCount}
 }

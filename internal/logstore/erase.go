@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// eraseChunkSize bounds the data that a commit can find ahead of it in the device's queue.
-	eraseChunkSize = 64 << 10
-	// Within eraseIdleTimeout of a commit, each write of an erasure is followed by a sleep of
-	// eraseSleepRatio times its duration, up to maxEraseSleep.
-	eraseIdleTimeout = 200 * time.Millisecond
-	eraseSleepRatio  = 15
-	maxEraseSleep    = 10 * time.Millisecond
+	// backgroundChunkSize bounds the data that a commit can find ahead of it in the device's queue.
+	backgroundChunkSize = 64 << 10
+	// Within pacingTimeout of a commit, each background operation is followed by a sleep of
+	// pacingSleepRatio times its duration, up to maxPacingSleep.
+	pacingTimeout    = 200 * time.Millisecond
+	pacingSleepRatio = 15
+	maxPacingSleep   = 10 * time.Millisecond
 	// erasePollInterval separates the checks of a file that a commit, a read or the allocator is using.
 	erasePollInterval = 2 * time.Millisecond
 )
@@ -28,6 +28,17 @@ const (
 // EraseDiscarded overwrites with zeros every batch that was trimmed or dropped before the call,
 // also by an earlier process. It first copies the live batches of such a file to another one.
 func (s *Store) EraseDiscarded(ctx context.Context) error {
+	if err := s.eraseFiles(ctx, func(*logFile) bool { return true }); err != nil {
+		return err
+	}
+	names, err := s.config.FS.List(s.config.Directory)
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, unreadableSuffix) }); index >= 0 {
+		return fmt.Errorf("%s in %s was not erased; delete it once the cluster is healthy", names[index], s.config.Directory)
+	}
+	return err
+}
+
+func (s *Store) eraseFiles(ctx context.Context, isSelected func(*logFile) bool) error {
 	if err := s.eraseLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -42,15 +53,14 @@ func (s *Store) EraseDiscarded(ctx context.Context) error {
 	files := s.listFilesLocked()
 	s.mutex.Unlock()
 	for _, file := range files {
+		if !isSelected(file) {
+			continue
+		}
 		if err := s.eraseFile(ctx, file); err != nil {
 			return fmt.Errorf("erase %s: %w", file.path, err)
 		}
 	}
-	names, err := s.config.FS.List(s.config.Directory)
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, unreadableSuffix) }); index >= 0 {
-		return fmt.Errorf("%s in %s was not erased; delete it once the cluster is healthy", names[index], s.config.Directory)
-	}
-	return err
+	return nil
 }
 
 // listFilesLocked puts the files with live batches last, because those are usually trimmed before their turn.
@@ -146,28 +156,37 @@ func (s *Store) zeroFile(ctx context.Context, file *logFile) error {
 }
 
 func (s *Store) writeZeros(ctx context.Context, file *logFile) error {
-	zeros := fileio.GetDirectBuffer(eraseChunkSize)
+	zeros := fileio.GetDirectBuffer(backgroundChunkSize)
 	defer zeros.Release()
 	clear(zeros.Bytes)
-	for offset := int64(pageSize); offset < file.usedSize; offset += eraseChunkSize {
-		start := time.Now()
-		if _, err := file.handle.WriteAt(zeros.Bytes[:min(eraseChunkSize, file.usedSize-offset)], offset); err != nil {
+	for offset := int64(pageSize); offset < file.usedSize; offset += backgroundChunkSize {
+		err := s.runPaced(ctx, func() error {
+			_, err := file.handle.WriteAt(zeros.Bytes[:min(backgroundChunkSize, file.usedSize-offset)], offset)
 			return err
-		}
-		if s.hasRecentCommit() {
-			time.Sleep(min(eraseSleepRatio*time.Since(start), maxEraseSleep))
-		}
-		if err := s.checkRunning(ctx); err != nil {
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return file.handle.SyncData()
 }
 
+// runPaced runs one disk operation of an erasure or a scrub.
+func (s *Store) runPaced(ctx context.Context, operation func() error) error {
+	start := time.Now()
+	if err := operation(); err != nil {
+		return err
+	}
+	if s.hasRecentCommit() {
+		time.Sleep(min(pacingSleepRatio*time.Since(start), maxPacingSleep))
+	}
+	return s.checkRunning(ctx)
+}
+
 func (s *Store) hasRecentCommit() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return time.Since(s.lastCommitTime) < eraseIdleTimeout
+	return time.Since(s.lastCommitTime) < pacingTimeout
 }
 
 // checkRunning fails once ctx has ended or the store is closing.

@@ -32,6 +32,13 @@ type logFile struct {
 	readerCount int
 	// usedSize is the offset from which the file has only zeros. It outlasts a reuse.
 	usedSize int64
+	// synced describes the entries of the file's latest use. They are invalid once the header has another salt.
+	synced syncedEntries
+}
+
+type syncedEntries struct {
+	salt  salt
+	count uint32
 }
 
 func (f *logFile) isTruncated() bool { return f.size == 0 || f.size%MinFileSize != 0 }

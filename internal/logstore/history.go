@@ -100,16 +100,17 @@ func (s *Store) eraseHistory() error {
 	return s.removeHistory()
 }
 
-// restoreHistory reverts eraseHistory once all damaged segments are dropped.
+// restoreHistory reverts eraseHistory once all discarded batches are published.
 func (s *Store) restoreHistory() {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
-	if s.isHistoryErased && !s.hasDamagedSegment() {
+	if s.isHistoryErased && !s.HasDamagedSegment() {
 		s.isHistoryErased = s.writeHistory(s.history) != nil // The next call repeats a failed write.
 	}
 }
 
-func (s *Store) hasDamagedSegment() bool {
+// HasDamagedSegment reports whether the store has lost its copy of a record that may be unpublished.
+func (s *Store) HasDamagedSegment() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, stored := range s.segments {

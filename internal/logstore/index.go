@@ -20,7 +20,9 @@ type segment struct {
 	acknowledged id.Sequence
 	isWritable   bool
 	isUsed       bool
-	isDamaged    bool
+	// isDamaged is true from the discard of a corrupt batch until the records before damagedEnd are published.
+	isDamaged  bool
+	damagedEnd id.Sequence
 }
 
 // location is the position of a synced batch.
@@ -97,6 +99,10 @@ func (s *Store) trimSegmentLocked(target *segment, through id.Sequence) {
 	for len(target.locations) > 0 && target.locations[0].end-1 <= through {
 		s.releaseLocationLocked(target.locations[0])
 		target.locations = target.locations[1:]
+	}
+	if target.isDamaged && target.damagedEnd-1 <= through {
+		target.isDamaged = false
+		notify.Send(s.wakeAllocator) // It restores the boot history.
 	}
 	if len(target.locations) == 0 {
 		target.locations = nil

@@ -147,6 +147,7 @@ func (s *Store) loadFile(path string) error {
 		return err
 	}
 	isCorrupt := scanEntries(content, file.salt, func(offset int, stored entry) {
+		file.synced = syncedEntries{salt: file.salt, count: file.synced.count + 1}
 		if stored.batch.Count > 0 {
 			target := s.ensureSegmentLocked(stored.volume, stored.segment)
 			target.isUsed = true

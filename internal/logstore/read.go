@@ -93,7 +93,8 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 
 func (s *Store) discardCorruptEntry(source *segment, corrupt location) {
 	s.mutex.Lock()
-	source.isDamaged = true
+	source.damagedEnd = max(source.damagedEnd, corrupt.end)
+	source.isDamaged = source.damagedEnd-1 > source.published
 	if index := slices.Index(source.locations, corrupt); index >= 0 {
 		s.releaseLocationLocked(corrupt)
 		source.locations = slices.Delete(source.locations, index, index+1)

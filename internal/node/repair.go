@@ -22,7 +22,7 @@ func (p *process) openRepair() error {
 		ListAbsentAtSources: func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error) {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},
-		PublishDirectWrites: p.publishDirectWrites, CountNodeRequests: scheduling.CountRequests,
+		ScrubLog: p.logServer.ScrubFiles, PublishDirectWrites: p.publishDirectWrites, CountNodeRequests: scheduling.CountRequests,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {

@@ -73,6 +73,9 @@ func (p *process) buildReport() report {
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
 	}
+	if p.logServer.HasLostCopies() {
+		result.Problems = append(result.Problems, "log records were corrupt, and lack that copy until their volumes have published them; check the disk")
+	}
 	for _, loss := range p.volumes.ListLostLogs() {
 		result.Problems = append(result.Problems, loss.Error())
 	}

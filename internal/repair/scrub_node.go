@@ -48,6 +48,9 @@ func (s *Service) scrubStore(ctx context.Context) (blockstore.ScrubResult, error
 	if err == nil {
 		s.hasUnscrubbedLoss.Store(false)
 	}
+	if err == nil && s.config.ScrubLog != nil {
+		err = s.config.ScrubLog(ctx)
+	}
 	return result, err
 }
 

@@ -79,6 +79,8 @@ type Config struct {
 	// PublishDirectWrites makes the roots name the blocks that only logs name. It is optional, and
 	// precedes the walk after three disk losses.
 	PublishDirectWrites func(context.Context) error
+	// ScrubLog, which is optional, verifies and repairs this node's log files.
+	ScrubLog func(context.Context) error
 	// IsSweeping reports whether this node has deleted garbage that other nodes
 	// still have. It is optional, and postpones periodic comparisons.
 	IsSweeping func() bool

@@ -88,9 +88,6 @@ func (i *injector) runRound() {
 		i.sleepUpTo(selectElement(i.random, time.Second, time.Second, time.Second, 5*time.Second)) // A start can take over 2 s.
 	}
 	finishReplacement()
-	if i.hasLatentDamage { // A scrub reads no log files, but a start does.
-		applySteps(i.damageable, (*machine).killNode, (*machine).startNode)
-	}
 	i.waitUntilHealthy()
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)
