@@ -61,3 +61,14 @@ each attempt, because a fixed one would never let a slow copy complete.
 The status counts voters that answer as their committed process, have a leader and apply its commits within 3 s. With eight nodes and two voters lost, `healthy` returned after 125 s
 (one run), which is the replacement delay. A drain used to pass through four voters. If all run, it now passes through six, which also tolerate two losses.
 That made it safe to move a voter out of a crowded zone unasked.
+
+## Addresses that change again during a cold start
+
+One of twelve process campaigns with operator mistakes (741 faults) ended with three running members and no leader. Its last five faults, repeated with random
+timing, left 14 of 32 clusters in that state. The goroutine dumps suggested a refused identity, which was wrong: they are taken one node after the other, so later ones lack connections.
+A log of each Raft request showed two causes.
+
+- A member that has copied its replica, and applied no entry since, reports term 0. That counted as having no configuration, so it used no routes.
+- Routes are relative to the newest configuration of any voter. A member that had missed an address update dialed the old address, for which no route exists.
+
+A third was found by reading: etcd replies to an unknown sender at its stated address, which a route could redirect to another member.

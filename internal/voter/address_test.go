@@ -120,11 +120,11 @@ func TestAddressesChangeAgainDuringColdStarts(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 5, time.Hour)
 	c.createVolume("committed")
-	for _, runTime := range []time.Duration{1500, 700, 2000, 1000, 0} {
+	for _, milliseconds := range []int{1500, 700, 2000, 1000, 0} {
 		c.killNodes(c.listIndexes()...)
 		c.changeAddresses(1, 2, 3, 4, 0)
 		c.startNodes(c.listIndexes()...)
-		time.Sleep(runTime * time.Millisecond)
+		time.Sleep(time.Duration(milliseconds) * time.Millisecond)
 	}
 	c.requireVolumes("committed")
 	c.waitUntilRedundant()
