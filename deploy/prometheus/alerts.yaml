@@ -78,6 +78,12 @@ groups:
         annotations:
           summary: "A full pool stops writes on {{ $labels.instance }}"
           description: "Follow docs/runbooks/full-disk.md."
+      - alert: VarveWritesRefused
+        expr: increase(varve_volume_refused_writes_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes on {{ $labels.instance }} fail for lack of space"
+          description: "Run `varve cluster status`, which names the volumes, and follow docs/runbooks/full-disk.md."
       - alert: VarveDiskFailed
         expr: varve_blockstore_failed_disks > 0
         for: 5m

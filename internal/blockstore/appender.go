@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/notify"
@@ -44,6 +42,8 @@ type appender struct {
 	turn   chan struct{}
 	active *pack // nil until the next append
 	buffer []byte
+	// spareName is the spare pack that becomes the next active one.
+	spareName string
 }
 
 type appendRequest struct {
@@ -106,7 +106,17 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 	var err error
 	for range len(a.engine.disks) + 1 {
 		var target *disk
-		if target, err = a.selectDisk(size, group[0].keepFreeBytes); err != nil {
+		target, err = a.selectDisk(size, group[0].keepFreeBytes)
+		if err != nil && len(group) > 1 && size > sparePackBytes/8 { // A large group would leave much of a spare pack unused.
+			for index, request := range group {
+				a.commitGroup(group[index:index+1], request.size)
+			}
+			return
+		}
+		if err != nil {
+			target = a.selectSparePack(size, group[0].keepFreeBytes)
+		}
+		if target == nil {
 			break
 		}
 		start := time.Now()
@@ -143,7 +153,7 @@ func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 func (a *appender) createPack(target *disk) error {
 	p := &pack{id: packID(a.engine.appenders.lastPackID.Add(1)), salt: rand.Uint32(), disk: target}
 	var err error
-	if p.file, err = target.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified); err != nil {
+	if p.file, err = a.createPackFile(p); err != nil {
 		return err
 	}
 	fileio.DisableReadahead(p.file)

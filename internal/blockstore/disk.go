@@ -34,6 +34,7 @@ type disk struct {
 	corruptCount atomic.Uint64
 	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
 	reservedBytes uint64
+	spares        sparePacks
 	// readmissionCount belongs to Store.rereadSkippedData.
 	readmissionCount int
 

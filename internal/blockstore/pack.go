@@ -34,6 +34,8 @@ type pack struct {
 	salt uint32
 	disk *disk // nil if the index references the pack but no disk has it
 	size atomic.Uint32
+	// wasSpare means that sparePackBytes of the file are allocated.
+	wasSpare bool
 
 	// state is guarded by engine.stateMutex.
 	state packState

@@ -48,7 +48,9 @@ func (e *engine) retryWithReserveFiles(write func() error) error {
 		return err
 	}
 	for _, d := range e.disks {
-		if removeError := d.removeReserveFile(); removeError != nil {
+		// The reserve file of a small store is smaller than a pack.
+		keptCount := max(d.spares.countPacks()-1, minIndexSpareCount-1)
+		if removeError := errors.Join(d.removeSparePacks(keptCount), d.removeReserveFile()); removeError != nil {
 			return errors.Join(err, removeError)
 		}
 	}
@@ -69,10 +71,18 @@ func (d *disk) resizeReserveFile(size uint64) error {
 	if err != nil {
 		return err
 	}
-	if err = file.Preallocate(0, int64(size)); err == nil || errors.Is(err, errors.ErrUnsupported) {
+	if err = allocateSpace(file, int64(size)); err == nil {
 		d.reservedBytes, err = size, nil
 	}
 	return errors.Join(err, file.Close())
+}
+
+// allocateSpace does nothing on a file system without fallocate.
+func allocateSpace(file vfs.File, size int64) error {
+	if err := file.Preallocate(0, size); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }
 
 func (d *disk) removeReserveFile() error {

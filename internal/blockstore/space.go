@@ -74,6 +74,10 @@ func (e *engine) getAvailableBytesOn(disks []*disk, keepFreeBytes uint64) (avail
 	for _, d := range disks {
 		available += subtractSaturating(e.config.getUsableSpace(d).AvailBytes, keepFreeBytes/uint64(len(e.disks)))
 	}
+	return e.limitToCapacity(available, keepFreeBytes)
+}
+
+func (e *engine) limitToCapacity(available, keepFreeBytes uint64) uint64 {
 	if limit := e.config.CapacityBytes; limit != 0 {
 		available = min(available, subtractSaturating(limit, e.getFileBytes()+keepFreeBytes))
 	}
@@ -121,16 +125,6 @@ func (e *engine) listPackUsage() []packUsage {
 		usages = append(usages, packUsage{p, live, size, subtractSaturating(size, liveBytes)})
 	}
 	return usages
-}
-
-// GetAvailableBytes returns how much puts with access to reserve can add. Unlike GetUsage, it does not visit the packs.
-func (s *Store) GetAvailableBytes(reserve Reserve) (uint64, error) {
-	e, err := s.acquireEngine()
-	if err != nil {
-		return 0, err
-	}
-	defer e.release()
-	return e.getAvailableBytes(e.limits.getKeepFreeBytes(reserve)), nil
 }
 
 // GetUsage reads counters and the free space of the file systems, and no block or index data.

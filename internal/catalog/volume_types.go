@@ -30,6 +30,8 @@ type Volume struct {
 	// Hold suspends trimming.
 	Hold        bool        `cbor:",omitempty"`
 	WriteLimits WriteLimits `cbor:",omitempty"`
+	// WriteRate is nil until a writer publishes at cluster version 2.
+	WriteRate *WriteRate `cbor:",omitempty"`
 	// Formatting means that every write so far belongs to an unfinished creation of a file system.
 	Formatting bool `cbor:",omitempty"`
 
@@ -66,6 +68,16 @@ type Attachment struct {
 	Node   id.Node
 	Boot   id.Boot
 	Device bool `cbor:",omitempty"`
+}
+
+// WriteRate describes the writes of a volume up to Time. Package space computes it.
+type WriteRate struct {
+	Time clock.Timestamp
+	// UsualBytesPerSecond is the mean over Observed, which is time spent attached.
+	Observed                                  time.Duration
+	UsualBytesPerSecond, RecentBytesPerSecond float64
+	// ExcessBytes is what the volume has recently written beyond its usual rate.
+	ExcessBytes float64
 }
 
 // WriteLimits are the highest write rates of a volume. Zero means no limit.

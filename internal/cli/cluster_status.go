@@ -42,6 +42,10 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 	fmt.Fprintf(w, "Cluster:\t%s\nHealthy:\t%s\nVolumes:\t%s\n", status.Cluster, formatBoolean(status.Healthy), volumes)
 	fmt.Fprintf(w, "Cluster version:\t%d\n", max(status.ClusterVersion, uint64(version.Cluster1)))
 	fmt.Fprintf(w, "Distinct blocks:\t%s\nPool files:\t%s\n", units.FormatBytes(status.UniqueBytes), units.FormatBytes(status.PhysicalBytes))
+	fmt.Fprintf(w, "Log files:\t%s\n", units.FormatBytes(status.LogBytes))
+	if status.WritesRefused {
+		fmt.Fprintln(w, "Writes:\trefused for lack of space")
+	}
 	if status.LastCollectionTime != nil {
 		fmt.Fprintf(w, "At the last GC:\t%s live data, %s history\n", units.FormatBytes(status.LiveBytes), units.FormatBytes(status.HistoryBytes))
 	}
@@ -53,7 +57,7 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 	for _, node := range status.Nodes {
 		usage := "-\t-\t-"
 		if node.CapacityBytes > 0 {
-			usage = fmt.Sprintf("%d\t%s\t%s", node.AttachedVolumeCount, units.FormatBytes(node.PhysicalBytes), units.FormatBytes(node.CapacityBytes))
+			usage = fmt.Sprintf("%d\t%s\t%s", node.AttachedVolumeCount, units.FormatBytes(node.PhysicalBytes+node.LogBytes), units.FormatBytes(node.CapacityBytes))
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, node.Address, cmp.Or(node.Zone, "-"), formatBoolean(node.Voter), usage)
 	}

@@ -22,6 +22,8 @@ const (
 	allocationRetryInterval = time.Second
 	// freeBytesPerPreallocatedByte limits Config.PreallocatedBytes on a small disk.
 	freeBytesPerPreallocatedByte = 100
+	// minFilesPerTarget keeps the files small on a small disk, because the active and the spare ones are never deleted.
+	minFilesPerTarget = 32
 )
 
 func (s *Store) limitPreallocation() int64 {
@@ -71,7 +73,8 @@ func (s *Store) runAllocator() {
 		if spareCount <= maxIdleSpareFiles {
 			lastLow = time.Now()
 		}
-		switch excessBytes := s.GetUsage().FileBytes - s.minFileBytes; {
+		fileBytes, targetBytes := s.GetUsage().FileBytes, s.getTargetSize()
+		switch excessBytes := fileBytes - min(s.minFileBytes, targetBytes/2); {
 		case empty != nil:
 			s.recycleFile(empty)
 			notify.Send(s.wakeAllocator)
@@ -82,9 +85,12 @@ func (s *Store) runAllocator() {
 			} else {
 				notify.Send(s.wakeAllocator)
 			}
+		case spareCount > minSpareFiles && fileBytes > targetBytes:
+			s.deleteSpareFile(minSpareFiles)
+			notify.Send(s.wakeAllocator)
 		case spareCount > maxIdleSpareFiles && excessBytes >= s.config.MaxFileSize:
 			if time.Since(lastLow) >= shrinkDelay {
-				s.deleteSpareFile()
+				s.deleteSpareFile(maxIdleSpareFiles)
 			}
 			timeout = time.After(max(shrinkInterval, shrinkDelay-time.Since(lastLow)))
 		}
@@ -147,11 +153,17 @@ func (s *Store) reportAllocationFailure(err error) {
 
 // addFile creates a spare file of about a quarter of the store's present size.
 func (s *Store) addFile() error {
-	fileSystem := s.config.FS
+	fileSystem, fileBytes := s.config.FS, s.GetUsage().FileBytes
+	size := max(1, min(fileBytes/4, s.getTargetSize()/minFilesPerTarget, s.config.MaxFileSize)/MinFileSize) * MinFileSize
+	if s.config.ReserveSpace != nil {
+		if err := s.config.ReserveSpace(fileBytes, size); err != nil {
+			return err
+		}
+	}
 	s.lastFileNumber++
 	file := &logFile{
 		path: fileSystem.PathJoin(s.config.Directory, fmt.Sprintf("%08d%s", s.lastFileNumber, fileSuffix)),
-		size: max(1, min(s.GetUsage().FileBytes/4, s.config.MaxFileSize)/MinFileSize) * MinFileSize,
+		size: size,
 	}
 	temporaryPath := file.path + temporarySuffix
 	var err error
@@ -184,10 +196,10 @@ func prewriteFile(file *logFile) error {
 	return file.resetHeader()
 }
 
-func (s *Store) deleteSpareFile() {
+func (s *Store) deleteSpareFile(keptCount int) {
 	s.mutex.Lock()
 	var excess *logFile
-	if count := len(s.spareFiles); count > maxIdleSpareFiles {
+	if count := len(s.spareFiles); count > keptCount {
 		excess, s.spareFiles = s.spareFiles[count-1], s.spareFiles[:count-1]
 	}
 	s.mutex.Unlock()

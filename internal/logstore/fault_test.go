@@ -120,12 +120,17 @@ func TestFullDiskRefusesAppendsUntilTrim(t *testing.T) {
 		store := openStore(t, disk, firstBoot, testSegment)
 		synctest.Wait()
 		isFull.Store(true)
-		store.appendRange(testSegment, 1, 10, MaxBodySize)
-		require.ErrorIs(t, store.appendBatch(testSegment, newBatch(10, MaxBodySize)), ErrFull)
+		store.appendRange(testSegment, 1, 8, MaxBodySize)
+		synctest.Wait()
+		require.ErrorIs(t, store.appendBatch(testSegment, newBatch(8, MaxBodySize)), ErrFull)
+		require.True(t, store.NeedsDestage())
+		// The rest of the last file is for attachments and recoveries.
+		require.NoError(t, store.OpenSegment(t.Context(), testVolume, otherSegment))
+		require.NoError(t, store.CopyBatches(t.Context(), testVolume, testSegment, []Batch{newBatch(8, MaxBodySize)}))
 		store.Trim(testSegment, 3)
 		synctest.Wait()
-		store.appendRange(testSegment, 10, 11, MaxBodySize)
-		require.Equal(t, []Run{{4, 11, 11}}, store.sealAndVerify(testSegment).Runs)
+		store.appendRange(testSegment, 9, 10, MaxBodySize)
+		require.Equal(t, []Run{{4, 10, 10}}, store.sealAndVerify(testSegment).Runs)
 	})
 }
 

@@ -54,7 +54,7 @@ func (s *Store) selectSparseFile() *logFile {
 		return nil
 	}
 	ratio := int64(sparseRatio)
-	if s.fileBytes <= maxSmallStoreFactor*s.minFileBytes {
+	if s.fileBytes <= maxSmallStoreFactor*s.minFileBytes && !s.isShortOfSpaceLocked() {
 		ratio = smallStoreSparseRatio
 	}
 	var sparse []*logFile
@@ -63,7 +63,7 @@ func (s *Store) selectSparseFile() *logFile {
 			sparse = append(sparse, file)
 		}
 	}
-	if len(sparse) <= maxSparseFiles {
+	if len(sparse) == 0 || len(sparse) <= maxSparseFiles && !s.isShortOfSpaceLocked() {
 		return nil
 	}
 	return sparse[0]

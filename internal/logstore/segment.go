@@ -88,6 +88,9 @@ func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequen
 	if err := s.checkAdmissionLocked(s.config.MaxLiveBytes); err != nil {
 		return false, err
 	}
+	if s.isOnLastFileLocked() {
+		return false, ErrFull
+	}
 	target.isUsed = true
 	target.acknowledged = max(target.acknowledged, acknowledged)
 	isScheduled := len(s.queue) > 0

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -59,6 +60,8 @@ type Config struct {
 	// PreallocatedBytes is the size of the files that the store creates in the background at its start,
 	// and keeps, because creating them under load delays commits. It is limited to 1% of the free space.
 	PreallocatedBytes uint64
+	// ReserveSpace, if set, must succeed before the files grow from fileBytes by addedBytes.
+	ReserveSpace func(fileBytes, addedBytes int64) error
 	// BufferedIO writes through the page cache instead of with O_DIRECT. Only tests and benchmarks
 	// set it, because it costs more CPU and evicts other programs' pages. See journal/log-files.md.
 	BufferedIO bool
@@ -106,6 +109,7 @@ type Store struct {
 	// erasedFile is the file that EraseDiscarded waits for. It is retired after its next commit, and not recycled.
 	erasedFile    *logFile
 	fileBytes     int64
+	targetBytes   int64
 	allocationErr error
 	fileAllocated sync.Cond
 }
@@ -122,6 +126,7 @@ func Open(config Config) (*Store, error) {
 
 	s := &Store{
 		config:        config,
+		targetBytes:   math.MaxInt64,
 		closing:       make(chan struct{}),
 		wakeAllocator: make(chan struct{}, 1),
 		wakeRelocator: make(chan struct{}, 1),
@@ -189,9 +194,4 @@ func (s *Store) GetUsage() Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return Usage{LiveBytes: s.liveBytes, FileBytes: s.fileBytes, SegmentCount: len(s.segments)}
-}
-
-// IsHalfFull reports whether writers should destage early to avoid ErrFull.
-func (s *Store) IsHalfFull() bool {
-	return s.GetUsage().LiveBytes > s.config.MaxLiveBytes/2
 }

@@ -44,7 +44,6 @@ func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectG
 }
 
 func (o *observation) addCollectionStatus(status *varvev1.ClusterStatus) {
-	o.addMisdirectedLogs(status)
 	for _, report := range o.reports {
 		status.GarbageBytes += report.GarbageBytes
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/migration"
 	"github.com/varve-storage/varve/internal/migration/gateway"
@@ -36,6 +37,7 @@ import (
 	"github.com/varve-storage/varve/internal/repair"
 	"github.com/varve-storage/varve/internal/revocation"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
@@ -122,11 +124,15 @@ type process struct {
 	clock       *clocksync.Tracker
 	revocations *revocation.List
 
+	space        *space.Service
+	spaceAccount *space.Account
+
 	memory     *scheduling.MemoryBudget
 	blocks     *blockstore.Store
 	tables     *placement.Cache
 	poolServer *pool.Server
 	pool       *pool.Client
+	logStore   *logstore.Store
 	logServer  *writelog.Server
 	log        *writelog.Client
 	index      *timeindex.Store
@@ -223,6 +229,7 @@ func (p *process) openComponents() error {
 		p.openCatalog,
 		p.openPool,
 		p.openWriteLog,
+		p.openSpace,
 		p.openVolumes,
 		p.openMoves,
 		p.openCollector,
@@ -249,6 +256,7 @@ func (p *process) startComponents(ctx context.Context) error {
 	if err := p.startPool(ctx); err != nil {
 		return err
 	}
+	p.startSpace()
 	p.startVolumes()
 	p.startMoves()
 	p.startTask("garbage collector", p.collector.Run)

@@ -28,6 +28,9 @@ type report struct {
 	IsStarted                    bool
 	CapacityBytes, FileBytes     uint64
 	GarbageBytes, AvailableBytes uint64
+	LogBytes                     uint64
+	IsPoolFull                   bool
+	RefusedVolumeCount           int
 	WriterCount, ConnectionCount int
 	CPUSeconds                   float64
 	ResidentBytes                int
@@ -85,6 +88,7 @@ func (p *process) buildReport() report {
 	}
 	p.reportBlockStore(&result)
 	p.reportDisplacedReplicas(&result)
+	p.reportSpace(&result)
 	if err := reportResourceUsage(&result); err != nil {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)
 	}
@@ -107,12 +111,11 @@ func (p *process) reportBlockStore(result *report) {
 				"disk %s has returned %d corrupt copies since the node started; repair replaces them, but check the disk", disk.Directory, disk.CorruptCount))
 		}
 	}
-	const advice = "add nodes or disks, or run `varve cluster gc`"
 	if usage.Full {
-		result.Warnings = append(result.Warnings, "the block store is full; "+advice)
+		result.Warnings = append(result.Warnings, "the block store is full; "+fullPoolAdvice)
 	} else if usage.NearlyFull {
 		result.Warnings = append(result.Warnings,
-			fmt.Sprintf("the block store is nearly full, with %s left; %s", units.FormatBytes(usage.AvailableBytes), advice))
+			fmt.Sprintf("the block store is nearly full, with %s left; %s", units.FormatBytes(usage.AvailableBytes), fullPoolAdvice))
 	}
 }
 

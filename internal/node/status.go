@@ -97,8 +97,10 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	for _, node := range o.nodes {
 		o.addNodeStatus(status, node)
 	}
+	o.addSpaceStatus(status)
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
+	o.addMisdirectedLogs(status)
 	o.addCollectionStatus(status)
 	if o.restoreWait != "" {
 		status.Warnings = append(status.Warnings, o.restoreWait)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -19,11 +18,12 @@ const finalDestageTimeout = 3 * time.Second
 func (p *process) openWriteLog() error {
 	store, err := logstore.Open(logstore.Config{
 		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes,
-		FS: p.environment.FS, MaxFileSize: p.environment.LogFileBytes, Logger: p.logger, Registerer: p.registry,
+		FS: p.environment.FS, MaxFileSize: p.environment.LogFileBytes, ReserveSpace: p.reserveLogSpace, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
 	}
+	p.logStore = store
 	p.addCleanup(store.Close)
 	p.logServer = writelog.NewServer(writelog.ServerConfig{
 		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Logger: p.logger,
@@ -51,8 +51,7 @@ func (p *process) openVolumes() error {
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
-		MeasurePoolSpace: func() (uint64, error) { return p.blocks.GetAvailableBytes(blockstore.TailReserve) },
-		Local:            p.environment.Clock, Logger: p.logger, Registerer: p.registry,
+		Space: p.spaceAccount, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }

@@ -27,7 +27,7 @@ const (
 // smallLimits makes a few writes fill a batch, and a few batches fill the budget.
 var smallLimits = datapath.Limits{
 	NodeBytes: 64 << 20, VolumeBytes: 512 << 10, BatchBytes: 32 << 10, BatchAge: time.Hour,
-	FullPoolTimeout: 20 * time.Millisecond, DirectQueueBytes: 2 * block.Size, DirectPutTimeout: 20 * time.Millisecond,
+	DirectQueueBytes: 2 * block.Size, DirectPutTimeout: 20 * time.Millisecond,
 }
 
 // clusterSlots limits the clusters that run at once. With dozens, the race detector spends most of its time in mmap.

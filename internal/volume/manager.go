@@ -32,6 +32,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -73,8 +74,8 @@ type Config struct {
 	Limits datapath.Limits
 	// Memory defaults to a budget of scheduling.DefaultMemoryBytes.
 	Memory *scheduling.MemoryBudget
-	// MeasurePoolSpace, if set, returns the bytes that this node's block store has left for log tails.
-	MeasurePoolSpace func() (uint64, error)
+	// Space defaults to an account without a limit.
+	Space *space.Account
 	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.
 	MaintenanceInterval time.Duration
 	Logger              *slog.Logger
@@ -115,17 +116,18 @@ func NewManager(config Config) *Manager {
 	config.Local = cmp.Or[clock.Local](config.Local, clock.System{})
 	config.Limits = cmp.Or(config.Limits, datapath.DefaultLimits)
 	config.Memory = cmp.Or(config.Memory, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil))
+	config.Space = cmp.Or(config.Space, space.NewAccount())
 	config.MaintenanceInterval = cmp.Or(config.MaintenanceInterval, defaultMaintenanceInterval)
 	retentionClock := retention.NewClock(config.Catalog, config.Clock, config.Local)
 	service := destage.NewService(destage.Config{
 		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader, Retention: retentionClock,
-		Logger: config.Logger, Registerer: config.Registerer,
+		OnPoolFull: config.Space.NotePoolRefusal, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	m := &Manager{
 		config: config,
 		datapath: datapath.Config{
 			Catalog: config.Catalog, Log: config.Log, Members: config.Members, Pool: config.Pool, Destage: service, Clock: config.Clock,
-			Budget: datapath.NewBudget(config.Limits, config.Memory, config.MeasurePoolSpace, config.Registerer), Logger: config.Logger,
+			Budget: datapath.NewBudget(config.Limits, config.Memory, config.Space, config.Registerer), Logger: config.Logger,
 			Heat: heat.NewStore(heat.Config{
 				Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader,
 				BudgetBytes: config.Memory.ScaleSize(heat.DefaultBudgetBytes),
@@ -164,7 +166,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	group.Go(func() error { return newMaintainer(m).run(groupContext) })
 	group.Go(func() error { return m.trackRejoinTime(groupContext) })
 	m.startTask(m.pruneDevices)
-	m.startTask(func() { m.destage.Run(m.ctx) })
+	m.startTask(func() { m.datapath.Budget.Run(m.ctx) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -206,6 +208,20 @@ func (m *Manager) ListLostLogs() (losses []error) {
 		}
 	}
 	return losses
+}
+
+// ListRefusedVolumes returns the sorted names of this node's volumes whose writes are refused for lack of space.
+func (m *Manager) ListRefusedVolumes() (names []string) {
+	m.mutex.Lock()
+	attachments := slices.Collect(maps.Values(m.attachments))
+	m.mutex.Unlock()
+	for _, attachment := range attachments {
+		if writer := attachment.getWriter(); writer != nil && writer.IsRefusingWrites() {
+			names = append(names, attachment.getExport().Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // startTask runs task in the background, unless the manager is closing.

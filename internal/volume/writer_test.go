@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -229,7 +228,7 @@ func TestReadOfALostBlockFails(t *testing.T) {
 	target.requireData(0, generateBlock(2))
 }
 
-func TestFullPoolRefusesOnlyNewData(t *testing.T) {
+func TestTailAndRestoreUseTheReserveOfAFullPool(t *testing.T) {
 	f := newFixture(t, volumetest.Options{Limits: smallLimits})
 	target := f.createDisk("data")
 	target.writeData(0, generateBlock(1))
@@ -241,7 +240,6 @@ func TestFullPoolRefusesOnlyNewData(t *testing.T) {
 		return pool.ErrFull
 	}})
 	f.publishVolume("data")
-	require.ErrorIs(t, target.tryWrite(0, generateBlock(2)), syscall.ENOSPC)
 	target.requireData(0, generateBlock(1))
 	target.writeZeros(0, volumeBytes)
 	f.restoreVolume("data", instant)

@@ -66,7 +66,7 @@ func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Res
 		switch {
 		case err != nil:
 			responder.Fail(err)
-		case s.store.IsHalfFull():
+		case s.store.NeedsDestage():
 			responder.Reply(destageReply)
 		default:
 			responder.Reply()

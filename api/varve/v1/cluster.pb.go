@@ -240,8 +240,12 @@ type ClusterStatus struct {
 	PlacementVersion       uint64 `protobuf:"varint,18,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Selects the stored and wire formats in use. It rises once every node supports a higher one. Release 0.1.0 reports zero.
 	ClusterVersion uint64 `protobuf:"varint,19,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Write log files on the disks of all reachable nodes. They are not part of physical_bytes.
+	LogBytes uint64 `protobuf:"varint,24,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	// True while the writes of some or all volumes fail for lack of space. A warning says which.
+	WritesRefused bool `protobuf:"varint,25,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -414,6 +418,20 @@ func (x *ClusterStatus) GetClusterVersion() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetLogBytes() uint64 {
+	if x != nil {
+		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetWritesRefused() bool {
+	if x != nil {
+		return x.WritesRefused
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -431,6 +449,7 @@ type NodeStatus struct {
 	Version             string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	CapacityBytes       uint64 `protobuf:"varint,7,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	PhysicalBytes       uint64 `protobuf:"varint,8,opt,name=physical_bytes,json=physicalBytes,proto3" json:"physical_bytes,omitempty"`
+	LogBytes            uint64 `protobuf:"varint,18,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	AttachedVolumeCount uint64 `protobuf:"varint,9,opt,name=attached_volume_count,json=attachedVolumeCount,proto3" json:"attached_volume_count,omitempty"`
 	// User and system time of the node process since it started.
 	CpuSeconds    float64 `protobuf:"fixed64,10,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
@@ -538,6 +557,13 @@ func (x *NodeStatus) GetCapacityBytes() uint64 {
 func (x *NodeStatus) GetPhysicalBytes() uint64 {
 	if x != nil {
 		return x.PhysicalBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLogBytes() uint64 {
+	if x != nil {
+		return x.LogBytes
 	}
 	return 0
 }
@@ -1061,7 +1087,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
 	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
-	"\x10GetStatusRequest\"\xd5\x06\n" +
+	"\x10GetStatusRequest\"\x99\a\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -1084,7 +1110,9 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x17pending_partition_count\x18\x10 \x01(\x04R\x15pendingPartitionCount\x128\n" +
 	"\x18degraded_partition_count\x18\x11 \x01(\x04R\x16degradedPartitionCount\x12+\n" +
 	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\x12'\n" +
-	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\"\xd9\x04\n" +
+	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\x12\x1b\n" +
+	"\tlog_bytes\x18\x18 \x01(\x04R\blogBytes\x12%\n" +
+	"\x0ewrites_refused\x18\x19 \x01(\bR\rwritesRefused\"\xf6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1096,7 +1124,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\x0e \x01(\x04R\x11maxClusterVersion\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12%\n" +
 	"\x0ecapacity_bytes\x18\a \x01(\x04R\rcapacityBytes\x12%\n" +
-	"\x0ephysical_bytes\x18\b \x01(\x04R\rphysicalBytes\x122\n" +
+	"\x0ephysical_bytes\x18\b \x01(\x04R\rphysicalBytes\x12\x1b\n" +
+	"\tlog_bytes\x18\x12 \x01(\x04R\blogBytes\x122\n" +
 	"\x15attached_volume_count\x18\t \x01(\x04R\x13attachedVolumeCount\x12\x1f\n" +
 	"\vcpu_seconds\x18\n" +
 	" \x01(\x01R\n" +

@@ -2,10 +2,13 @@ package datapath
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 )
 
 // payloadOrderTimeout is how long later writes wait for the payload of a write that was delayed before them.
@@ -17,6 +20,7 @@ type admissionQueue struct {
 	*writerCore
 	tail     *memoryTail
 	stager   *stager
+	space    *spaceGate
 	payloads *scheduling.MemoryAccount
 
 	// tickets are the writes that wait or whose payload is being received, in their order of arrival.
@@ -35,15 +39,18 @@ type ticket struct {
 	dataBytes int
 	// payloadBytes and tailBytes are the memory that the write reserves.
 	payloadBytes, tailBytes int64
-	needsPoolSpace          bool
+	// spaceBytes is what it reserves in the log and in the pool. It is zero unless needsPoolSpace is set.
+	spaceBytes     int64
+	needsPoolSpace bool
 
 	nextGate gate
-	// refusedBatchCount is that of the tail when the write arrived.
-	refusedBatchCount int
-	pacedUntil        time.Time
-	// reservation is the memory that nextGate waits for.
-	reservation *scheduling.Reservation
-	hasWaited   bool
+	// refusalCount is that of the spaceGate when the write arrived.
+	refusalCount int
+	pacedUntil   time.Time
+	// reservation and spaceReservation are the memory and the space that nextGate waits for.
+	reservation      *scheduling.Reservation
+	spaceReservation *space.Reservation
+	hasWaited        bool
 	// While isReceiving is set, later writes pass the gates, and after receiveDeadline they are admitted.
 	isReceiving     bool
 	receiveDeadline time.Time
@@ -51,13 +58,14 @@ type ticket struct {
 }
 
 // admitWrite returns nil once the write has passed all gates. The caller then owns reservedBytes
-// of the tail's account, and must stage or sequence the write before it releases the mutex.
+// of the tail's account and arrived.spaceBytes, and must stage or sequence the write before it releases the mutex.
 func (q *admissionQueue) admitWrite(arrived ticket) (reservedBytes int64, err error) {
 	var queued *ticket
-	arrived.refusedBatchCount = q.tail.refusedBatchCount
+	arrived.refusalCount = q.space.refusalCount
 	if index := slices.IndexFunc(q.tickets, func(t *ticket) bool { return t.isReceiving && t.client == arrived.client }); index >= 0 {
 		queued = q.tickets[index]
-		queued.isReceiving = false
+		q.space.releaseUnused(queued.spaceBytes - arrived.spaceBytes)
+		queued.isReceiving, queued.spaceBytes = false, arrived.spaceBytes
 	} else {
 		if len(q.tickets) == 0 { // A write that does not wait allocates no ticket.
 			_, err = q.passGates(&arrived, gateCount)
@@ -74,7 +82,7 @@ func (q *admissionQueue) admitWrite(arrived ticket) (reservedBytes int64, err er
 // reserveWrite passes the gates that precede the receipt of a payload. The next admitWrite
 // of the same client continues with the ticket. releaseWrite must follow unless there is an error.
 func (q *admissionQueue) reserveWrite(arrived ticket) (*ticket, error) {
-	arrived.refusedBatchCount = q.tail.refusedBatchCount
+	arrived.refusalCount = q.space.refusalCount
 	queued := q.addTicket(arrived)
 	if err := q.waitForGates(queued, gateEarlierPayload); err != nil {
 		q.releaseWrite(queued)
@@ -105,6 +113,8 @@ func (q *admissionQueue) finishAdmission(t *ticket, err error) (reservedBytes in
 		q.cancelReservations(t)
 		return 0, err
 	}
+	q.space.recordAdmission(t)
+	t.spaceBytes = 0
 	reservedBytes, t.tailBytes, q.lastClient = t.tailBytes, 0, t.client
 	return reservedBytes, nil
 }
@@ -116,7 +126,13 @@ func (q *admissionQueue) cancelReservations(t *ticket) {
 	if t.nextGate > gateTailMemory {
 		q.tail.account.Release(t.tailBytes)
 	}
-	t.reservation, t.tailBytes = nil, 0
+	if t.spaceReservation != nil {
+		t.spaceReservation.Cancel()
+	}
+	if t.nextGate > gateSpace {
+		q.space.releaseUnused(t.spaceBytes)
+	}
+	t.reservation, t.tailBytes, t.spaceReservation, t.spaceBytes = nil, 0, nil, 0
 }
 
 func (q *admissionQueue) addTicket(added ticket) *ticket {
@@ -160,6 +176,9 @@ func (q *admissionQueue) passGates(t *ticket, end gate) (time.Duration, error) {
 	}
 	for ; t.nextGate < end; t.nextGate++ {
 		delay, err := q.tryPassGate(t)
+		if errors.Is(err, syscall.ENOSPC) {
+			q.space.recordRefusal(t, err)
+		}
 		if delay > 0 || err != nil {
 			return delay, err
 		}
@@ -186,6 +205,8 @@ func (q *admissionQueue) waitForGates(t *ticket, end gate) error {
 			changed = q.watchChanges()
 			if t.reservation != nil {
 				granted = t.reservation.Granted()
+			} else if t.spaceReservation != nil {
+				granted = t.spaceReservation.Done()
 			}
 		}
 		// A write behind others waits for the same reason as the first.

@@ -14,12 +14,12 @@ type gate uint8
 const (
 	// gateWriteLimit enforces the write limits of the volume.
 	gateWriteLimit gate = iota
-	// gatePoolSpace delays writes while the block pool is full, and then refuses them.
-	gatePoolSpace
 	// gateLogBudget keeps the tail within the volume's share of the log budget.
 	gateLogBudget
 	// gatePacing slows the writes to the rate of destage, from half of that share on.
 	gatePacing
+	// gateSpace reserves log and pool space, or refuses the write.
+	gateSpace
 	// gatePayloadMemory and gateTailMemory reserve from the memory budget of the node.
 	gatePayloadMemory
 	gateTailMemory
@@ -32,15 +32,12 @@ const (
 
 // gateNames are the values of the label "reason".
 var gateNames = [gateCount]string{
-	gateWriteLimit: "write_limit", gatePoolSpace: "pool_space", gateLogBudget: "log_budget", gatePacing: "pacing",
+	gateWriteLimit: "write_limit", gateSpace: "pool_space", gateLogBudget: "log_budget", gatePacing: "pacing",
 	gatePayloadMemory: "payload_memory", gateTailMemory: "tail_memory", gateEarlierPayload: "earlier_payload", gateStaging: "staging",
 }
 
-const (
-	// untilNotified is the delay at a gate that only a broadcastChange can open.
-	untilNotified        time.Duration = math.MaxInt64
-	fullPoolPollInterval               = 20 * time.Millisecond
-)
+// untilNotified is the delay at a gate that only a broadcastChange can open.
+const untilNotified time.Duration = math.MaxInt64
 
 // tryPassGate takes what t.nextGate grants, or returns a positive delay: the longest time until the next attempt.
 func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
@@ -49,14 +46,14 @@ func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
 		if q.throttle.limits != (catalog.WriteLimits{}) {
 			return q.throttle.tryAdmit(time.Now(), t.dataBytes), nil
 		}
-	case gatePoolSpace:
-		return q.checkPoolSpace(t)
 	case gateLogBudget:
 		return q.tryPassLogBudget(t)
 	case gatePacing:
 		if !t.pacedUntil.IsZero() {
 			return time.Until(t.pacedUntil), nil
 		}
+	case gateSpace:
+		return q.tryReserveSpace(t)
 	case gatePayloadMemory:
 		return q.tryReserveMemory(t, q.payloads, t.payloadBytes)
 	case gateTailMemory:
@@ -76,20 +73,23 @@ func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
 	return 0, nil
 }
 
-func (q *admissionQueue) checkPoolSpace(t *ticket) (time.Duration, error) {
-	switch _, isFull := q.config.Destage.GetFullDuration(); {
-	case !isFull || !t.needsPoolSpace:
-		return 0, nil
-	case q.hasFullPoolTimedOut():
-		return 0, ErrNoSpace
-	default:
-		return fullPoolPollInterval, nil
+func (q *admissionQueue) tryReserveSpace(t *ticket) (time.Duration, error) {
+	q.space.updateRate(rateInterval)
+	if err := q.space.checkWrite(t); err != nil || !t.needsPoolSpace {
+		return 0, err
 	}
-}
-
-func (q *admissionQueue) hasFullPoolTimedOut() bool {
-	duration, isFull := q.config.Destage.GetFullDuration()
-	return isFull && duration >= q.config.Budget.limits.FullPoolTimeout
+	if t.spaceReservation == nil {
+		isReserved := q.space.account.TryReserve(t.spaceBytes)
+		if isReserved {
+			return 0, nil
+		}
+		t.spaceReservation = q.space.account.StartReservation(t.spaceBytes)
+	}
+	if isDone, err := t.spaceReservation.GetResult(); isDone {
+		t.spaceReservation = nil
+		return 0, err
+	}
+	return reclaimInterval, q.space.checkWaitingWrite(t)
 }
 
 func (q *admissionQueue) tryPassLogBudget(t *ticket) (time.Duration, error) {
@@ -104,10 +104,7 @@ func (q *admissionQueue) tryPassLogBudget(t *ticket) (time.Duration, error) {
 		return 0, nil
 	}
 	q.tail.freezeFullBatch() // The share may have shrunk below the size of the active batch.
-	if q.tail.refusedBatchCount > t.refusedBatchCount && q.hasFullPoolTimedOut() {
-		return 0, ErrNoSpace
-	}
-	return untilNotified, nil
+	return reclaimInterval, q.space.checkWaitingWrite(t)
 }
 
 func (q *admissionQueue) tryReserveMemory(t *ticket, account *scheduling.MemoryAccount, byteCount int64) (time.Duration, error) {
@@ -122,11 +119,11 @@ func (q *admissionQueue) tryReserveMemory(t *ticket, account *scheduling.MemoryA
 		t.reservation = nil
 		return 0, nil
 	}
-	if q.hasFullPoolTimedOut() {
-		return 0, ErrNoSpace
+	if err := q.space.checkWaitingWrite(t); err != nil {
+		return 0, err
 	}
 	if t.nextGate == gateTailMemory {
-		q.config.Budget.requestReclaim()
+		q.config.Budget.requestReclaim(q.config.Budget.limits.NodeBytes / unreclaimedDivisor)
 	}
 	return reclaimInterval, nil
 }

@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,14 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 )
 
 const (
 	// guaranteedBytes is the share of a volume however much the others use.
 	guaranteedBytes = 2 << 20
-	// poolBytesPerBudgetByte allows for three copies, their index entries and some imbalance.
-	poolBytesPerBudgetByte = 4
 	// nanosecondsPerByte is the pace at three quarters of a share: 500 MB/s.
 	nanosecondsPerByte = 2
 	// minPacingSleep is the resolution of Go's timers. Shorter delays accumulate.
@@ -37,25 +38,24 @@ type Budget struct {
 	limits    Limits
 	memory    *scheduling.MemoryBudget
 	usedBytes atomic.Int64
-	// nodeBytes is limits.NodeBytes, or less if the pool has little space.
-	nodeBytes        atomic.Int64
-	measurePoolSpace func() (uint64, error)
+	space     *space.Account
 
 	reclaimMutex sync.Mutex
 	// reclaimSignals has one element per open writer.
-	reclaimSignals map[signal]struct{}
-	lastReclaim    time.Time
+	reclaimSignals   map[signal]struct{}
+	lastReclaim      time.Time
+	unreclaimedBytes int64
 
 	waitSeconds                                                     [gateCount]prometheus.Counter
 	delaySeconds, throttledSeconds, directBytes, directTimeoutCount prometheus.Counter
+	refusedWriteCount                                               prometheus.Counter
 }
 
-// NewBudget returns an unused budget. measurePoolSpace returns the bytes that this node's block
-// store has left for log tails. It and registerer may be nil.
-func NewBudget(limits Limits, memory *scheduling.MemoryBudget, measurePoolSpace func() (uint64, error), registerer prometheus.Registerer) *Budget {
+// NewBudget returns an unused budget. registerer may be nil.
+func NewBudget(limits Limits, memory *scheduling.MemoryBudget, account *space.Account, registerer prometheus.Registerer) *Budget {
 	limits.NodeBytes = min(limits.NodeBytes, memory.Tails.GetHeavyCapacity())
 	factory := promauto.With(registerer)
-	b := &Budget{limits: limits, memory: memory, measurePoolSpace: measurePoolSpace, reclaimSignals: map[signal]struct{}{}}
+	b := &Budget{limits: limits, memory: memory, space: account, reclaimSignals: map[signal]struct{}{}}
 	waitSeconds := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "varve_volume_admission_wait_seconds_total", Help: "Time that writes waited for admission.",
 	}, []string{"reason"})
@@ -77,24 +77,29 @@ func NewBudget(limits Limits, memory *scheduling.MemoryBudget, measurePoolSpace 
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_volume_unpublished_bytes", Help: "Log budget that this node's writers use.",
 	}, func() float64 { return float64(b.usedBytes.Load()) })
-	b.nodeBytes.Store(limits.NodeBytes)
-	b.adaptToPoolSpace()
+	b.refusedWriteCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_refused_writes_total", Help: "Writes that failed with ENOSPC.",
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_volume_pool_full", Help: "1 while a full pool refuses all of this node's writes.",
+	}, func() float64 {
+		if account.GetLevel().IsFull() {
+			return 1
+		}
+		return 0
+	})
 	return b
 }
 
-// adaptToPoolSpace keeps the budget so small that the pool has room for the tails of all nodes,
-// provided that the nodes fill evenly.
-func (b *Budget) adaptToPoolSpace() {
-	if b.measurePoolSpace == nil {
-		return
-	}
-	if spaceBytes, err := b.measurePoolSpace(); err == nil { // A failed store says nothing about the others.
-		b.nodeBytes.Store(min(b.limits.NodeBytes, int64(spaceBytes/poolBytesPerBudgetByte)))
+// Run destages all tails whenever a write of any node waits for their space, until ctx ends.
+func (b *Budget) Run(ctx context.Context) {
+	for notify.Wait(ctx, b.space.DestageNeeded()) == nil {
+		b.requestReclaim(0)
 	}
 }
 
 func (b *Budget) getShare() int64 {
-	return min(max(b.nodeBytes.Load()-b.usedBytes.Load(), guaranteedBytes), b.limits.VolumeBytes)
+	return min(max(b.limits.NodeBytes-b.usedBytes.Load(), guaranteedBytes), b.limits.VolumeBytes)
 }
 
 // getBatchLimit keeps a batch small enough that its destage starts before pacing does.
@@ -124,13 +129,14 @@ func (b *Budget) removeTail(reclaimNeeded signal) {
 }
 
 // requestReclaim asks all writers to destage now, because an idle one would keep its memory for Limits.BatchAge.
-func (b *Budget) requestReclaim() {
+// Small tails that together use at most unreclaimedBytes are exempt.
+func (b *Budget) requestReclaim(unreclaimedBytes int64) {
 	b.reclaimMutex.Lock()
 	defer b.reclaimMutex.Unlock()
 	if time.Since(b.lastReclaim) < reclaimInterval {
 		return
 	}
-	b.lastReclaim = time.Now()
+	b.lastReclaim, b.unreclaimedBytes = time.Now(), unreclaimedBytes
 	for reclaimNeeded := range b.reclaimSignals {
 		reclaimNeeded.notify()
 	}
@@ -140,7 +146,7 @@ func (b *Budget) requestReclaim() {
 func (b *Budget) getReclaimThreshold() int64 {
 	b.reclaimMutex.Lock()
 	defer b.reclaimMutex.Unlock()
-	return b.limits.NodeBytes / int64(unreclaimedDivisor*max(len(b.reclaimSignals), 1))
+	return b.unreclaimedBytes / int64(max(len(b.reclaimSignals), 1))
 }
 
 // pacer slows the writes of a volume to the rate of its destage. Without it, a saturated

@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 )
 
 func TestSaturatedVolumesLeaveAShareFree(t *testing.T) {
 	const volumeCount, requestBytes = 15, 64 << 10
-	budget := NewBudget(DefaultLimits, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), nil, nil)
+	budget := NewBudget(DefaultLimits, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), space.NewAccount(), nil)
 	var usedBytes [volumeCount]int64
 	for range DefaultLimits.NodeBytes / requestBytes {
 		for index := range usedBytes {

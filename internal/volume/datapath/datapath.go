@@ -8,7 +8,7 @@
 //  5. destager, which hashes, puts and publishes it.
 //
 // Invariants:
-//   - Writes are admitted in their order of arrival, with their memory reserved.
+//   - Writes are admitted in their order of arrival, with their memory, log space and pool space reserved.
 //   - No write of a closed connection is admitted after another connection's write that followed the close.
 //   - Stamps increase strictly with the sequence, and are never before the issue of a write.
 //   - A request is acknowledged after it is durable and cluster time has passed its stamp,
@@ -43,8 +43,6 @@ var (
 	ErrFenced = errors.New("writer is fenced")
 	// ErrClosed reports a request after Close or Abort.
 	ErrClosed = fmt.Errorf("volume is no longer attached: %w", syscall.ESHUTDOWN)
-	// ErrNoSpace reports a write that was refused because the block pool is full.
-	ErrNoSpace = fmt.Errorf("block pool is full: %w", syscall.ENOSPC)
 	// ErrInvalidRange reports a request that is outside the volume or longer than MaxRequestSize.
 	ErrInvalidRange = fmt.Errorf("invalid range: %w", syscall.EINVAL)
 	// ErrReadOnly reports a write to a PastView.
@@ -61,8 +59,6 @@ type Limits struct {
 	// BatchAge sets the catalog's write rate: one transaction per BatchAge for each slow volume.
 	BatchBytes int64
 	BatchAge   time.Duration
-	// FullPoolTimeout is how long a full pool delays writes before it refuses them.
-	FullPoolTimeout time.Duration
 	// DirectQueueBytes is the length of a volume's unacknowledged writes from which they are direct.
 	// Large clusters raise it. Zero disables direct writes.
 	DirectQueueBytes int64
@@ -77,7 +73,6 @@ var DefaultLimits = Limits{
 	VolumeBytes:      128 << 20,
 	BatchBytes:       8 << 20,
 	BatchAge:         20 * time.Second,
-	FullPoolTimeout:  5 * time.Second,
 	DirectQueueBytes: 1536 << 10,
 	DirectPutTimeout: 35 * time.Millisecond,
 }

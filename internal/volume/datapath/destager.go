@@ -26,6 +26,7 @@ type destager struct {
 	sequencer *sequencer
 	tail      *memoryTail
 	hold      *holdKeeper
+	space     *spaceGate
 	// onVolumeChanged receives each adopted volume record. It runs under the mutex.
 	onVolumeChanged func(catalog.Volume)
 
@@ -34,6 +35,8 @@ type destager struct {
 	publisherJobs chan publisherJob
 	storeSlots    *semaphore.Weighted
 	stored        map[*tail.Batch]*destage.StoredBatch
+	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
+	refusedBatchCount int
 
 	batchStored, mergeReady, flushNeeded, reclaimNeeded signal
 }
@@ -81,12 +84,12 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change) error
 // waitUntilPublished returns pool.ErrFull if the pool refuses a batch during the wait.
 func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence) error {
 	d.mutex.Lock()
-	refusedCount := d.tail.refusedBatchCount
+	refusedCount := d.refusedBatchCount
 	d.mutex.Unlock()
 	isPublished := false
 	err := d.waitUntil(ctx, func() bool {
 		isPublished = d.tail.published >= sequence
-		return isPublished || d.tail.refusedBatchCount > refusedCount
+		return isPublished || d.refusedBatchCount > refusedCount
 	})
 	if err == nil && !isPublished {
 		return pool.ErrFull
@@ -154,10 +157,10 @@ func (d *destager) storeBatch(ctx context.Context, batch *tail.Batch) error {
 	}
 	base.Batches = base.Batches[:position]
 	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(ctx, base.View), batch, base)
-	d.config.Budget.adaptToPoolSpace()
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()
-		d.tail.refusedBatchCount++
+		d.refusedBatchCount++
+		d.space.isTailRefused = slices.Contains(d.tail.image.Batches, batch)
 		d.broadcastChange()
 		d.mutex.Unlock()
 		err = errors.Join(err, d.hold.renewReferences(d.withViewCheck))
@@ -171,7 +174,7 @@ func (d *destager) storeBatch(ctx context.Context, batch *tail.Batch) error {
 	// The hold must advance even if no direct put succeeds.
 	d.hold.generation = max(d.hold.generation, stored.GetGeneration())
 	if slices.Contains(d.tail.image.Batches, batch) {
-		d.stored[batch] = stored
+		d.stored[batch], d.space.isTailRefused = stored, false
 		d.batchStored.notify()
 	}
 	return nil
@@ -253,6 +256,7 @@ func (d *destager) installPublishedState() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.tail.installView(image, volume.PublishedSequence)
+	d.space.releaseThrough(volume.PublishedSequence)
 	frozen := d.tail.image.Batches
 	maps.DeleteFunc(d.stored, func(batch *tail.Batch, _ *destage.StoredBatch) bool { return !slices.Contains(frozen, batch) })
 	if len(frozen) > 0 && d.stored[frozen[0]] != nil {

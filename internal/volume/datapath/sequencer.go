@@ -20,6 +20,8 @@ type request struct {
 	isBulk       bool
 	// reservedBytes is what the tail's account holds for the request, beside memoryTail.usedBytes.
 	reservedBytes int64
+	// spaceBytes is the log and pool space that was reserved for the request.
+	spaceBytes int64
 	// buffer holds the data records of a request that is staged for a direct put.
 	buffer *bufferpool.Buffer
 	// If payloads are references, dataPayloads are the data records, which group keeps valid.
@@ -44,8 +46,9 @@ func estimateTransferMemory(dataBytes int) int64 {
 // sequencer stamps the admitted writes, appends them to the log, and acknowledges them in that order.
 type sequencer struct {
 	*writerCore
-	tail *memoryTail
-	hold *holdKeeper
+	tail  *memoryTail
+	hold  *holdKeeper
+	space *spaceGate
 	// stampPending wakes runCommitWaiter.
 	stampPending signal
 	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
@@ -75,6 +78,7 @@ func (s *sequencer) sequenceRequest(added request) {
 	transferBytes := estimateTransferMemory(added.dataBytes)
 	s.tail.addUsage(memoryBytes, added.reservedBytes-transferBytes)
 	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), transferBytes
+	s.space.holdUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {
 		s.hold.requireThrough(s.sequenced)

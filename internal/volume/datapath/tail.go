@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -26,8 +27,6 @@ type memoryTail struct {
 	usedBytes               int64
 	batchTimer              *time.Timer
 	schedule                putSchedule
-	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
-	refusedBatchCount int
 }
 
 func (t *memoryTail) getImage() tail.Image {
@@ -40,6 +39,7 @@ func (t *memoryTail) getImage() tail.Image {
 func (t *memoryTail) addUsage(byteCount, reservedBytes int64) {
 	t.usedBytes += byteCount
 	t.config.Budget.usedBytes.Add(byteCount)
+	t.config.Budget.space.AddUsage(space.Amount{LogBytes: byteCount})
 	t.account.AddUsage(byteCount - reservedBytes)
 }
 

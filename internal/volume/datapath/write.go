@@ -19,7 +19,7 @@ func (w *Writer) ReserveWrite(client *scheduling.Client, length int) (release fu
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	reserved, err := w.admission.reserveWrite(ticket{
-		client: client, dataBytes: length, needsPoolSpace: true,
+		client: client, dataBytes: length, needsPoolSpace: true, spaceBytes: record.EstimateWriteMemory(length),
 		payloadBytes: int64(bufferpool.ComputeCapacity(length)), tailBytes: record.EstimateWriteMemory(length) + estimateTransferMemory(length),
 	})
 	if err != nil {
@@ -74,6 +74,10 @@ func (w *Writer) CountQueuedWrites() int {
 func (w *Writer) startRequest(client *scheduling.Client, started request, needsPoolSpace bool) {
 	tailBytes := started.estimateMemory() + estimateTransferMemory(started.dataBytes)
 	arrived := ticket{client: client, dataBytes: started.dataBytes, tailBytes: tailBytes, needsPoolSpace: needsPoolSpace}
+	if needsPoolSpace {
+		started.spaceBytes = started.estimateMemory()
+		arrived.spaceBytes = started.spaceBytes
+	}
 	var err error
 	w.mutex.Lock()
 	started.reservedBytes, err = w.admission.admitWrite(arrived)

@@ -29,6 +29,7 @@ type Writer struct {
 	destager  destager
 
 	hold           holdKeeper
+	space          spaceGate
 	sizeBytes      atomic.Uint64
 	isCheckingZero atomic.Bool
 	readahead      readahead
@@ -47,15 +48,16 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	}
 	memory := config.Budget.memory
 	w := &Writer{writerCore: core, heat: config.Heat.NewMap(), heatLoaded: make(chan struct{}), stopped: make(chan struct{})}
-	w.admission = admissionQueue{writerCore: core, tail: &w.tail, stager: &w.stager, payloads: memory.Payloads.NewAccount()}
+	w.space = spaceGate{writerCore: core, account: config.Budget.space}
+	w.admission = admissionQueue{writerCore: core, space: &w.space, tail: &w.tail, stager: &w.stager, payloads: memory.Payloads.NewAccount()}
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold}
-	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, stampPending: newSignal()}
+	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, stampPending: newSignal()}
 	w.tail = memoryTail{writerCore: core, onFrozen: w.destager.startStore, account: memory.Tails.NewAccount(), active: new(tail.Batch)}
 	w.hold = holdKeeper{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, updateNeeded: newSignal(), updateSlot: semaphore.NewWeighted(1),
 	}
 	w.destager = destager{
-		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, onVolumeChanged: w.installSettings,
+		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, space: &w.space, onVolumeChanged: w.installSettings,
 		publisherJobs: make(chan publisherJob), storeSlots: semaphore.NewWeighted(destage.StoreConcurrency),
 		stored:      map[*tail.Batch]*destage.StoredBatch{},
 		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), reclaimNeeded: newSignal(),
@@ -69,7 +71,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitForLease func(context.Context) error) (*Writer, error) {
 	w := newWriter(config, volume)
 	var err error
-	options := destage.PublisherOptions{Check: w.checkEpoch, OnMergeReady: w.destager.mergeReady.notify}
+	options := destage.PublisherOptions{Check: w.checkEpoch, Annotate: w.space.saveRate, OnMergeReady: w.destager.mergeReady.notify}
 	if w.destager.publisher, err = config.Destage.OpenPublisher(ctx, volume, options); err != nil {
 		return nil, err
 	}
@@ -117,6 +119,7 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.installSettings(volume)
+	w.space.loadRate(volume)
 	w.tail.image, w.sequencer.sequenced, w.sequencer.lastStamp = w.destager.publisher.GetImage(), volume.PublishedSequence, volume.PublishedTime
 	for _, batch := range batches {
 		w.sequencer.sequenced, w.sequencer.lastStamp = batch.GetLastSequence(), max(w.sequencer.lastStamp, batch.GetLastStamp())
@@ -193,7 +196,11 @@ func (w *Writer) releaseResources() {
 	failed := w.sequencer.pending
 	for _, group := range w.stager.groups {
 		failed = append(failed, group.requests...)
+		for _, staged := range group.requests {
+			w.space.releaseUnused(staged.spaceBytes)
+		}
 	}
+	w.space.releaseThrough(w.sequencer.sequenced) // The spare packs have room for a tail without a writer.
 	w.admission.refusal, w.sequencer.pending, w.stager.groups = cause, nil, nil
 	w.tail.stopBatchTimer()
 	w.tail.removeUsage(w.tail.usedBytes)

@@ -53,6 +53,8 @@ type PublisherOptions struct {
 	Check func(catalog.Volume) error
 	// OnMergeReady enables background merges. It must not block, and should cause a call of PublishMerges.
 	OnMergeReady func()
+	// Annotate edits the volume record in the transaction of every publish.
+	Annotate func(*catalog.Volume)
 	// ExtraImports are the imports of a view that the volume will be restored to.
 	ExtraImports []id.Move
 }
@@ -250,6 +252,9 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
 	volume.ShrinkLostTail(change.findLastStamp)
 	dropPublishedLog(volume)
+	if p.options.Annotate != nil {
+		p.options.Annotate(volume)
+	}
 	if change.Mutate == nil {
 		return nil
 	}

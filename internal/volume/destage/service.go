@@ -44,6 +44,8 @@ type Config struct {
 	Retention *retention.Clock
 	// OpenReader returns the reader of a root with imports. It defaults to Pool.
 	OpenReader func(imports []id.Move) pool.Reader
+	// OnPoolFull, if set, is called when a put needs the pool's reserve. It must not block.
+	OnPoolFull func()
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -54,22 +56,17 @@ type Service struct {
 	lastFloorRefusal atomic.Pointer[time.Time]
 
 	config Config
-	// fullSince is nil while the pool accepts puts outside its reserve.
-	fullSince  atomic.Pointer[time.Time]
-	becameFull chan struct{}
 
 	publishSeconds    prometheus.Observer
 	entryCount        prometheus.Counter
 	floorRefusalCount prometheus.Counter
-	isPoolFull        prometheus.Gauge
 }
 
-// NewService returns a Service. Run must run while it is in use.
+// NewService returns a Service.
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		config:     config,
-		becameFull: make(chan struct{}, 1),
+		config: config,
 		publishSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "varve_volume_publish_seconds", Help: "Time to put the index pages of a root and publish it.",
 		}),
@@ -78,9 +75,6 @@ func NewService(config Config) *Service {
 		}),
 		floorRefusalCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "varve_volume_floor_refusals_total", Help: "Publishes that were repeated because the GC floor had risen.",
-		}),
-		isPoolFull: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "varve_volume_pool_full", Help: "1 while a full pool delays or refuses this node's writes.",
 		}),
 	}
 }

@@ -31,6 +31,8 @@ type Options struct {
 	NodeArguments []string
 	// DataMode, if set, gives each node a file system of its own, which CutPower needs.
 	DataMode DataMode
+	// DiskBytes, if set, gives each node a tmpfs of that size instead.
+	DiskBytes int
 	// HasClockOffsets selects a binary whose clocks Cluster.Clock can change.
 	HasClockOffsets bool
 }
@@ -129,6 +131,9 @@ func (c *Cluster) createMachine(name string) *Node {
 	node.DataDirectory = filepath.Join(node.directory, "disk", "data")
 	require.NoError(c.t, os.MkdirAll(node.directory, 0o700))
 	c.t.Cleanup(func() { require.NoError(c.t, os.RemoveAll(node.directory)) })
+	if c.options.DiskBytes != 0 {
+		c.mountSmallDisk(node)
+	}
 	if HasNamespaces() {
 		node.createNamespace(c.t, c.subnet+".254")
 	}

@@ -1,0 +1,60 @@
+package blockstore
+
+import "errors"
+
+// The write log may always have a third of the first disk's reserve, within these bounds.
+const minLogFloorBytes, maxLogFloorBytes = 8 << 20, 64 << 20
+
+// SharedSpace divides the disks between the store and a write log on the file system of the first one.
+type SharedSpace struct {
+	// PoolBytes is what puts can add before the reserve, once the log has shrunk to its floor.
+	PoolBytes uint64
+	// LogTargetBytes is the log's share, half of the free space. LogLimitBytes is the size at which it would take the reserve.
+	LogTargetBytes, LogLimitBytes uint64
+	// FileBytes is the size of all packs and of the index.
+	FileBytes uint64
+	// HasTailReserve is false if puts with TailReserve can use only spare packs.
+	HasTailReserve bool
+}
+
+// MeasureSharedSpace is for a log whose files have logBytes. Unlike GetUsage, it does not visit the packs.
+func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return SharedSpace{}, err
+	}
+	defer e.release()
+	tailKeepFreeBytes, diskCount := e.limits.getKeepFreeBytes(TailReserve), uint64(len(e.disks))
+	diskReserveBytes := e.limits.reserveBytes / diskCount
+	floorBytes := min(max(diskReserveBytes/3, minLogFloorBytes), maxLogFloorBytes)
+	first := s.disks[0]
+	freeBytes := e.config.getUsableSpace(first).AvailBytes
+	sharedBytes := subtractSaturating(freeBytes+e.getTailSpareBytes(first)+logBytes, diskReserveBytes)
+	space := SharedSpace{FileBytes: e.getFileBytes(), HasTailReserve: e.getAvailableBytes(tailKeepFreeBytes) > 0}
+	space.LogLimitBytes = max(floorBytes, min(sharedBytes, logBytes+subtractSaturating(freeBytes, tailKeepFreeBytes/diskCount)))
+	space.LogTargetBytes = min(max(floorBytes, sharedBytes/2), space.LogLimitBytes, logBytes+first.getUsage().AvailBytes)
+	for _, d := range e.disks {
+		if d == first {
+			space.PoolBytes += subtractSaturating(sharedBytes, floorBytes)
+		} else {
+			space.PoolBytes += subtractSaturating(d.getUsage().AvailBytes+e.getTailSpareBytes(d), diskReserveBytes)
+		}
+	}
+	space.PoolBytes = e.limitToCapacity(space.PoolBytes, e.limits.reserveBytes)
+	return space, nil
+}
+
+// ResizeSparePacks allocates space for index pages, and for the blocks of a log whose files have logBytes.
+func (s *Store) ResizeSparePacks(logBytes uint64) error {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer e.release()
+	for _, d := range e.disks {
+		if diskErr := e.resizeSparePacks(d, logBytes/uint64(len(e.disks))); !isOutOfSpace(diskErr) {
+			err = errors.Join(err, diskErr)
+		}
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A spare pack is an empty file with allocated space. It becomes a pack by a rename, so another
+// program that fills the disk cannot take that space from log tails and index pages.
+const (
+	sparePackPrefix    = "SPARE-"
+	sparePackTemporary = "SPARE.tmp"
+	sparePackBytes     = 4 << 20
+	// Only index pages may use the last spare packs of a disk: minIndexSpareCount, plus one
+	// per storedBytesPerIndexSpare, up to maxIndexSpareCount.
+	minIndexSpareCount, maxIndexSpareCount = 2, 64
+	storedBytesPerIndexSpare               = 256 << 20
+)
+
+// sparePacks lists the spare packs of one disk.
+type sparePacks struct {
+	// resizeMutex guards isLoaded and the temporary file. It precedes mutex.
+	resizeMutex sync.Mutex
+	isLoaded    bool
+
+	mutex sync.Mutex
+	names []string
+}
+
+func (s *sparePacks) countPacks() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.names)
+}
+
+func (s *sparePacks) addPacks(names ...string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.names = append(s.names, names...)
+}
+
+// takePack removes a name from the list, or returns the empty string if only keptCount are left.
+func (s *sparePacks) takePack(keptCount int) (name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.names) > keptCount {
+		name, s.names = s.names[0], s.names[1:]
+	}
+	return name
+}
+
+func (e *engine) countIndexSpares() int {
+	return min(minIndexSpareCount+int(e.packBytes.Load()/storedBytesPerIndexSpare)/len(e.disks), maxIndexSpareCount)
+}
+
+// getTailSpareBytes returns the size of the spare packs on d that log tails may use.
+func (e *engine) getTailSpareBytes(d *disk) uint64 {
+	return uint64(max(0, d.spares.countPacks()-e.countIndexSpares())) * sparePackBytes
+}
+
+// resizeSparePacks keeps room on d for tailBytes and for index pages, as far as its free space allows.
+func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
+	d.spares.resizeMutex.Lock()
+	defer d.spares.resizeMutex.Unlock()
+	if !d.spares.isLoaded {
+		names, err := d.fs.List(d.directory)
+		if err != nil {
+			return err
+		}
+		d.spares.addPacks(slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, sparePackPrefix) })...)
+		d.spares.isLoaded = true
+	}
+	indexCount := e.countIndexSpares()
+	targetCount := indexCount + int((tailBytes+sparePackBytes-1)/sparePackBytes)
+	for count := d.spares.countPacks(); count < targetCount; count++ {
+		hasSpace := e.config.getUsableSpace(d).AvailBytes >= sparePackBytes+e.limits.getKeepFreeBytes(TailReserve)/uint64(len(e.disks))
+		if !hasSpace && (count >= indexCount || d.getUsage().AvailBytes < 2*sparePackBytes) {
+			break
+		}
+		if err := d.createSparePack(); err != nil {
+			return err
+		}
+	}
+	return d.removeSparePacks(targetCount)
+}
+
+func (d *disk) createSparePack() error {
+	temporaryPath, name := d.getPath(sparePackTemporary), fmt.Sprintf("%s%016x", sparePackPrefix, rand.Uint64())
+	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(allocateSpace(file, sparePackBytes), file.Close()); err == nil {
+		err = d.fs.Rename(temporaryPath, d.getPath(name))
+	}
+	if err != nil {
+		return errors.Join(err, d.fs.Remove(temporaryPath))
+	}
+	d.spares.addPacks(name)
+	return nil
+}
+
+func (d *disk) removeSparePacks(keptCount int) error {
+	for {
+		name := d.spares.takePack(keptCount)
+		if name == "" {
+			return nil
+		}
+		if err := d.fs.Remove(d.getPath(name)); err != nil {
+			return err
+		}
+	}
+}
+
+// selectSparePack is selectDisk for disks without free space. It returns nil if there is no spare pack either.
+func (a *appender) selectSparePack(size, keepFreeBytes uint64) *disk {
+	e := a.engine
+	if keepFreeBytes > e.limits.getKeepFreeBytes(TailReserve) || size > e.limitToCapacity(sparePackBytes-fileHeaderSize, keepFreeBytes) {
+		return nil
+	}
+	keptCount := 0
+	if keepFreeBytes > e.limits.getKeepFreeBytes(IndexReserve) {
+		keptCount = e.countIndexSpares()
+	}
+	if p := a.active; p != nil && p.wasSpare && uint64(p.size.Load())+size <= sparePackBytes && p.disk.spares.countPacks() >= keptCount {
+		return p.disk
+	}
+	for _, d := range e.rankDisks(a.diskIndex) {
+		a.spareName = d.spares.takePack(keptCount)
+		if a.spareName != "" {
+			a.active = nil
+			return d
+		}
+	}
+	return nil
+}
+
+// createPackFile uses the result of the preceding selectSparePack, if there is one.
+func (a *appender) createPackFile(p *pack) (vfs.File, error) {
+	if a.spareName == "" {
+		return p.disk.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified)
+	}
+	sparePath := p.disk.getPath(a.spareName)
+	a.spareName, p.wasSpare = "", true
+	if err := p.disk.fs.Rename(sparePath, p.getPath()); err != nil {
+		return nil, err
+	}
+	return p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified)
+}

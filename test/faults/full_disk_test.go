@@ -1,0 +1,194 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/test/e2e/harness"
+	"github.com/varve-storage/varve/test/faults/testbed"
+)
+
+// smallDiskBytes includes 128 MB that a voter's catalog preallocates.
+const smallDiskBytes = 300 << 20
+
+// volumeGroup is a set of volumes, spread over all nodes, whose first blocks the test knows.
+type volumeGroup struct {
+	t           *testing.T
+	cluster     *testbed.Cluster
+	names       []string
+	connections []*nbd.Client
+}
+
+func createVolumeGroup(t *testing.T, diskBytes, volumeCount int) *volumeGroup {
+	g := &volumeGroup{t: t, cluster: testbed.StartCluster(t, testbed.Options{DiskBytes: diskBytes})}
+	for index := range volumeCount {
+		g.names = append(g.names, fmt.Sprintf("volume-%d", index))
+		g.cluster.CLI.CreateVolume(t, g.names[index], 64<<20, "--label", "group=all")
+	}
+	g.attachVolumes()
+	return g
+}
+
+func (g *volumeGroup) attachVolumes() {
+	g.connections = nil
+	for index, name := range g.names {
+		node := g.cluster.Nodes[index%len(g.cluster.Nodes)]
+		g.connections = append(g.connections, g.cluster.CLI.AttachVolume(g.t, name, "--node", node.Name).Dial(g.t))
+	}
+}
+
+// writeContents returns what it wrote at offset 0 of each volume, and an instant after that.
+func (g *volumeGroup) writeContents(length int) (contents [][]byte, instant string) {
+	for index, connection := range g.connections {
+		contents = append(contents, harness.GenerateBytes(length))
+		require.NoError(g.t, connection.Write(harness.NewContext(g.t), 0, contents[index]))
+	}
+	return contents, harness.FormatTime(time.Now())
+}
+
+func (g *volumeGroup) readContents(length int) (contents [][]byte) {
+	for index, connection := range g.connections {
+		contents = append(contents, make([]byte, length))
+		require.NoError(g.t, connection.Read(harness.NewContext(g.t), 0, contents[index]))
+	}
+	return contents
+}
+
+func (g *volumeGroup) requireRestore(instant string, expected [][]byte) {
+	start := time.Now()
+	g.cluster.CLI.Run(g.t, "volume", "restore", "--selector", "group=all", "--force", "--to", instant)
+	g.t.Logf("result: restored %d volumes in %s", len(g.names), time.Since(start))
+	g.attachVolumes()
+	for index, actual := range g.readContents(len(expected[0])) {
+		require.Equal(g.t, block.New(expected[index]).Hash, block.New(actual).Hash, "volume %s at %s", g.names[index], instant)
+	}
+}
+
+// requireRecovery runs the commands that must work on full disks.
+func (g *volumeGroup) requireRecovery(instant string, expected [][]byte) {
+	t, cli := g.t, g.cluster.CLI
+	latest, beforeRestore := g.readContents(len(expected[0])), harness.FormatTime(time.Now())
+	g.requireRestore(instant, expected)
+	g.requireRestore(beforeRestore, latest)
+	cli.Run(t, "snapshot", "create", g.names[0], "evidence")
+	cli.Run(t, "volume", "clone", g.names[0], "copy", "--at", instant)
+	cli.AttachVolume(t, "copy").RequireContent(t, 0, expected[0])
+	cli.Run(t, "snapshot", "delete", g.names[0], "evidence")
+	g.purgeVolumes("copy")
+}
+
+func (g *volumeGroup) purgeVolumes(names ...string) {
+	for _, name := range names {
+		g.cluster.CLI.Run(g.t, "volume", "delete", name, "--force")
+		g.cluster.CLI.Run(g.t, "volume", "purge", name)
+	}
+	g.cluster.CLI.Run(g.t, "cluster", "gc")
+}
+
+func (g *volumeGroup) waitUntilWritable(index int) {
+	start := time.Now()
+	harness.WaitUntil(g.t, "writes are accepted again", func() bool {
+		return g.connections[index].Write(harness.NewContext(g.t), 0, harness.GenerateBytes(block.Size)) == nil
+	})
+	g.t.Logf("result: writes resumed after %s", time.Since(start))
+}
+
+func (g *volumeGroup) waitForRefusalStatus() *varvev1.ClusterStatus {
+	return g.cluster.WaitForStatus("writes are refused", func(status *varvev1.ClusterStatus) bool { return status.WritesRefused })
+}
+
+// overwriteUntilRefused keeps depth writes of length in flight on each connection, until each has got ENOSPC.
+func overwriteUntilRefused(t *testing.T, connections []*nbd.Client, length, depth int) {
+	ctx, cancel := context.WithCancelCause(harness.NewContext(t))
+	defer cancel(nil)
+	var writers sync.WaitGroup
+	for _, connection := range connections {
+		for slot := range depth {
+			writers.Go(func() {
+				var err error
+				for err == nil {
+					err = connection.Write(ctx, block.Offset(slot*length), harness.GenerateBytes(length))
+				}
+				if !errors.Is(err, nbd.ErrNoSpace) {
+					cancel(err)
+				}
+			})
+		}
+	}
+	writers.Wait()
+	require.NoError(t, context.Cause(ctx))
+}
+
+func TestRestoreWorksAfterOverwritesFillTheDisks(t *testing.T) {
+	t.Parallel()
+	for _, volumeCount := range selectSize([]int{50}, []int{50, 1000}) {
+		t.Run(fmt.Sprintf("%d volumes", volumeCount), func(t *testing.T) {
+			t.Parallel()
+			group := createVolumeGroup(t, selectSize(smallDiskBytes, 1000<<20), volumeCount)
+			original, beforeAttack := group.writeContents(block.Size)
+			overwriteUntilRefused(t, group.connections, 1<<20, max(1, 200/volumeCount))
+			status := group.cluster.WaitUntilHealthy()
+			t.Logf("result: %d MiB of pool files, %d MiB of log files", status.PhysicalBytes>>20, status.LogBytes>>20)
+			group.requireRecovery(beforeAttack, original)
+			group.purgeVolumes(group.names[1:]...)
+			group.waitUntilWritable(0)
+		})
+	}
+}
+
+func TestRestoreWorksAfterAnotherProgramFillsTheDisks(t *testing.T) {
+	t.Parallel()
+	group := createVolumeGroup(t, smallDiskBytes, 20)
+	nodes := group.cluster.Nodes
+	group.cluster.FillDisks(nodes[:2]...)
+	group.writeContents(256 << 10) // Three nodes have space.
+	inTail, instant := group.writeContents(block.Size)
+	group.writeContents(256 << 10)
+	group.cluster.FillDisks(nodes...)
+	group.waitForRefusalStatus()
+	overwriteUntilRefused(t, group.connections, block.Size, 1)
+	group.requireRecovery(instant, inTail)
+	group.cluster.FreeDisks(nodes...)
+	group.waitUntilWritable(0)
+	group.cluster.RequireCleanScrub()
+}
+
+func TestLargeWritesDoNotFillTheDisksWithLogs(t *testing.T) {
+	t.Parallel()
+	group := createVolumeGroup(t, smallDiskBytes, 16)
+	overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
+	require.NoError(t, group.connections[0].Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+	status := group.waitForRefusalStatus()
+	require.Positive(t, status.LogBytes)
+	require.Greater(t, status.PhysicalBytes, uint64(3*32<<20), "the pool has room for one write")
+	group.purgeVolumes(group.names[1:]...)
+	harness.WaitUntil(t, "a large write is accepted again", func() bool {
+		return group.connections[0].Write(harness.NewContext(t), 0, harness.GenerateBytes(32<<20)) == nil
+	})
+}
+
+func TestRewritingVolumeIsRefusedBeforeOthers(t *testing.T) {
+	t.Parallel()
+	group := createVolumeGroup(t, smallDiskBytes, 6)
+	for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+		overwriteUntilRefused(t, group.connections[:1], 256<<10, 4)
+		for _, connection := range group.connections[1:] {
+			require.NoError(t, connection.Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+		}
+	}
+	require.Contains(t, strings.Join(group.waitForRefusalStatus().Warnings, "\n"), "("+group.names[0]+")")
+
+	group.cluster.CLI.Run(t, "volume", "detach", group.names[0])
+	moved := group.cluster.CLI.AttachVolume(t, group.names[0], "--node", group.cluster.Nodes[1].Name).Dial(t)
+	require.ErrorIs(t, moved.Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)), nbd.ErrNoSpace)
+}

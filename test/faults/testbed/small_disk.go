@@ -1,0 +1,42 @@
+package testbed
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// mountSmallDisk puts the data directory of node on a tmpfs of Options.DiskBytes.
+func (c *Cluster) mountSmallDisk(node *Node) {
+	RequireNamespaces(c.t)
+	mountPoint := filepath.Dir(node.DataDirectory)
+	require.NoError(c.t, os.Mkdir(mountPoint, 0o700))
+	require.NoError(c.t, unix.Mount("tmpfs", mountPoint, "tmpfs", 0, fmt.Sprintf("size=%d", c.options.DiskBytes)))
+	c.t.Cleanup(func() { require.NoError(c.t, unix.Unmount(mountPoint, unix.MNT_DETACH)) })
+}
+
+func (n *Node) getForeignFilePath() string { return n.DataDirectory + ".foreign" }
+
+// FillDisks takes all free space on the disks of nodes, as another program would.
+func (c *Cluster) FillDisks(nodes ...*Node) {
+	require.NotZero(c.t, c.options.DiskBytes, "FillDisks needs Options.DiskBytes")
+	zeros := make([]byte, 1<<20)
+	for _, node := range nodes {
+		file, err := os.OpenFile(node.getForeignFilePath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		for err == nil {
+			_, err = file.Write(zeros)
+		}
+		require.ErrorIs(c.t, err, unix.ENOSPC)
+		require.NoError(c.t, file.Close())
+	}
+}
+
+// FreeDisks undoes FillDisks.
+func (c *Cluster) FreeDisks(nodes ...*Node) {
+	for _, node := range nodes {
+		require.NoError(c.t, os.Remove(node.getForeignFilePath()))
+	}
+}
