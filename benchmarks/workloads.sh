@@ -1,10 +1,8 @@
 # shellcheck shell=bash
-# The workloads of compare.sh. All data is new and incompressible. Those that use `varve bench` apply to Varve alone.
+# The workloads of compare.sh. All data is new and incompressible.
 
-all_workloads="idle unloaded skewed skewed_gc background kill pause commit poisson read sequential_read deep sequential_write neighbours"
+all_workloads="idle commit poisson read sequential_read deep sequential_write"
 zipf_offsets=(--bs=4k --random_distribution=zipf:0.99)
-# Ten times the fleet's 208 writes/s per node, on five nodes.
-skewed_load=(--volumes 50 --rate 10400)
 
 run_fio_job() {
   fio --name=job "${fio_target[@]}" --size="${VOLUME_GIB}G" --refill_buffers --randrepeat=0 --randseed="$SRANDOM" \
@@ -72,87 +70,6 @@ measure_sequential_read() {
   fill_volume
   evict_page_cache
   record_fio '["Cold sequential read MiB/s", .read.bw / 1024]' --rw=read --bs=1M --iodepth=8
-}
-
-# record_bench LABEL BENCH_ARGUMENT...
-record_bench() {
-  run_varve bench --duration "${RUN_SECONDS}s" --json "${@:2}" | jq -r --arg name "$1" '
-    ["\($name): commit p50 µs", .commit.p50_us], ["\($name): commit p99 µs", .commit.p99_us],
-    ["\($name): longest request ms", ([.commit, .bulk_write, .read | .max_us] | max / 1000)] | @tsv' | record_results
-}
-
-measure_unloaded() { ! is_varve || record_bench Unloaded --volumes 1 --shapes random --rate 208; }
-
-measure_skewed() { ! is_varve || record_bench Skewed "${skewed_load[@]}"; }
-
-# record_bench_beside COMMAND LABEL BENCH_ARGUMENT... repeats `varve cluster COMMAND` during the load.
-record_bench_beside() {
-  record_bench "${@:2}" &
-  local bench_pid=$!
-  while kill -0 $bench_pid 2>/dev/null; do run_varve cluster "$1" >/dev/null 2>&1; done
-  wait $bench_pid
-}
-
-measure_skewed_gc() { ! is_varve || record_bench_beside gc "Skewed with GC" "${skewed_load[@]}" --retention 5s; }
-
-# The fleet's mean load: alone, beside GC, beside a scrub, and while a node with an empty disk is repaired.
-measure_background() {
-  is_varve || return 0
-  local load=(--node a-0,a-1,a-2,a-3 --volumes 50 --size 4Mi --rate 1040 --retention 5s) start_time
-  fill_volume
-  record_bench "Mean load" "${load[@]}"
-  record_bench_beside gc "Mean load with GC" "${load[@]}"
-  record_bench_beside scrub "Mean load with scrub" "${load[@]}"
-  # The removal and the node's start precede the measurement, because they would not use the other machines' disks.
-  kill -KILL "$(list_server_pids | tail -n 1)"
-  sleep 1
-  rm -r "$data_directory/nodes/a-4/data"
-  start_time=$((EPOCHSECONDS + 8))
-  record_bench "Mean load with repair" "${load[@]}" --warmup 3s --start-at "@$start_time" &
-  sleep $((start_time - EPOCHSECONDS))
-  run_varve dev start --dir "$data_directory" a-4 >/dev/null
-  wait $!
-  wait_until_healthy
-}
-
-wait_until_healthy() {
-  until run_varve cluster status --json | jq -e .healthy >/dev/null; do sleep 1; done
-}
-
-# record_faults SIGNAL signals two of the five nodes, which are log members of every volume, a quarter into the run.
-record_faults() {
-  local load=(--node a-0,a-1,a-2 --volumes 30 --size 4Mi --rate 2080) victims start_time bench_pid
-  record_bench "Before SIG$1" "${load[@]}"
-  mapfile -t victims < <(list_server_pids | tail -n 2)
-  start_time=$((EPOCHSECONDS + 6))
-  record_bench "SIG$1 of two nodes" "${load[@]}" --warmup 1s --start-at "@$start_time" &
-  bench_pid=$!
-  sleep $((start_time + 1 + RUN_SECONDS / 4 - EPOCHSECONDS))
-  kill "-$1" "${victims[@]}"
-  wait $bench_pid
-  if [[ $1 == STOP ]]; then
-    kill -CONT "${victims[@]}"
-  else
-    for node in a-3 a-4; do run_varve dev start --dir "$data_directory" $node >/dev/null; done
-  fi
-  wait_until_healthy
-}
-
-measure_kill() { ! is_varve || record_faults KILL; }
-
-measure_pause() { ! is_varve || record_faults STOP; }
-
-measure_neighbours() {
-  is_varve || return 0
-  local load=(--volumes 50 --size 4Mi --rate 1040) start_time bench_pid
-  record_bench "Neighbours alone" "${load[@]}"
-  start_time=$((EPOCHSECONDS + 6))
-  record_bench "Neighbours of a hot volume" "${load[@]}" --warmup 1s --start-at "@$start_time" &
-  bench_pid=$!
-  sleep $((start_time - 1 - EPOCHSECONDS))
-  RUN_SECONDS=$((RUN_SECONDS + 2)) record_fio '["Writes/s of that hot volume", .write.iops]' \
-    --time_based --rw=randwrite "${zipf_offsets[@]}" --iodepth=128
-  wait $bench_pid
 }
 
 measure_idle() {
