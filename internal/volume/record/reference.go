@@ -12,7 +12,7 @@ const referenceSize = block.HashSize + 2
 // IsReference reports whether the extent is a whole block that is in the pool, not in its record.
 func (e Extent) IsReference() bool { return e.isReference }
 
-// GetReference returns the hash and the encoded length of the block that a reference names.
+// GetReference returns the hash and the timeline size of the block that a reference names.
 func (e Extent) GetReference(payload []byte) (hash block.Hash, storedSize uint32) {
 	data := e.GetData(payload)
 	return block.Hash(data), uint32(binary.LittleEndian.Uint16(data[block.HashSize:]))
@@ -37,7 +37,7 @@ func EncodeReferences(payload []byte, blocks []block.Block) ([]byte, []block.Blo
 			}
 			blocks = append(blocks, block.Block{Hash: hash, Encoded: encoded})
 			references = append(binary.LittleEndian.AppendUint16(references, referenceSize), hash[:]...)
-			references = binary.LittleEndian.AppendUint16(references, uint16(len(encoded)))
+			references = binary.LittleEndian.AppendUint16(references, uint16(encoded.ComputeTimelineSize()))
 		}
 		rest, offset, length = rest[len(field):], offset+block.Offset(extent.countBytes()), length-extent.countBytes()
 	}

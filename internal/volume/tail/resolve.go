@@ -63,7 +63,7 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 			entry.Block = timeindex.GetPatchIndex(write.Block)
 		}
 		states.clearRange(write.Block+1, write.GetEndBlock())
-		if entry.Hash, entry.StoredSize = resolved.Hash, uint32(len(resolved.Encoded)); !resolved.Hash.IsZero() {
+		if entry.Hash, entry.StoredSize = resolved.Hash, resolved.Encoded.ComputeTimelineSize(); !resolved.Hash.IsZero() {
 			blocks = append(slices.Grow(blocks, len(b.writes)-index), resolved)
 		}
 		if index%yieldInterval == yieldInterval-1 {
