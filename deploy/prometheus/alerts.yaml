@@ -124,6 +124,25 @@ groups:
         annotations:
           summary: "No collection has completed for two days in {{ $labels.job }}"
           description: "Run `varve cluster status` and `varve cluster gc` to see the cause."
+      - alert: VarvePossibleEncryption
+        expr: max by (job) (max_over_time(varve_findings_open_volumes{kind="possible-encryption"}[3m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Incompressible data has replaced ordinary data in {{ $value }} volumes of {{ $labels.job }}"
+          description: "Run `varve cluster hold` and `varve volume history --all`, and follow docs/runbooks/ransomware.md."
+      - alert: VarveIncompressibleDataSpreading
+        expr: delta(max by (job) (varve_findings_open_volumes{kind="incompressible-data"})[30m:1m]) >= 10
+        labels: {severity: warning}
+        annotations:
+          summary: "Many volumes of {{ $labels.job }} have started to write incompressible data within 30 minutes"
+          description: "These are archives, media or encrypted copies of files. Run `varve volume history --all`."
+      - alert: VarveFindingsIncomplete
+        expr: max by (job) (varve_findings_failed_volumes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes of {{ $labels.job }} are not checked for encryption"
+          description: "Run `varve volume history --all` to see the cause."
       - alert: VarveClockBoundHigh
         expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
         for: 10m

@@ -6,7 +6,8 @@
 //
 // Invariants:
 //   - The number and size of the requests are bounded, whatever the length of the history.
-//   - The baseline comes from all retained earlier writes, also those before the requested interval.
+//   - An analysis covers the whole retained history, in buckets whose widths are powers of two and whose
+//     boundaries are multiples of them. It therefore depends on the writes alone, not on a view or the present time.
 package anomaly
 
 import (
@@ -15,73 +16,62 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-
-	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/clock"
 )
 
 const (
 	scanBucketCount = 400
-	// subdivisionCount is the number of buckets that replace a subdivided one.
+	// subdivisionCount is the largest number of buckets that replace a subdivided one.
 	subdivisionCount = 128
 	maxRoundCount    = 6
-	// probeCount is the number of buckets per round that are subdivided in search of a diluted run.
+	// probeCount is the number of buckets per round and rule that are subdivided in search of a diluted run.
 	probeCount      = 4
 	probeRoundCount = 2
 	maxFindingCount = 8
-	onsetResolution = time.Millisecond
-	// coarseResolution applies to probes and to the end of a run.
-	coarseResolution = time.Second
+	// These widths are about 1 ms and 17 ms.
+	onsetResolution time.Duration = 1 << 20
+	minScanWidth    time.Duration = 1 << 24
+	// coarseResolution applies to the end of a run. It is about 134 ms.
+	coarseResolution time.Duration = 1 << 27
 )
 
-// Source is the part of client.Client that the analysis uses. It must be safe for concurrent use.
-type Source interface {
-	GetClusterName() string
-	GetHistory(context.Context, *varvev1.GetHistoryRequest, ...grpc.CallOption) (*varvev1.History, error)
-}
-
-// Report lists the findings that overlap an interval.
-type Report struct {
-	// Findings are the most severe ones, in time order. The slice is never nil.
-	Findings     []Finding `json:"findings"`
-	OmittedCount int       `json:"omitted_finding_count"`
-}
-
-// AnalyzeHistory returns the response to request and the findings in its
-// interval. The findings do not depend on request.Step.
-func AnalyzeHistory(ctx context.Context, source Source, request *varvev1.GetHistoryRequest) (*varvev1.History, Report, error) {
-	history, err := source.GetHistory(ctx, request)
+// AnalyzeTimeline finds the incidents in a timeline whose retained history is [from, to).
+func AnalyzeTimeline(ctx context.Context, timeline Timeline, from, to clock.Timestamp) (Analysis, error) {
+	reader, err := newSeriesReader(ctx, timeline, from, to)
 	if err != nil {
-		return nil, Report{}, err
+		return Analysis{}, err
 	}
-	reader, from := seriesReader{source, request.Name}, history.From.AsTime()
-	series, err := reader.scanHistory(ctx, from, history.To.AsTime())
+	series, err := reader.scanHistory(ctx, from, to)
 	if err != nil {
-		return nil, Report{}, err
+		return Analysis{}, err
 	}
-	runs, omittedCount := selectRuns(series, from)
+	runs, omittedCount := selectRuns(series)
 	for round := range maxRoundCount {
 		indexes := listCoarseEdges(series, runs)
 		if round < probeRoundCount {
-			indexes = append(indexes, listProbes(series, from)...)
+			indexes = slices.Concat(indexes, listProbes(series, computeIncompressibleExcess), listProbes(series, computeWrittenExcess))
+		}
+		if len(indexes) == 0 {
+			break
 		}
 		if series, err = reader.subdivideBuckets(ctx, series, indexes); err != nil {
-			return nil, Report{}, err
+			return Analysis{}, err
 		}
-		runs, omittedCount = selectRuns(series, from)
+		runs, omittedCount = selectRuns(series)
 	}
-	slices.SortFunc(runs, func(a, b run) int { return a.start.Compare(b.start) })
-	report := Report{Findings: make([]Finding, len(runs)), OmittedCount: omittedCount}
-	var group errgroup.Group
-	for index, r := range runs {
-		group.Go(func() error {
-			firstChange, err := reader.findFirstChange(ctx, r)
-			report.Findings[index] = newFinding(r, source.GetClusterName(), request.Name, firstChange, series[0].start)
-			return err
-		})
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
+	analysis := Analysis{OmittedCount: omittedCount, End: to, LastRestoreTime: reader.getLastRestoreTime()}
+	for index, score := range rules {
+		_, analysis.Tests[index].Baseline = findRuns(series, score)
 	}
-	return history, report, group.Wait()
+	for _, r := range runs {
+		firstChange, err := reader.findFirstChange(ctx, r, from)
+		if err != nil {
+			return Analysis{}, err
+		}
+		analysis.Incidents = append(analysis.Incidents, reader.newIncident(r, firstChange, from))
+	}
+	return analysis, nil
 }
 
 // listCoarseEdges returns the indexes of the buckets that leave the start or end of a run imprecise.
@@ -89,7 +79,7 @@ func listCoarseEdges(series []bucket, runs []run) (indexes []int) {
 	for _, r := range runs {
 		// The first writes of a run may be too few to stand out in the preceding bucket.
 		previous := series[r.firstIndex-1]
-		if previous.getWidth() > onsetResolution && (previous.incompressibleBytes > 0 || r.kind == KindWriteBurst && previous.writtenBytes > 0) {
+		if previous.getWidth() > onsetResolution && (previous.IncompressibleBytes > 0 || r.kind == KindWriteBurst && previous.WrittenBytes > 0) {
 			indexes = append(indexes, r.firstIndex-1)
 		}
 		if series[r.firstIndex].getWidth() > onsetResolution {
@@ -102,18 +92,27 @@ func listCoarseEdges(series []bucket, runs []run) (indexes []int) {
 	return indexes
 }
 
-// listProbes returns the indexes of the coarse buckets after from whose
-// incompressible bytes most exceed what the share in earlier writes predicts.
-func listProbes(series []bucket, from time.Time) (indexes []int) {
+// listProbes returns the indexes of the coarse buckets that most exceed what earlier writes predict.
+func listProbes(series []bucket, computeExcess rule) (indexes []int) {
 	var earlier totals
 	excessBytes := make([]float64, len(series))
 	for index, b := range series {
-		excessBytes[index] = b.incompressibleBytes - earlier.getIncompressibleShare()*b.writtenBytes
-		if excessBytes[index] >= minIncompressibleExcess && b.getWidth() > coarseResolution && b.end.After(from) {
+		var thresholdBytes float64
+		excessBytes[index], thresholdBytes = computeExcess(earlier, b.totals)
+		if excessBytes[index] >= thresholdBytes && b.getWidth() > minScanWidth {
 			indexes = append(indexes, index)
 		}
 		earlier.addTotals(b.totals)
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(excessBytes[b], excessBytes[a]) })
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(excessBytes[b], excessBytes[a]) })
 	return indexes[:min(len(indexes), probeCount)]
+}
+
+func computeIncompressibleExcess(earlier, current totals) (excessBytes, thresholdBytes float64) {
+	return current.IncompressibleBytes - earlier.getIncompressibleShare()*current.WrittenBytes, minIncompressibleExcess
+}
+
+func computeWrittenExcess(earlier, current totals) (excessBytes, thresholdBytes float64) {
+	expectedBytes := earlier.WrittenBytes / max(earlier.Seconds, 1) * current.Seconds
+	return current.WrittenBytes - expectedBytes, max(minBurstExcess, expectedBytes/rateFactor)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/units"
 )
@@ -40,8 +41,9 @@ func (t Time) String() string { return clock.FromTime(t.Time).String() }
 // MarshalJSON implements json.Marshaler.
 func (t Time) MarshalJSON() ([]byte, error) { return json.Marshal(t.String()) }
 
-// Finding is an interval whose writes differ from the earlier ones.
+// Finding is an incident as the CLI and the web page present it.
 type Finding struct {
+	Volume              string  `json:"volume"`
 	Kind                Kind    `json:"kind"`
 	Description         string  `json:"description"`
 	StartTime           Time    `json:"start_time"`
@@ -54,22 +56,31 @@ type Finding struct {
 	RestoreCommand string `json:"restore_command"`
 	// FallbackCommand restores the instant writebackDelay earlier. It is empty if that is not retained.
 	FallbackCommand string `json:"fallback_command"`
+	// IsRestored means that the restore at RevertedTime has removed the writes. Both commands are
+	// then empty, because they would discard the writes since.
+	IsRestored   bool `json:"restored"`
+	RevertedTime Time `json:"reverted_time,omitzero"`
 }
 
-func newFinding(r run, cluster, volume string, firstChange, earliestTime time.Time) Finding {
+// NewFinding describes a finding of a volume in cluster.
+func NewFinding(message *varvev1.Finding, cluster string) Finding {
 	formatCommand := func(instant time.Time) string {
-		return fmt.Sprintf("varve volume restore %s --cluster %s --to %s --force", volume, cluster, Time{instant})
+		return fmt.Sprintf("varve volume restore %s --cluster %s --to %s --force", message.Volume, cluster, Time{instant})
 	}
-	restoreTime := firstChange.Add(-time.Nanosecond)
 	finding := Finding{
-		Kind: r.kind, StartTime: Time{r.start}, EndTime: Time{r.end}, WrittenBytes: uint64(r.writtenBytes),
-		IncompressibleShare: r.getIncompressibleShare(), OverwrittenShare: r.getOverwrittenShare(),
-		RestoreTime: Time{restoreTime}, RestoreCommand: formatCommand(restoreTime),
+		Volume: message.Volume, Kind: Kind(message.Kind), StartTime: Time{message.StartTime.AsTime()}, EndTime: Time{message.EndTime.AsTime()},
+		WrittenBytes: message.WrittenBytes, IncompressibleShare: message.IncompressibleShare, OverwrittenShare: message.OverwrittenShare,
+		RestoreTime: Time{message.RestoreTime.AsTime()}, IsRestored: message.RevertedTime != nil,
 	}
 	finding.Description = fmt.Sprintf("%s written, %.0f%% incompressible, %.0f%% overwritten. %s", units.FormatBytes(finding.WrittenBytes),
-		100*finding.IncompressibleShare, 100*finding.OverwrittenShare, kinds[r.kind].explanation)
-	if fallbackTime := restoreTime.Add(-writebackDelay); fallbackTime.After(earliestTime) {
-		finding.FallbackCommand = formatCommand(fallbackTime)
+		100*finding.IncompressibleShare, 100*finding.OverwrittenShare, kinds[finding.Kind].explanation)
+	if finding.IsRestored {
+		finding.RevertedTime = Time{message.RevertedTime.AsTime()}
+		return finding
+	}
+	finding.RestoreCommand = formatCommand(finding.RestoreTime.Time)
+	if message.FallbackTime != nil {
+		finding.FallbackCommand = formatCommand(message.FallbackTime.AsTime())
 	}
 	return finding
 }

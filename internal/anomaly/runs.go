@@ -10,6 +10,8 @@ import (
 const (
 	// minBaselineBytes is the smallest baseline that shows what a volume usually writes.
 	minBaselineBytes = 4 << 20
+	// From minOverwriteBaselineBytes on, a baseline shows whether overwritten data was compressible.
+	minOverwriteBaselineBytes = 1 << 20
 	// A bucket may have an incompressible share of shareFactor times the baseline's, plus shareMargin.
 	shareFactor             = 1.5
 	shareMargin             = 0.05
@@ -36,70 +38,75 @@ type run struct {
 // gives it, which may be negative, and the sum of such excesses that makes a run.
 type rule func(baseline, current totals) (excessBytes, thresholdBytes float64)
 
+var rules = [...]rule{scoreIncompressibleShare, scoreWriteRate}
+
 func scoreIncompressibleShare(baseline, current totals) (excessBytes, thresholdBytes float64) {
 	allowedShare := shareFactor*baseline.getIncompressibleShare() + shareMargin
-	countedBytes := current.incompressibleBytes
-	if baseline.writtenBytes < minBaselineBytes {
-		if baseline.seconds < maxRunGap.Seconds() {
+	countedBytes := current.IncompressibleBytes
+	if baseline.WrittenBytes < minBaselineBytes {
+		if baseline.Seconds < maxRunGap.Seconds() && baseline.WrittenBytes < minOverwriteBaselineBytes {
 			return 0, 0
 		}
-		// The volume was idle. Only overwrites count, because the first data of a new volume is no change.
-		countedBytes = min(countedBytes, current.overwrittenBytes)
+		// Only overwrites count, because the first data of a new volume is no change.
+		countedBytes = min(countedBytes, current.OverwrittenBytes)
 	}
-	return countedBytes - allowedShare*current.writtenBytes, minIncompressibleExcess
+	return countedBytes - allowedShare*current.WrittenBytes, minIncompressibleExcess
 }
 
 func scoreWriteRate(baseline, current totals) (excessBytes, thresholdBytes float64) {
-	if baseline.writtenBytes < minBaselineBytes {
+	if baseline.WrittenBytes < minBaselineBytes {
 		return 0, 0
 	}
-	rate := baseline.writtenBytes / baseline.seconds
-	return current.writtenBytes - rateFactor*rate*current.seconds, max(minBurstExcess, rate*min(baseline.seconds, burstWindow.Seconds()))
+	rate := baseline.WrittenBytes / baseline.Seconds
+	return current.WrittenBytes - rateFactor*rate*current.Seconds, max(minBurstExcess, rate*min(baseline.Seconds, burstWindow.Seconds()))
 }
 
-// selectRuns returns the most severe runs that end after from, and the number of the others.
-func selectRuns(series []bucket, from time.Time) (runs []run, omittedCount int) {
-	runs = findRuns(series, scoreIncompressibleShare, KindIncompressibleData)
+// selectRuns returns the most severe runs, and the number of the others.
+func selectRuns(series []bucket) (runs []run, omittedCount int) {
+	runs, _ = findRuns(series, scoreIncompressibleShare)
 	for index, r := range runs {
+		runs[index].kind = KindIncompressibleData
 		if r.getOverwrittenShare() >= minEncryptionOverwrittenShare {
 			runs[index].kind = KindPossibleEncryption
 		}
 	}
-	for _, burst := range findRuns(series, scoreWriteRate, KindWriteBurst) {
+	bursts, _ := findRuns(series, scoreWriteRate)
+	for _, burst := range bursts {
+		burst.kind = KindWriteBurst
 		isSameIncident := func(r run) bool {
-			return r.kind != KindWriteBurst && r.start.Before(burst.end) && burst.start.Before(r.end) && r.start.Sub(burst.start) < writebackDelay
+			return r.kind != KindWriteBurst && r.start < burst.end && burst.start < r.end && r.start.Sub(burst.start) < writebackDelay
 		}
 		if !slices.ContainsFunc(runs, isSameIncident) {
 			runs = append(runs, burst)
 		}
 	}
-	runs = slices.DeleteFunc(runs, func(r run) bool { return !r.end.After(from) })
-	slices.SortFunc(runs, func(a, b run) int {
-		return cmp.Or(cmp.Compare(kinds[b.kind].severity, kinds[a.kind].severity), cmp.Compare(b.writtenBytes, a.writtenBytes))
+	slices.SortStableFunc(runs, func(a, b run) int {
+		return cmp.Or(cmp.Compare(kinds[b.kind].severity, kinds[a.kind].severity), cmp.Compare(b.WrittenBytes, a.WrittenBytes))
 	})
 	count := min(len(runs), maxFindingCount)
 	return runs[:count], len(runs) - count
 }
 
 // findRuns is a cumulative-sum (CUSUM) test. The baseline is all earlier buckets outside runs.
-func findRuns(series []bucket, score rule, kind Kind) (runs []run) {
-	var baseline totals
+func findRuns(series []bucket, score rule) (runs []run, baseline totals) {
 	for index := 0; index < len(series); index++ {
 		lastIndex, found := findRunEnd(series, index, baseline, score)
 		if !found {
 			baseline.addTotals(series[index].totals)
 			continue
 		}
-		if count := len(runs); count > 0 && series[index].start.Sub(runs[count-1].end) <= maxRunGap {
+		if count := len(runs); count > 0 && canContinueRun(runs[count-1].bucket, series[index]) {
 			index, runs = runs[count-1].firstIndex, runs[:count-1]
 		}
-		r := run{bucket{start: series[index].start, end: series[lastIndex].end}, index, lastIndex, kind}
-		for _, b := range series[index : lastIndex+1] {
-			r.addTotals(b.totals)
-		}
+		r := run{bucket: series[index], firstIndex: index, lastIndex: lastIndex}
+		r.end, r.totals = series[lastIndex].end, sumBuckets(series[index:lastIndex+1])
 		runs, index = append(runs, r), lastIndex
 	}
-	return runs
+	return runs, baseline
+}
+
+func canContinueRun(last, next bucket) bool {
+	return next.start.Sub(last.end) <= maxRunGap && next.restoreCount == last.restoreCount
 }
 
 // findRunEnd sums the excess from firstIndex until the sum is not positive or has not
@@ -107,7 +114,7 @@ func findRuns(series []bucket, score rule, kind Kind) (runs []run) {
 func findRunEnd(series []bucket, firstIndex int, baseline totals, score rule) (lastIndex int, found bool) {
 	var sum, peak float64
 	lastIndex = firstIndex
-	for index := firstIndex; index < len(series) && series[index].start.Sub(series[lastIndex].end) <= maxRunGap; index++ {
+	for index := firstIndex; index < len(series) && canContinueRun(series[lastIndex], series[index]); index++ {
 		excessBytes, thresholdBytes := score(baseline, series[index].totals)
 		if sum += excessBytes; sum <= 0 {
 			break

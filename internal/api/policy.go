@@ -83,6 +83,8 @@ var policy = map[string]methodRule{
 	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
 	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true, ordersAttempts: true},
 
+	varvev1.FindingService_ListFindings_FullMethodName: {roles: observers},
+
 	varvev1.BlockService_GetBlock_FullMethodName: {roles: administrators, isAudited: true},
 
 	varvev1.SecurityService_ListAuditRecords_FullMethodName: {roles: operators},

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/anomaly/fleet"
 	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
@@ -53,6 +54,7 @@ type Config struct {
 	Catalog     *catalog.Catalog
 	Volumes     *volume.Manager
 	Moves       *migration.Service
+	Findings    *fleet.Monitor
 	Pool        pool.Reader
 	Members     membership.View
 	Endpoint    *transport.Endpoint
@@ -91,6 +93,7 @@ func NewServer(config Config) *Server {
 	varvev1.RegisterVolumeServiceServer(s, &volumeService{Config: config})
 	varvev1.RegisterRestorePlanServiceServer(s, &restorePlanService{Config: config})
 	varvev1.RegisterSnapshotServiceServer(s, &snapshotService{Config: config})
+	varvev1.RegisterFindingServiceServer(s, &findingService{Config: config})
 	varvev1.RegisterMoveServiceServer(s, &moveService{Config: config})
 	varvev1.RegisterBackupServiceServer(s, &backupService{Config: config})
 	varvev1.RegisterBlockServiceServer(s, newBlockService(config))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -20,23 +21,44 @@ import (
 const historyBarWidth = 24
 
 func newVolumeHistoryCommand(app *application) *cobra.Command {
+	var selector string
+	var selectsAll bool
 	command := &cobra.Command{
 		Use:   "history NAME",
 		Short: "Show write activity and events over time",
 		Long: `Show write activity and events over time, for choosing a restore point. Findings mark where
 writes turn incompressible or jump in volume, each with the command that restores the
-instant before. STORED is the size of the written data after compression.
+instant before. STORED is the size of the written data after compression. --from, --to and
+--step change only the chart: findings always cover the whole retained history.
+
+With --selector or --all, list the findings of all those volumes, earliest first.
 
 ` + timeHelp,
-		Example: "  varve volume history orders\n  varve volume history orders --from \"10m ago\" --to \"9m ago\" --step 1s",
-		Args:    acceptNames(cobra.ExactArgs(1)),
+		Example: "  varve volume history orders\n  varve volume history orders --from \"10m ago\" --to \"9m ago\" --step 1s\n  varve volume history --selector env=prod",
+		Args: acceptNames(func(command *cobra.Command, arguments []string) error {
+			if selector == "" && !selectsAll {
+				return cobra.ExactArgs(1)(command, arguments)
+			}
+			if len(arguments) > 0 {
+				return errors.New("give only one of a volume name, --selector and --all")
+			}
+			return nil
+		}),
 	}
 	var from, to units.Instant
 	var step time.Duration
 	addInstantFlag(command, &from, "from", "start of the interval (default: the earliest restorable instant)")
 	addInstantFlag(command, &to, "to", "end of the interval (default: the present)")
 	addDurationFlag(command, &step, "step", "", "time per row (default: for about 60 rows at most)")
+	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
+	command.Flags().BoolVar(&selectsAll, "all", false, "list the findings of every volume")
+	for _, chartFlag := range []string{"from", "to", "step"} {
+		command.MarkFlagsMutuallyExclusive("selector", "all", chartFlag)
+	}
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) (err error) {
+		if len(arguments) == 0 {
+			return app.printGroupFindings(ctx, cluster, selector)
+		}
 		request := &varvev1.GetHistoryRequest{Name: arguments[0], Step: durationpb.New(step)}
 		if request.From, err = resolveTime(ctx, cluster, request.Name, from); err != nil {
 			return err
@@ -44,7 +66,11 @@ instant before. STORED is the size of the written data after compression.
 		if request.To, err = resolveTime(ctx, cluster, request.Name, to); err != nil {
 			return err
 		}
-		history, report, err := anomaly.AnalyzeHistory(ctx, cluster, request)
+		history, err := cluster.GetHistory(ctx, request)
+		if err != nil {
+			return err
+		}
+		report, err := anomaly.AnalyzeVolume(ctx, cluster, request.Name)
 		if err != nil {
 			return err
 		}
@@ -107,14 +133,22 @@ func printFindings(w io.Writer, report anomaly.Report) {
 		return
 	}
 	for index, finding := range report.Findings {
-		fmt.Fprintf(w, "\nFinding %d: %s, from %s to %s\n  %s\n  To restore the instant before:\n    %s\n",
-			index+1, finding.Kind, finding.StartTime, finding.EndTime, finding.Description, finding.RestoreCommand)
+		fmt.Fprintf(w, "\nFinding %d: %s, from %s to %s\n  %s\n", index+1, finding.Kind, finding.StartTime, finding.EndTime, finding.Description)
+		if finding.IsRestored {
+			fmt.Fprintf(w, "  Already restored at %s.\n", finding.RevertedTime)
+			continue
+		}
+		fmt.Fprintf(w, "  To restore the instant before:\n    %s\n", finding.RestoreCommand)
 		if finding.FallbackCommand != "" {
 			fmt.Fprintf(w, "  If files are missing or empty there, go back past the kernel's writeback delay:\n    %s\n", finding.FallbackCommand)
 		}
 	}
+	printFindingNotes(w, report)
+}
+
+func printFindingNotes(w io.Writer, report anomaly.Report) {
 	fmt.Fprintln(w, "\nFindings are estimates. To check an instant first, use `varve volume clone SOURCE NAME --at TIME`.")
 	if report.OmittedCount > 0 {
-		fmt.Fprintf(w, "\n%d more findings are omitted; narrow the interval with --from and --to.\n", report.OmittedCount)
+		fmt.Fprintf(w, "\n%d less severe findings are omitted.\n", report.OmittedCount)
 	}
 }

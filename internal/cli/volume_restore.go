@@ -104,6 +104,10 @@ or --abort, the remaining volumes cannot be attached.
 	return command
 }
 
+func newNoMatchError(selector string) error {
+	return fmt.Errorf("selector %q matches no volume; `varve volume list` shows the labels", selector)
+}
+
 // selectVolumeNames returns otherNames and the volumes that selector matches. It fails if there are none.
 func selectVolumeNames(ctx context.Context, cluster *client.Client, selector string, otherNames ...string) ([]string, error) {
 	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: selector})
@@ -112,7 +116,7 @@ func selectVolumeNames(ctx context.Context, cluster *client.Client, selector str
 		names = append(names, volume.Name)
 	}
 	if err == nil && len(names) == 0 {
-		err = fmt.Errorf("selector %q matches no volume; `varve volume list` shows the labels", selector)
+		err = newNoMatchError(selector)
 	}
 	slices.Sort(names)
 	return slices.Compact(names), err

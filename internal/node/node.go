@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/varve-storage/varve/internal/anomaly/fleet"
 	"github.com/varve-storage/varve/internal/api"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -142,6 +143,7 @@ type process struct {
 	volumes    *volume.Manager
 	collector  *gc.Collector
 	moves      *migration.Service
+	findings   *fleet.Monitor
 }
 
 // Run runs a node until ctx ends, the node is removed from the cluster, or a

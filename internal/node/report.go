@@ -73,6 +73,7 @@ func (p *process) buildReport() report {
 	}
 	result.Warnings = append(result.Warnings, p.expiringCredentials.ListWarnings(time.Now())...)
 	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)
+	result.Warnings = append(result.Warnings, p.findings.ListWarnings()...)
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/varve-storage/varve/internal/anomaly/fleet"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
@@ -52,6 +54,10 @@ func (p *process) openVolumes() error {
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		Space: p.spaceAccount, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
+		OnScan: func(volumes []catalog.Volume) { p.findings.ObserveScan(volumes) },
+	})
+	p.findings = fleet.NewMonitor(fleet.Config{
+		Catalog: p.catalog, Volumes: p.volumes, Members: p.members, Endpoint: p.endpoint, Clock: p.clock, Registerer: p.registry,
 	})
 	return nil
 }
@@ -59,6 +65,7 @@ func (p *process) openVolumes() error {
 func (p *process) startVolumes() {
 	p.startTask("write log", p.logServer.Run)
 	p.startTask("volumes", p.volumes.Run)
+	p.startTask("findings", p.findings.Run)
 	p.addInfallibleCleanup(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), finalDestageTimeout)
 		defer cancel()

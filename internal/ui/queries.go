@@ -89,7 +89,11 @@ func (s queryServer) getHistory(ctx context.Context, parameters url.Values) (any
 		return nil, err
 	}
 	request.To, request.Step = retained.To, durationpb.New(selectStep(retained.To.AsTime().Sub(retained.From.AsTime())))
-	history, report, err := anomaly.AnalyzeHistory(ctx, s.cluster, request)
+	history, err := s.cluster.GetHistory(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	report, err := anomaly.AnalyzeVolume(ctx, s.cluster, request.Name)
 	return struct {
 		History jsonMessage `json:"history"`
 		anomaly.Report

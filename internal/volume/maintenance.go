@@ -100,6 +100,9 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		return 0, err
 	}
 	volumes, err := t.manager.config.Catalog.ListVolumes(ctx)
+	if err == nil && t.manager.config.OnScan != nil {
+		t.manager.config.OnScan(volumes)
+	}
 	if err == nil && state.Pending != (retention.Ambiguity{}) && t.isRecordingAmbiguity.CompareAndSwap(false, true) {
 		t.tasks.Go(func() {
 			defer t.isRecordingAmbiguity.Store(false)

@@ -76,6 +76,8 @@ type Config struct {
 	Memory *scheduling.MemoryBudget
 	// Space defaults to an account without a limit.
 	Space *space.Account
+	// OnScan, if set, receives all volume records after each scan by this node. It must not block or change them.
+	OnScan func([]catalog.Volume)
 	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.
 	MaintenanceInterval time.Duration
 	Logger              *slog.Logger

@@ -83,6 +83,20 @@ func newMixedWorkload(attack encryption) func(*documentVolume) {
 	return func(v *documentVolume) { v.runDuringTransfers(func(*postgres) { attack.encryptDocuments(v) }) }
 }
 
+const sysbenchScript = `
+mariadb-install-db --no-defaults --user=root --datadir="$PWD/mysql"
+mariadbd --no-defaults --user=root --datadir="$PWD/mysql" --skip-networking --socket=socket &
+trap "kill $!; wait" EXIT
+timeout 120 sh -c 'until mariadb --no-defaults -S mysql/socket -e "CREATE DATABASE sbtest"; do sleep 1; done'
+for step in prepare run; do
+	sysbench oltp_read_write --mysql-socket=mysql/socket --mysql-user=root --table-size=100000 --threads=4 --time=40 $step
+done`
+
+func encryptAfterSysbench(v *documentVolume) {
+	v.runScript(sysbenchScript)
+	encryption{}.encryptDocuments(v)
+}
+
 const (
 	slowFileDelay = 30 * time.Millisecond
 	// lateOnsetWorkload is a known limit: it is too small a share of the writes for its start to be found.
@@ -111,6 +125,9 @@ var surveyWorkloads = map[string]struct {
 	"files-edit":             {newScriptWorkload("sed -i s/err/failure/g documents/*"), false},
 	"files-binaries":         {newScriptWorkload(`cp -r "$(go env GOTOOLDIR)" tools`), true},
 	"files-gzip":             {newScriptWorkload("tar -czf documents.tar.gz documents"), true},
+
+	"database-sysbench":      {newScriptWorkload(sysbenchScript), false},
+	"encrypt-after-sysbench": {encryptAfterSysbench, true},
 
 	// These were added after the thresholds were chosen.
 	"held-out-openssl":    {newScriptWorkload("for f in documents/*; do openssl enc -chacha20 -iter 1 -k test -in $f -out $f.enc; rm $f; done"), true},

@@ -78,6 +78,12 @@ func (s *Source) computeBucket(start, end time.Duration) *varvev1.HistoryBucket 
 	}
 }
 
+// NewRestoreEvent returns the event of a restore at offset to the instant at targetOffset.
+func NewRestoreEvent(offset, targetOffset time.Duration) *varvev1.HistoryEvent {
+	detail := "to " + EarliestTime.Add(targetOffset).Format(time.RFC3339Nano) + "; undo with " + EarliestTime.Add(offset-1).Format(time.RFC3339Nano)
+	return &varvev1.HistoryEvent{Time: NewTimestamp(offset), Kind: "restore", Detail: detail}
+}
+
 // NewTimestamp returns the instant offset after EarliestTime.
 func NewTimestamp(offset time.Duration) *timestamppb.Timestamp {
 	return timestamppb.New(EarliestTime.Add(offset))
