@@ -211,12 +211,17 @@ func (e *Endpoint) getOutbound(key route) (*outbound, error) {
 	if known != nil && !known.needsRedial() {
 		return known, nil
 	}
+	return e.replaceOutbound(key, known)
+}
+
+// replaceOutbound connects again, unless another caller has replaced previous. SetMembers may have deleted it.
+func (e *Endpoint) replaceOutbound(key route, previous *outbound) (*outbound, error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	switch {
+	switch current := e.routes[key]; {
 	case e.lifetime.Err() != nil:
 		return nil, newUnreachableError(key.peer, errEndpointClosed)
-	case e.routes[key] != known: // Another caller has connected.
+	case current != nil && current != previous:
 	case key.peer == e.config.Self:
 		e.routes[key] = e.connectLoopback()
 	default:

@@ -151,6 +151,18 @@ func TestRouteEndsOnlyWhenItsOwnRecordChanges(t *testing.T) {
 	})
 }
 
+func TestRecordChangesDuringARedial(t *testing.T) {
+	caller := startProcess(t, callerIdentity)
+	key := route{peer: "server"}
+	failed, err := caller.getOutbound(key)
+	require.NoError(t, err)
+	caller.updateMembers(func(members *Members) { delete(members.Registered, "server") })
+	replacement, err := caller.replaceOutbound(key, failed)
+	require.NoError(t, err)
+	require.NotNil(t, replacement)
+	require.NotSame(t, failed, replacement)
+}
+
 func TestChangedRecordEndsAPendingDial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caller, start := startProcess(t, callerIdentity), time.Now()
