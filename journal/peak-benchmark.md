@@ -45,3 +45,4 @@ of 100 ms or more, 8,564 copies to spares, 19 timeouts of direct writes and 2 ne
 
 - The time to drain was expected to measure the backlog. It was 22 to 25 s at 1x too, because a slow volume destages after 20 s. Only a longer time means anything.
 - Capacity trials were expected to scale down. With 10 s of warm-up, 30 s measured and no prefill, the pool of either build still grew by 50 to 56% of the written copies at 1x and 2x.
+  With the default times, 0.1.0 on tmpfs held 3x: a node's pool stopped growing after about 70 s.
