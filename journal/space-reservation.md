@@ -27,6 +27,11 @@ A volume that has always written flat out has no excess. A second bound therefor
 The first version subtracted the reservations from the free space for these bounds. Blocks that are stored but unpublished then count twice, so a volume
 could be refused and then accepted again after its publish. The bounds now use measured space. Reservations are at most half of it, which limits the overshoot.
 
+## Results
+
+Single runs of five nodes on tmpfs, on a loaded machine. Overwrites filled 1,000 MiB disks with 3,560 to 3,760 MiB of pool files in all. Then 50 volumes were restored in 0.7 s,
+and 1,000 in 6.7 s. Writes resumed on the same connection 0.4 s after another program's files were deleted. The cost per write was not measured.
+
 ## Limits
 
 - Without a ledger, a node falls back to a sixth of its own free space, so that a partial partition does not stop it. Only the reserve and the spare packs protect the tails then.

@@ -18,7 +18,6 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-// smallDiskBytes includes 128 MB that a voter's catalog preallocates.
 const smallDiskBytes = 300 << 20
 
 // volumeGroup is a set of volumes, spread over all nodes, whose first blocks the test knows.
@@ -33,7 +32,9 @@ func createVolumeGroup(t *testing.T, diskBytes, volumeCount int) *volumeGroup {
 	g := &volumeGroup{t: t, cluster: testbed.StartCluster(t, testbed.Options{DiskBytes: diskBytes})}
 	for index := range volumeCount {
 		g.names = append(g.names, fmt.Sprintf("volume-%d", index))
-		g.cluster.CLI.CreateVolume(t, g.names[index], 64<<20, "--label", "group=all")
+		_, err := g.cluster.Client.CreateVolume(harness.NewContext(t),
+			&varvev1.CreateVolumeRequest{Name: g.names[index], SizeBytes: 64 << 20, Labels: map[string]string{"group": "all"}})
+		require.NoError(t, err)
 	}
 	g.attachVolumes()
 	return g
@@ -43,7 +44,9 @@ func (g *volumeGroup) attachVolumes() {
 	g.connections = nil
 	for index, name := range g.names {
 		node := g.cluster.Nodes[index%len(g.cluster.Nodes)]
-		g.connections = append(g.connections, g.cluster.CLI.AttachVolume(g.t, name, "--node", node.Name).Dial(g.t))
+		attachment, err := g.cluster.Client.AttachVolume(harness.NewContext(g.t), &varvev1.AttachVolumeRequest{Name: name, Node: node.Name})
+		require.NoError(g.t, err)
+		g.connections = append(g.connections, harness.Attachment{URI: attachment.NbdUri}.Dial(g.t))
 	}
 }
 
@@ -89,8 +92,10 @@ func (g *volumeGroup) requireRecovery(instant string, expected [][]byte) {
 
 func (g *volumeGroup) purgeVolumes(names ...string) {
 	for _, name := range names {
-		g.cluster.CLI.Run(g.t, "volume", "delete", name, "--force")
-		g.cluster.CLI.Run(g.t, "volume", "purge", name)
+		_, err := g.cluster.Client.DeleteVolume(harness.NewContext(g.t), &varvev1.DeleteVolumeRequest{Name: name, Force: true})
+		require.NoError(g.t, err)
+		_, err = g.cluster.Client.PurgeVolume(harness.NewContext(g.t), &varvev1.PurgeVolumeRequest{Name: name})
+		require.NoError(g.t, err)
 	}
 	g.cluster.CLI.Run(g.t, "cluster", "gc")
 }
@@ -191,4 +196,22 @@ func TestRewritingVolumeIsRefusedBeforeOthers(t *testing.T) {
 	group.cluster.CLI.Run(t, "volume", "detach", group.names[0])
 	moved := group.cluster.CLI.AttachVolume(t, group.names[0], "--node", group.cluster.Nodes[1].Name).Dial(t)
 	require.ErrorIs(t, moved.Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)), nbd.ErrNoSpace)
+}
+
+func TestRefusalLeavesNoGapAndEndsOnTheSameConnection(t *testing.T) {
+	t.Parallel()
+	group := createVolumeGroup(t, 140<<20, 1) // The log has no room for 32 MiB.
+	large, small, results := harness.GenerateBytes(32<<20), harness.GenerateBytes(block.Size), make(chan error, 2)
+	for _, data := range [][]byte{large, small} {
+		group.connections[0].StartWrite(0, data, func(err error) { results <- err })
+	}
+	require.ErrorIs(t, <-results, nbd.ErrNoSpace)
+	require.ErrorIs(t, <-results, nbd.ErrNoSpace)
+	require.Equal(t, make([]byte, block.Size), group.readContents(block.Size)[0])
+	group.waitUntilWritable(0)
+
+	group.cluster.FillDisks(group.cluster.Nodes...)
+	overwriteUntilRefused(t, group.connections, block.Size, 1)
+	group.cluster.FreeDisks(group.cluster.Nodes...)
+	group.waitUntilWritable(0)
 }
