@@ -102,7 +102,8 @@ func (s *moveService) ListMoves(ctx context.Context, request *varvev1.ListMovesR
 
 func (s *moveService) selectMoves(ctx context.Context, request *varvev1.ListMovesRequest) ([]registry.Move, error) {
 	if len(request.Ids) == 0 {
-		return s.Moves.Registry.ListMoves(ctx, request.IncludeClosed)
+		moves, err := s.Moves.Registry.ListMoves(ctx, request.IncludeClosed)
+		return filterMoves(moves, request), err
 	}
 	moveIDs, err := parseMoveIDs(request.Ids)
 	moves := make([]registry.Move, len(moveIDs))
@@ -110,6 +111,24 @@ func (s *moveService) selectMoves(ctx context.Context, request *varvev1.ListMove
 		moves[index], err = s.Moves.Registry.GetMove(ctx, moveIDs[index])
 	}
 	return moves, err
+}
+
+func filterMoves(moves []registry.Move, request *varvev1.ListMovesRequest) []registry.Move {
+	var open, closed []registry.Move
+	for _, move := range moves {
+		switch {
+		case request.Volume != "" && move.Name != request.Volume:
+		case move.State.IsFinal():
+			closed = append(closed, move)
+		default:
+			open = append(open, move)
+		}
+	}
+	if limit := int(request.MaxClosedCount); limit > 0 && limit < len(closed) {
+		slices.SortFunc(closed, func(a, b registry.Move) int { return cmp.Compare(b.EndedAt, a.EndedAt) })
+		closed = closed[:limit]
+	}
+	return append(open, closed...)
 }
 
 func (s *moveService) formatMoves(ctx context.Context, moves []registry.Move, err error) (*varvev1.MoveList, error) {

@@ -41,6 +41,7 @@ var policy = map[string]methodRule{
 
 	varvev1.VolumeService_GetVolume_FullMethodName:      {roles: observers},
 	varvev1.VolumeService_ListVolumes_FullMethodName:    {roles: observers},
+	varvev1.VolumeService_ListViews_FullMethodName:      {roles: observers},
 	varvev1.VolumeService_GetHistory_FullMethodName:     {roles: observers},
 	varvev1.VolumeService_DiffVolume_FullMethodName:     {roles: observers},
 	varvev1.VolumeService_MapOffset_FullMethodName:      {roles: operators},

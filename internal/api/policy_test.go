@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings "
+	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews "
 	csiMethods      = readOnlyMethods +
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "

@@ -58,6 +58,8 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		usage := "-\t-\t-"
 		if node.CapacityBytes > 0 {
 			usage = fmt.Sprintf("%d\t%s\t%s", node.AttachedVolumeCount, units.FormatBytes(node.PhysicalBytes+node.LogBytes), units.FormatBytes(node.CapacityBytes))
+		} else if status.CatalogAvailable {
+			usage = fmt.Sprintf("%d\t-\t-", node.AttachedVolumeCount)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", node.Name, node.State, node.Address, cmp.Or(node.Zone, "-"), formatBoolean(node.Voter), usage)
 	}

@@ -66,7 +66,7 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 	}
 	ctx, cancel := applyTimeout(ctx, timeout)
 	defer cancel()
-	return errors.Join(action(ctx, cluster, arguments), cluster.Close())
+	return errors.Join(explainMovedVolume(ctx, cluster, action(ctx, cluster, arguments)), cluster.Close())
 }
 
 // connectToCluster returns a client of a cluster in the configuration at configPath. The caller must close it.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -75,9 +76,8 @@ func findSnapshotTime(ctx context.Context, cluster *client.Client, volumes []str
 			if snapshot.Name != name {
 				continue
 			}
-			if first != nil && !proto.Equal(first.Time, snapshot.Time) {
-				return nil, nil, fmt.Errorf("snapshot %q is ambiguous: it is %s on volume %q and %s on volume %q; give one of the times",
-					name, formatTime(first.Time), first.Volume, formatTime(snapshot.Time), volume)
+			if err := checkSameInstant(cmp.Or(first, snapshot), snapshot); err != nil {
+				return nil, nil, err
 			}
 			first, owners[volume] = snapshot, true
 		}
@@ -87,6 +87,21 @@ func findSnapshotTime(ctx context.Context, cluster *client.Client, volumes []str
 			name, strings.Join(volumes, ", "))
 	}
 	return first.Time, owners, nil
+}
+
+func checkSameInstant(a, b *varvev1.Snapshot) error {
+	if proto.Equal(a.Time, b.Time) {
+		return nil
+	}
+	return fmt.Errorf("snapshot %q is ambiguous: it is %s on volume %q and %s on volume %q; give one of the times, or another name",
+		a.Name, formatTime(a.Time), a.Volume, formatTime(b.Time), b.Volume)
+}
+
+// getRequestedInstant returns the instant of the request that created snapshot.
+func getRequestedInstant(snapshot *varvev1.Snapshot) *varvev1.Instant {
+	instant := newTimeInstant(snapshot.Time)
+	instant.Age = snapshot.RequestedAge
+	return instant
 }
 
 // resolveCopyInstant resolves and prints the instant of a clone or snapshot. existing is the instant of the

@@ -23,16 +23,31 @@ func newSnapshotCommand(app *application) *cobra.Command {
 }
 
 func newSnapshotCreateCommand(app *application) *cobra.Command {
+	var selector string
 	command := &cobra.Command{
-		Use:     "create VOLUME NAME",
-		Short:   "Name an instant and keep it beyond the retention",
-		Long:    "Name an instant and keep it beyond the retention.\n\n" + timeHelp,
-		Example: "  varve snapshot create orders before-upgrade\n  varve snapshot create orders noon --at \"2026-01-01 12:00:00\"",
-		Args:    acceptNames(cobra.ExactArgs(2)),
+		Use:   "create VOLUME NAME",
+		Short: "Name an instant and keep it beyond the retention",
+		Long: `Name an instant and keep it beyond the retention. With --selector instead of VOLUME, all
+selected volumes get a snapshot of one instant, and the JSON output is an array. After an
+interruption, run the same command again: it finishes at the same instant.
+
+` + timeHelp,
+		Example: "  varve snapshot create orders before-upgrade\n  varve snapshot create orders noon --at \"2026-01-01 12:00:00\"\n" +
+			"  varve snapshot create --selector team=shop before-upgrade",
+		Args: acceptNames(func(command *cobra.Command, arguments []string) error {
+			if selector != "" {
+				return cobra.ExactArgs(1)(command, arguments)
+			}
+			return cobra.ExactArgs(2)(command, arguments)
+		}),
 	}
+	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
 	var at units.Instant
 	addInstantFlag(command, &at, "at", "instant to keep (default: the present)")
 	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+		if selector != "" {
+			return app.createGroupSnapshot(ctx, cluster, selector, arguments[0], at)
+		}
 		snapshots, err := cluster.ListAllSnapshots(ctx, arguments[0])
 		if err != nil {
 			return err
@@ -40,8 +55,7 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 		var existing *varvev1.Instant
 		for _, snapshot := range snapshots {
 			if snapshot.Name == arguments[1] {
-				existing = newTimeInstant(snapshot.Time)
-				existing.Age = snapshot.RequestedAge
+				existing = getRequestedInstant(snapshot)
 			}
 		}
 		instant, err := app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("snapshot %q", arguments[1]), existing)

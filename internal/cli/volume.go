@@ -30,6 +30,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeShowCommand(app),
 		newVolumeAttachCommand(app),
 		newVolumeDetachCommand(app),
+		newVolumeViewsCommand(app),
 		newVolumeRestoreCommand(app),
 		newVolumeCloneCommand(app),
 		newVolumeMoveCommand(app),

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/retry"
@@ -100,8 +102,10 @@ func (c *Client) WaitForMoves(
 
 // ListAllMoves returns all pages of ListMoves.
 func (c *Client) ListAllMoves(ctx context.Context, request *varvev1.ListMovesRequest) ([]*varvev1.Move, error) {
+	request = proto.CloneOf(request)
 	return collectPages(func(token string) ([]*varvev1.Move, string, error) {
-		response, err := c.ListMoves(ctx, &varvev1.ListMovesRequest{Ids: request.Ids, IncludeClosed: request.IncludeClosed, PageToken: token})
+		request.PageToken = token
+		response, err := c.ListMoves(ctx, request)
 		return response.GetMoves(), response.GetNextPageToken(), err
 	})
 }

@@ -79,6 +79,14 @@ func (c *Client) ListAllVolumes(ctx context.Context, request *varvev1.ListVolume
 	})
 }
 
+// ListAllViews returns the views of the named volume, or of every volume if it is empty.
+func (c *Client) ListAllViews(ctx context.Context, volume string) ([]*varvev1.View, error) {
+	return collectPages(func(token string) ([]*varvev1.View, string, error) {
+		page, err := c.ListViews(ctx, &varvev1.ListViewsRequest{Volume: volume, PageToken: token})
+		return page.GetViews(), page.GetNextPageToken(), err
+	})
+}
+
 // ListAllSnapshots returns the snapshots of the named volume, or of every volume if it is empty.
 func (c *Client) ListAllSnapshots(ctx context.Context, volume string) ([]*varvev1.Snapshot, error) {
 	return c.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{Volume: volume})

@@ -55,7 +55,7 @@ func (c Client) SelectCluster(name string) (Cluster, error) {
 		}
 		names = append(names, cluster.Name)
 	}
-	return Cluster{}, fmt.Errorf("the configuration has no cluster %q; choose one of: %s", name, strings.Join(names, ", "))
+	return Cluster{}, fmt.Errorf("the configuration has no cluster %q; its administrator can add it with `varve credential issue`, or choose one of: %s", name, strings.Join(names, ", "))
 }
 
 func (c *Client) normalize() error {

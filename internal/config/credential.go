@@ -23,22 +23,28 @@ type Rotation struct {
 // without the authority's key. If path has a credential of this cluster with the same role and
 // name, it renews that one if it has expired, and fails if it expires soon or
 // later than requested. Otherwise it returns that one.
+//
+// A file that has credentials of the same name for other clusters gains this cluster.
 func (c Cluster) IssueClientFile(path string, role pki.Role, name string, validity time.Duration) (pki.Credential, error) {
 	existing, err := LoadClient(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	entry, selectErr := existing.SelectCluster(c.Name)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && selectErr != nil && existing.belongsTo(name) {
 		credential, err := c.issueCredential(role, name, validity)
 		if err != nil {
 			return pki.Credential{}, err
 		}
-		return credential, Client{Clusters: []Cluster{{Name: c.Name, Endpoints: c.Endpoints, Credential: credential}}}.Save(path)
+		existing.Clusters = append(existing.Clusters, Cluster{Name: c.Name, Endpoints: c.Endpoints, Credential: credential})
+		return credential, existing.Save(path)
 	}
-	if err == nil {
-		credential := existing.Clusters[0].Credential
-		if identity, err := credential.GetIdentity(); err == nil && identity.Role == role && identity.Name == name && c.hasIssued(credential) {
-			return c.reissueCredential(path, credential, identity, validity)
-		}
+	if identity, err := entry.Credential.GetIdentity(); err == nil && identity.Role == role && identity.Name == name && c.hasIssued(entry.Credential) {
+		return c.reissueCredential(path, entry.Credential, identity, validity)
 	}
 	return pki.Credential{}, fmt.Errorf("%s exists and holds no %s credential named %q; choose another --out file", path, role, name)
+}
+
+func (c Client) belongsTo(name string) bool {
+	identity, err := c.Clusters[0].Credential.GetIdentity()
+	return err == nil && identity.Name == name
 }
 
 func (c Cluster) reissueCredential(path string, existing pki.Credential, identity pki.Identity, validity time.Duration) (pki.Credential, error) {

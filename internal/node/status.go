@@ -124,6 +124,9 @@ func (o *observation) addCatalogStatus(status *varvev1.ClusterStatus) {
 
 func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membership.Node) {
 	report, hasAnswered := o.reports[node.Name]
+	if !hasAnswered && o.volumes != nil {
+		report.WriterCount = o.volumes.AttachmentCounts[node.Name]
+	}
 	state := getNodeState(node, report, hasAnswered)
 	status.Nodes = append(status.Nodes, &varvev1.NodeStatus{
 		Name: string(node.Name), State: state, Address: node.Address, Zone: node.Zone, Voter: node.Voter,

@@ -128,7 +128,7 @@ func TestCommandsAreSafeToRepeat(t *testing.T) {
 	view := callTwice(t, func() (volume.Attachment, error) {
 		return m.AttachAt(ctx, volume.AttachAtRequest{Name: "data", At: volume.Instant{Snapshot: "first"}})
 	})
-	require.Equal(t, []volume.Attachment{view}, callTwice(t, func() ([]volume.Attachment, error) { return m.ListViews(ctx, "data") }))
+	require.Equal(t, []volume.View{{Attachment: view, VolumeName: "data"}}, callTwice(t, func() ([]volume.View, error) { return m.ListViews(ctx, "data") }))
 	require.ErrorIs(t, f.openDisk(view, nil).tryWrite(0, []byte{1}), datapath.ErrReadOnly)
 	for range 2 {
 		require.NoError(t, m.DetachView(ctx, "data", 0))

@@ -18,6 +18,8 @@ type Health struct {
 	// LogicalBytes is the sum of the sizes of the volumes that are not deleted.
 	LogicalBytes uint64
 	ClusterHold  bool
+	// AttachmentCounts has the number of volumes that are attached to each node.
+	AttachmentCounts map[id.Node]int
 	// Problems is empty if every log record has three copies.
 	Problems []Problem
 	// MisdirectedLogs names the volumes whose writer, of release 0.1.0, sends a member's records to another node.
@@ -46,11 +48,14 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	}
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
-	health := Health{ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
+	health := Health{AttachmentCounts: map[id.Node]int{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
 	for _, volume := range volumes {
 		if volume.DeletedAt == 0 {
 			health.VolumeCount++
 			health.LogicalBytes += volume.SizeBytes
+		}
+		if volume.Attachment != nil {
+			health.AttachmentCounts[volume.Attachment.Node]++
 		}
 		health.addLogFindings(volume, members)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
@@ -48,7 +49,7 @@ func TestLogOfADeadWriterIsPublishedWithoutACommand(t *testing.T) {
 	require.Equal(t, target.attachment.Epoch, f.getRecord("data").Epoch)
 	health, err := f.manager.GetHealth(f.ctx)
 	require.NoError(t, err)
-	require.Equal(t, volume.Health{VolumeCount: 1, LogicalBytes: volumeBytes}, health)
+	require.Equal(t, volume.Health{VolumeCount: 1, LogicalBytes: volumeBytes, AttachmentCounts: map[id.Node]int{"node0": 1}}, health)
 	f.detachVolume("data")
 	f.attachVolume("data", 2).requireData(10, generateBlock(1))
 }
@@ -192,7 +193,7 @@ func TestViewsOfRemovedNodesAreEndedWithTheirPins(t *testing.T) {
 	})
 	remaining, err := f.manager.ListViews(f.ctx, "data")
 	require.NoError(t, err)
-	require.Equal(t, views[:1], remaining, "the view of a node that is only down remains")
+	require.Equal(t, []volume.View{{Attachment: views[0], VolumeName: "data"}}, remaining, "the view of a node that is only down remains")
 }
 
 func TestPinsOfDeadProcessesAreRemoved(t *testing.T) {

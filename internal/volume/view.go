@@ -130,20 +130,6 @@ func checkViewable(volume catalog.Volume) error {
 	return checkMutable(volume, Precondition{})
 }
 
-// ListViews returns the read-only attachments of a volume.
-func (m *Manager) ListViews(ctx context.Context, name string) ([]Attachment, error) {
-	volume, err := m.getVolume(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	records, err := m.listViewRecords(ctx, "", volume.ID)
-	var views []Attachment
-	for _, record := range records {
-		views = append(views, record.Attachment)
-	}
-	return views, err
-}
-
 // DetachView ends a read-only attachment of a volume, if it exists, or all of them if view is zero.
 func (m *Manager) DetachView(ctx context.Context, name string, view id.Attachment) error {
 	volume, err := m.getVolume(ctx, name)

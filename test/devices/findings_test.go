@@ -123,7 +123,7 @@ var surveyWorkloads = map[string]struct {
 	"database-wal-zstd":      {newQueryWorkload("ALTER SYSTEM SET wal_compression = zstd", "SELECT pg_reload_conf()", updateAllAccounts, updateAllAccounts), false},
 	"files-copy":             {newScriptWorkload("for i in 1 2 3 4; do cp -r documents copy$i; done"), false},
 	"files-edit":             {newScriptWorkload("sed -i s/err/failure/g documents/*"), false},
-	"files-binaries":         {newScriptWorkload(`cp -r "$(go env GOTOOLDIR)" tools`), true},
+	"files-binaries":         {newScriptWorkload(`cp -r "$(go env GOTOOLDIR)" tools`), false},
 	"files-gzip":             {newScriptWorkload("tar -czf documents.tar.gz documents"), true},
 
 	"database-sysbench":      {newScriptWorkload(sysbenchScript), false},

@@ -63,3 +63,13 @@ func TestVoterReportsLossOfQuorum(t *testing.T) {
 	require.Contains(t, exposition, "\nvarve_cluster_healthy 0\n")
 	require.Contains(t, exposition, "\nvarve_cluster_catalog_available 0\n")
 }
+
+func TestStatusCountsAttachmentsOfDownNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	cluster.CreateAndAttachVolume(t, "data", 4096, "--node", "a-4")
+	cluster.KillNodes(t, "a-4")
+	harness.WaitUntil(t, "the status counts the attachment", func() bool {
+		return strings.Contains(cluster.Run(t, "cluster", "status", "--json"), `"attached_volume_count": 1`)
+	})
+}

@@ -645,8 +645,12 @@ type ListMovesRequest struct {
 	// Adds the completed and aborted moves.
 	IncludeClosed bool   `protobuf:"varint,2,opt,name=include_closed,json=includeClosed,proto3" json:"include_closed,omitempty"`
 	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If set, selects only the moves of volumes with this name. Release 0.1.0 ignores it.
+	Volume string `protobuf:"bytes,4,opt,name=volume,proto3" json:"volume,omitempty"`
+	// If not zero, limits the closed moves to this many, which ended last. Release 0.1.0 ignores it.
+	MaxClosedCount uint32 `protobuf:"varint,5,opt,name=max_closed_count,json=maxClosedCount,proto3" json:"max_closed_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListMovesRequest) Reset() {
@@ -698,6 +702,20 @@ func (x *ListMovesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListMovesRequest) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *ListMovesRequest) GetMaxClosedCount() uint32 {
+	if x != nil {
+		return x.MaxClosedCount
+	}
+	return 0
 }
 
 type MoveList struct {
@@ -975,12 +993,14 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\x11CommitMoveRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"&\n" +
 	"\x10AbortMoveRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"j\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xac\x01\n" +
 	"\x10ListMovesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12%\n" +
 	"\x0einclude_closed\x18\x02 \x01(\bR\rincludeClosed\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"X\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x16\n" +
+	"\x06volume\x18\x04 \x01(\tR\x06volume\x12(\n" +
+	"\x10max_closed_count\x18\x05 \x01(\rR\x0emaxClosedCount\"X\n" +
 	"\bMoveList\x12$\n" +
 	"\x05moves\x18\x01 \x03(\v2\x0e.varve.v1.MoveR\x05moves\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9d\x05\n" +

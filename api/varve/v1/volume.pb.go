@@ -891,6 +891,191 @@ func (x *DetachVolumeRequest) GetTakeoverDelay() *durationpb.Duration {
 	return nil
 }
 
+type ListViewsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty selects every volume.
+	Volume string `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
+	// The next_page_token of the previous response.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListViewsRequest) Reset() {
+	*x = ListViewsRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListViewsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListViewsRequest) ProtoMessage() {}
+
+func (x *ListViewsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListViewsRequest.ProtoReflect.Descriptor instead.
+func (*ListViewsRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListViewsRequest) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *ListViewsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListViewsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Views []*View                `protobuf:"bytes,1,rep,name=views,proto3" json:"views,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListViewsResponse) Reset() {
+	*x = ListViewsResponse{}
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListViewsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListViewsResponse) ProtoMessage() {}
+
+func (x *ListViewsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListViewsResponse.ProtoReflect.Descriptor instead.
+func (*ListViewsResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListViewsResponse) GetViews() []*View {
+	if x != nil {
+		return x.Views
+	}
+	return nil
+}
+
+func (x *ListViewsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// View is a read-only attachment of an instant.
+type View struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the Attachment.
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Volume        string                 `protobuf:"bytes,2,opt,name=volume,proto3" json:"volume,omitempty"`
+	Node          string                 `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	ViewTime      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=view_time,json=viewTime,proto3" json:"view_time,omitempty"`
+	HasDevice     bool                   `protobuf:"varint,5,opt,name=has_device,json=hasDevice,proto3" json:"has_device,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *View) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *View) GetVolume() string {
+	if x != nil {
+		return x.Volume
+	}
+	return ""
+}
+
+func (x *View) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *View) GetViewTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ViewTime
+	}
+	return nil
+}
+
+func (x *View) GetHasDevice() bool {
+	if x != nil {
+		return x.HasDevice
+	}
+	return false
+}
+
 type FormatRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -902,7 +1087,7 @@ type FormatRequest struct {
 
 func (x *FormatRequest) Reset() {
 	*x = FormatRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1099,7 @@ func (x *FormatRequest) String() string {
 func (*FormatRequest) ProtoMessage() {}
 
 func (x *FormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1112,7 @@ func (x *FormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRequest.ProtoReflect.Descriptor instead.
 func (*FormatRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormatRequest) GetName() string {
@@ -954,7 +1139,7 @@ type BeginFormatResponse struct {
 
 func (x *BeginFormatResponse) Reset() {
 	*x = BeginFormatResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1151,7 @@ func (x *BeginFormatResponse) String() string {
 func (*BeginFormatResponse) ProtoMessage() {}
 
 func (x *BeginFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1164,7 @@ func (x *BeginFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFormatResponse.ProtoReflect.Descriptor instead.
 func (*BeginFormatResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BeginFormatResponse) GetAllowed() bool {
@@ -1006,7 +1191,7 @@ type RestoreVolumeRequest struct {
 
 func (x *RestoreVolumeRequest) Reset() {
 	*x = RestoreVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1203,7 @@ func (x *RestoreVolumeRequest) String() string {
 func (*RestoreVolumeRequest) ProtoMessage() {}
 
 func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1216,7 @@ func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreVolumeRequest) GetName() string {
@@ -1089,7 +1274,7 @@ type RestoreVolumeResponse struct {
 
 func (x *RestoreVolumeResponse) Reset() {
 	*x = RestoreVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1286,7 @@ func (x *RestoreVolumeResponse) String() string {
 func (*RestoreVolumeResponse) ProtoMessage() {}
 
 func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1299,7 @@ func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeResponse.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RestoreVolumeResponse) GetRestoredTo() *timestamppb.Timestamp {
@@ -1156,7 +1341,7 @@ type CloneVolumeRequest struct {
 
 func (x *CloneVolumeRequest) Reset() {
 	*x = CloneVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1353,7 @@ func (x *CloneVolumeRequest) String() string {
 func (*CloneVolumeRequest) ProtoMessage() {}
 
 func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1366,7 @@ func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloneVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloneVolumeRequest) GetSource() string {
@@ -1243,7 +1428,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1440,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1453,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1297,7 +1482,7 @@ type DeleteVolumeRequest struct {
 
 func (x *DeleteVolumeRequest) Reset() {
 	*x = DeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1494,7 @@ func (x *DeleteVolumeRequest) String() string {
 func (*DeleteVolumeRequest) ProtoMessage() {}
 
 func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1507,7 @@ func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteVolumeRequest) GetName() string {
@@ -1355,7 +1540,7 @@ type UndeleteVolumeRequest struct {
 
 func (x *UndeleteVolumeRequest) Reset() {
 	*x = UndeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1552,7 @@ func (x *UndeleteVolumeRequest) String() string {
 func (*UndeleteVolumeRequest) ProtoMessage() {}
 
 func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1565,7 @@ func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UndeleteVolumeRequest) GetName() string {
@@ -1399,7 +1584,7 @@ type PurgeVolumeRequest struct {
 
 func (x *PurgeVolumeRequest) Reset() {
 	*x = PurgeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1596,7 @@ func (x *PurgeVolumeRequest) String() string {
 func (*PurgeVolumeRequest) ProtoMessage() {}
 
 func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1609,7 @@ func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PurgeVolumeRequest) GetName() string {
@@ -1445,7 +1630,7 @@ type PurgeVolumeResponse struct {
 
 func (x *PurgeVolumeResponse) Reset() {
 	*x = PurgeVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1642,7 @@ func (x *PurgeVolumeResponse) String() string {
 func (*PurgeVolumeResponse) ProtoMessage() {}
 
 func (x *PurgeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1655,7 @@ func (x *PurgeVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PurgeVolumeResponse) GetName() string {
@@ -1500,7 +1685,7 @@ type Retainer struct {
 
 func (x *Retainer) Reset() {
 	*x = Retainer{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1697,7 @@ func (x *Retainer) String() string {
 func (*Retainer) ProtoMessage() {}
 
 func (x *Retainer) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1710,7 @@ func (x *Retainer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retainer.ProtoReflect.Descriptor instead.
 func (*Retainer) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Retainer) GetKind() string {
@@ -1553,7 +1738,7 @@ type SalvageVolumeRequest struct {
 
 func (x *SalvageVolumeRequest) Reset() {
 	*x = SalvageVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1750,7 @@ func (x *SalvageVolumeRequest) String() string {
 func (*SalvageVolumeRequest) ProtoMessage() {}
 
 func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1763,7 @@ func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SalvageVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SalvageVolumeRequest) GetName() string {
@@ -1605,7 +1790,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1802,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1815,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1659,7 +1844,7 @@ type SetWriteLimitsRequest struct {
 
 func (x *SetWriteLimitsRequest) Reset() {
 	*x = SetWriteLimitsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1856,7 @@ func (x *SetWriteLimitsRequest) String() string {
 func (*SetWriteLimitsRequest) ProtoMessage() {}
 
 func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1869,7 @@ func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWriteLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetWriteLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetWriteLimitsRequest) GetName() string {
@@ -1719,7 +1904,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1916,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1929,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1771,7 +1956,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1968,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1981,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetClusterHoldRequest) GetRelease() bool {
@@ -1817,7 +2002,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2014,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2027,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -1877,7 +2062,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2074,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2087,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -1938,7 +2123,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2135,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2148,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -1995,7 +2180,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2192,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2205,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -2066,7 +2251,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2263,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2276,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -2154,7 +2339,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2351,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2364,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -2242,7 +2427,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2439,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2452,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -2304,7 +2489,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2501,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2514,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2371,7 +2556,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2568,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2581,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2423,7 +2608,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2620,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2633,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2554,7 +2739,21 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
 	"\x05views\x18\x04 \x01(\bR\x05views\x12@\n" +
-	"\x0etakeover_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\"H\n" +
+	"\x0etakeover_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\"I\n" +
+	"\x10ListViewsRequest\x12\x16\n" +
+	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"a\n" +
+	"\x11ListViewsResponse\x12$\n" +
+	"\x05views\x18\x01 \x03(\v2\x0e.varve.v1.ViewR\x05views\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9a\x01\n" +
+	"\x04View\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x127\n" +
+	"\tview_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\bviewTime\x12\x1d\n" +
+	"\n" +
+	"has_device\x18\x05 \x01(\bR\thasDevice\"H\n" +
 	"\rFormatRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rattachment_id\x18\x02 \x01(\tR\fattachmentId\"/\n" +
@@ -2672,13 +2871,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xe2\v\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xa8\f\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
 	"\vListVolumes\x12\x1c.varve.v1.ListVolumesRequest\x1a\x1d.varve.v1.ListVolumesResponse\x12C\n" +
 	"\fAttachVolume\x12\x1d.varve.v1.AttachVolumeRequest\x1a\x14.varve.v1.Attachment\x12?\n" +
-	"\fDetachVolume\x12\x1d.varve.v1.DetachVolumeRequest\x1a\x10.varve.v1.Volume\x12E\n" +
+	"\fDetachVolume\x12\x1d.varve.v1.DetachVolumeRequest\x1a\x10.varve.v1.Volume\x12D\n" +
+	"\tListViews\x12\x1a.varve.v1.ListViewsRequest\x1a\x1b.varve.v1.ListViewsResponse\x12E\n" +
 	"\vBeginFormat\x12\x17.varve.v1.FormatRequest\x1a\x1d.varve.v1.BeginFormatResponse\x12?\n" +
 	"\fFinishFormat\x12\x17.varve.v1.FormatRequest\x1a\x16.google.protobuf.Empty\x12P\n" +
 	"\rRestoreVolume\x12\x1e.varve.v1.RestoreVolumeRequest\x1a\x1f.varve.v1.RestoreVolumeResponse\x12=\n" +
@@ -2711,7 +2911,7 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
 	(*Instant)(nil),               // 1: varve.v1.Instant
@@ -2723,133 +2923,140 @@ var file_varve_v1_volume_proto_goTypes = []any{
 	(*AttachVolumeRequest)(nil),   // 7: varve.v1.AttachVolumeRequest
 	(*Attachment)(nil),            // 8: varve.v1.Attachment
 	(*DetachVolumeRequest)(nil),   // 9: varve.v1.DetachVolumeRequest
-	(*FormatRequest)(nil),         // 10: varve.v1.FormatRequest
-	(*BeginFormatResponse)(nil),   // 11: varve.v1.BeginFormatResponse
-	(*RestoreVolumeRequest)(nil),  // 12: varve.v1.RestoreVolumeRequest
-	(*RestoreVolumeResponse)(nil), // 13: varve.v1.RestoreVolumeResponse
-	(*CloneVolumeRequest)(nil),    // 14: varve.v1.CloneVolumeRequest
-	(*ResizeVolumeRequest)(nil),   // 15: varve.v1.ResizeVolumeRequest
-	(*DeleteVolumeRequest)(nil),   // 16: varve.v1.DeleteVolumeRequest
-	(*UndeleteVolumeRequest)(nil), // 17: varve.v1.UndeleteVolumeRequest
-	(*PurgeVolumeRequest)(nil),    // 18: varve.v1.PurgeVolumeRequest
-	(*PurgeVolumeResponse)(nil),   // 19: varve.v1.PurgeVolumeResponse
-	(*Retainer)(nil),              // 20: varve.v1.Retainer
-	(*SalvageVolumeRequest)(nil),  // 21: varve.v1.SalvageVolumeRequest
-	(*SetRetentionRequest)(nil),   // 22: varve.v1.SetRetentionRequest
-	(*SetWriteLimitsRequest)(nil), // 23: varve.v1.SetWriteLimitsRequest
-	(*SetHoldRequest)(nil),        // 24: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 25: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 26: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 27: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 28: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 29: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 30: varve.v1.History
-	(*HistoryBucket)(nil),         // 31: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 32: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 33: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 34: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 35: varve.v1.ByteRange
-	nil,                           // 36: varve.v1.Volume.LabelsEntry
-	nil,                           // 37: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 38: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 39: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 40: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 41: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 42: google.protobuf.Empty
+	(*ListViewsRequest)(nil),      // 10: varve.v1.ListViewsRequest
+	(*ListViewsResponse)(nil),     // 11: varve.v1.ListViewsResponse
+	(*View)(nil),                  // 12: varve.v1.View
+	(*FormatRequest)(nil),         // 13: varve.v1.FormatRequest
+	(*BeginFormatResponse)(nil),   // 14: varve.v1.BeginFormatResponse
+	(*RestoreVolumeRequest)(nil),  // 15: varve.v1.RestoreVolumeRequest
+	(*RestoreVolumeResponse)(nil), // 16: varve.v1.RestoreVolumeResponse
+	(*CloneVolumeRequest)(nil),    // 17: varve.v1.CloneVolumeRequest
+	(*ResizeVolumeRequest)(nil),   // 18: varve.v1.ResizeVolumeRequest
+	(*DeleteVolumeRequest)(nil),   // 19: varve.v1.DeleteVolumeRequest
+	(*UndeleteVolumeRequest)(nil), // 20: varve.v1.UndeleteVolumeRequest
+	(*PurgeVolumeRequest)(nil),    // 21: varve.v1.PurgeVolumeRequest
+	(*PurgeVolumeResponse)(nil),   // 22: varve.v1.PurgeVolumeResponse
+	(*Retainer)(nil),              // 23: varve.v1.Retainer
+	(*SalvageVolumeRequest)(nil),  // 24: varve.v1.SalvageVolumeRequest
+	(*SetRetentionRequest)(nil),   // 25: varve.v1.SetRetentionRequest
+	(*SetWriteLimitsRequest)(nil), // 26: varve.v1.SetWriteLimitsRequest
+	(*SetHoldRequest)(nil),        // 27: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 28: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 29: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 30: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 31: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 32: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 33: varve.v1.History
+	(*HistoryBucket)(nil),         // 34: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 35: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 36: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 37: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 38: varve.v1.ByteRange
+	nil,                           // 39: varve.v1.Volume.LabelsEntry
+	nil,                           // 40: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 41: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 42: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 45: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	40, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	36, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	41, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	41, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	41, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	43, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	39, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	44, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	44, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	44, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
 	1,  // 5: varve.v1.Volume.source_instant:type_name -> varve.v1.Instant
-	41, // 6: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	40, // 7: varve.v1.Instant.age:type_name -> google.protobuf.Duration
-	40, // 8: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	37, // 9: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	44, // 6: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	43, // 7: varve.v1.Instant.age:type_name -> google.protobuf.Duration
+	43, // 8: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	40, // 9: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
 	0,  // 10: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
 	1,  // 11: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
 	2,  // 12: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	40, // 13: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	41, // 14: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	43, // 13: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	44, // 14: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
 	2,  // 15: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	40, // 16: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	1,  // 17: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
-	2,  // 18: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	41, // 19: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	41, // 20: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
-	1,  // 21: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	38, // 22: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	40, // 23: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
-	2,  // 24: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	20, // 25: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
-	40, // 26: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	39, // 27: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 28: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	41, // 29: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	41, // 30: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	41, // 31: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	40, // 32: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	41, // 33: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	41, // 34: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	40, // 35: varve.v1.History.step:type_name -> google.protobuf.Duration
-	31, // 36: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	32, // 37: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	41, // 38: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	41, // 39: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 40: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 41: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	35, // 42: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 43: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 44: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 45: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 46: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 47: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 48: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
-	10, // 49: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
-	12, // 50: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	14, // 51: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	15, // 52: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	16, // 53: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	17, // 54: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	18, // 55: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	21, // 56: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
-	22, // 57: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	23, // 58: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
-	24, // 59: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	25, // 60: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	26, // 61: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	27, // 62: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	29, // 63: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	33, // 64: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 65: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 66: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 67: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 68: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 69: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 70: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	42, // 71: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	13, // 72: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 73: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 74: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 75: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 76: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	19, // 77: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
-	0,  // 78: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 79: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 80: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
-	0,  // 81: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	42, // 82: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 83: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	28, // 84: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	30, // 85: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	34, // 86: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	65, // [65:87] is the sub-list for method output_type
-	43, // [43:65] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	43, // 16: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	12, // 17: varve.v1.ListViewsResponse.views:type_name -> varve.v1.View
+	44, // 18: varve.v1.View.view_time:type_name -> google.protobuf.Timestamp
+	1,  // 19: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
+	2,  // 20: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	44, // 21: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	44, // 22: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	1,  // 23: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
+	41, // 24: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	43, // 25: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	2,  // 26: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	23, // 27: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
+	43, // 28: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	42, // 29: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	1,  // 30: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	44, // 31: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	44, // 32: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	44, // 33: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	43, // 34: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	44, // 35: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	44, // 36: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	43, // 37: varve.v1.History.step:type_name -> google.protobuf.Duration
+	34, // 38: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	35, // 39: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	44, // 40: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	44, // 41: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	1,  // 42: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	1,  // 43: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	38, // 44: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	3,  // 45: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	4,  // 46: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	5,  // 47: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	7,  // 48: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	9,  // 49: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	10, // 50: varve.v1.VolumeService.ListViews:input_type -> varve.v1.ListViewsRequest
+	13, // 51: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	13, // 52: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	15, // 53: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	17, // 54: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	18, // 55: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	19, // 56: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	20, // 57: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	21, // 58: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	24, // 59: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	25, // 60: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	26, // 61: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	27, // 62: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	28, // 63: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	29, // 64: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	30, // 65: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	32, // 66: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	36, // 67: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 68: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 69: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	6,  // 70: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	8,  // 71: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 72: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	11, // 73: varve.v1.VolumeService.ListViews:output_type -> varve.v1.ListViewsResponse
+	14, // 74: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	45, // 75: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	16, // 76: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 77: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 78: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 79: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 80: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	22, // 81: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
+	0,  // 82: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 83: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 84: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 85: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	45, // 86: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 87: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	31, // 88: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	33, // 89: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	37, // 90: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	68, // [68:91] is the sub-list for method output_type
+	45, // [45:68] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -2863,15 +3070,15 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Snapshot)(nil),
 	}
 	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[23].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[34].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[26].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	VolumeService_ListVolumes_FullMethodName    = "/varve.v1.VolumeService/ListVolumes"
 	VolumeService_AttachVolume_FullMethodName   = "/varve.v1.VolumeService/AttachVolume"
 	VolumeService_DetachVolume_FullMethodName   = "/varve.v1.VolumeService/DetachVolume"
+	VolumeService_ListViews_FullMethodName      = "/varve.v1.VolumeService/ListViews"
 	VolumeService_BeginFormat_FullMethodName    = "/varve.v1.VolumeService/BeginFormat"
 	VolumeService_FinishFormat_FullMethodName   = "/varve.v1.VolumeService/FinishFormat"
 	VolumeService_RestoreVolume_FullMethodName  = "/varve.v1.VolumeService/RestoreVolume"
@@ -58,6 +59,8 @@ type VolumeServiceClient interface {
 	// AttachVolume makes one node the only writer, or exports a read-only view of the past.
 	AttachVolume(ctx context.Context, in *AttachVolumeRequest, opts ...grpc.CallOption) (*Attachment, error)
 	DetachVolume(ctx context.Context, in *DetachVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
+	// ListViews returns one page of the open read-only views.
+	ListViews(ctx context.Context, in *ListViewsRequest, opts ...grpc.CallOption) (*ListViewsResponse, error)
 	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
 	BeginFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*BeginFormatResponse, error)
@@ -145,6 +148,16 @@ func (c *volumeServiceClient) DetachVolume(ctx context.Context, in *DetachVolume
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volume)
 	err := c.cc.Invoke(ctx, VolumeService_DetachVolume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) ListViews(ctx context.Context, in *ListViewsRequest, opts ...grpc.CallOption) (*ListViewsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListViewsResponse)
+	err := c.cc.Invoke(ctx, VolumeService_ListViews_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -335,6 +348,8 @@ type VolumeServiceServer interface {
 	// AttachVolume makes one node the only writer, or exports a read-only view of the past.
 	AttachVolume(context.Context, *AttachVolumeRequest) (*Attachment, error)
 	DetachVolume(context.Context, *DetachVolumeRequest) (*Volume, error)
+	// ListViews returns one page of the open read-only views.
+	ListViews(context.Context, *ListViewsRequest) (*ListViewsResponse, error)
 	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
 	BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error)
@@ -392,6 +407,9 @@ func (UnimplementedVolumeServiceServer) AttachVolume(context.Context, *AttachVol
 }
 func (UnimplementedVolumeServiceServer) DetachVolume(context.Context, *DetachVolumeRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method DetachVolume not implemented")
+}
+func (UnimplementedVolumeServiceServer) ListViews(context.Context, *ListViewsRequest) (*ListViewsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListViews not implemented")
 }
 func (UnimplementedVolumeServiceServer) BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginFormat not implemented")
@@ -551,6 +569,24 @@ func _VolumeService_DetachVolume_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServiceServer).DetachVolume(ctx, req.(*DetachVolumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_ListViews_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListViewsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).ListViews(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_ListViews_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).ListViews(ctx, req.(*ListViewsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -887,6 +923,10 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DetachVolume",
 			Handler:    _VolumeService_DetachVolume_Handler,
+		},
+		{
+			MethodName: "ListViews",
+			Handler:    _VolumeService_ListViews_Handler,
 		},
 		{
 			MethodName: "BeginFormat",
