@@ -107,12 +107,13 @@ func TestColdStartFindsOnlyHolderOfCommitAtAnotherAddress(t *testing.T) {
 }
 
 func TestOutdatedMemberSendsToTheNewestAddress(t *testing.T) {
-	applied := configuration{Index: 1, Members: []member{{ID: 1, Address: "a"}, {ID: 2, Address: "b"}}}
-	newest := configuration{Index: 2, Members: []member{{ID: 1, Address: "b"}, {ID: 2, Address: "c"}}}
+	newest := configuration{Index: 2, Members: []member{{ID: 1, Address: "b"}, {ID: 2, Address: "2@127.0.0.1:0"}}}
 	book := addressBook{routes: map[types.ID]string{2: "d"}}
-	require.Equal(t, "b", book.resolveAddress("a", applied, newest))
-	require.Equal(t, "d", book.resolveAddress("b", applied, newest))
-	require.Equal(t, "b", book.resolveAddress("b", newest, applied))
+	require.Equal(t, "b", book.resolveMember(1, "a", 1, newest))
+	require.Equal(t, "a", book.resolveMember(1, "a", 3, newest))
+	require.Equal(t, "d", book.resolveMember(2, "b", 1, newest))
+	require.Equal(t, "d", book.resolveMember(2, "127.0.0.1:0", 2, newest))
+	require.Equal(t, "b", book.resolveMember(3, "b", 1, newest))
 }
 
 // A member that has just copied its replica has applied no entry, and others miss the latest address changes.

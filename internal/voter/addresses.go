@@ -83,17 +83,14 @@ func (b *addressBook) getEndpoint(m member) string {
 	return cmp.Or(b.routes[m.ID], m.Address)
 }
 
-// resolveAddress returns the endpoint of the member that has address in applied, the configuration that this
-// node's own member uses. The routes are relative to newest, which can be ahead of it during a cold start.
-func (b *addressBook) resolveAddress(address string, applied, newest configuration) string {
-	recipient, exists := applied.findMemberAt(address)
-	if !exists {
-		return address
+// resolveMember returns the endpoint of the member that etcd, which has applied the log through appliedIndex,
+// expects at address. The routes are relative to newest, which can be ahead of etcd during a cold start.
+func (b *addressBook) resolveMember(memberID types.ID, address string, appliedIndex uint64, newest configuration) string {
+	recipient, exists := newest.findMember(func(m member) bool { return m.ID == memberID })
+	if !exists || newest.Index < appliedIndex {
+		recipient = member{ID: memberID, Address: address}
 	}
-	if newer, exists := newest.findMember(func(m member) bool { return m.ID == recipient.ID }); exists && newest.Index > applied.Index {
-		recipient = newer
-	}
-	return b.getEndpoint(recipient)
+	return trimUserName(b.getEndpoint(recipient))
 }
 
 func (b *addressBook) listEndpoints(members []member) (endpoints []string) {

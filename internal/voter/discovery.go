@@ -150,7 +150,8 @@ func (s *Service) announceCatalog(ctx context.Context) {
 // another process has taken over the member, or a restore has replaced its group.
 func (s *Service) followPeers(ctx context.Context, running *server) {
 	for retry.Sleep(ctx, electionTimeout) == nil {
-		if running.etcd.Lead() == 0 || s.addresses.hasRoutes() {
+		hasFailedRequest := running.hasFailedRequest.Swap(false)
+		if hasFailedRequest || running.etcd.Lead() == 0 || s.addresses.hasRoutes() {
 			s.pollVoters(ctx, false)
 		}
 		newest := s.getState().Configuration

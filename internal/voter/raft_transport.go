@@ -18,10 +18,6 @@ import (
 	"github.com/varve-storage/varve/internal/pki"
 )
 
-// advertisedURLUser marks the URL that a sender has stated for itself. etcd replies there if its configuration
-// lacks the sender, and that configuration may have the same address for another member.
-const advertisedURLUser = "advertised"
-
 // getPrivateField returns a field of etcd that has no API. It panics if an upgrade has changed the field.
 func getPrivateField[T any](owner any, path ...string) *T {
 	field := reflect.ValueOf(owner).Elem()
@@ -46,13 +42,32 @@ func (s *Service) connectPeers(running *server) error {
 	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
 	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
 	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
+	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = memberTransport{peers}
 	for _, m := range running.etcd.Cluster().Members() {
 		if m.ID != running.etcd.MemberID() {
-			peers.AddPeer(m.ID, m.PeerURLs)
+			memberTransport{peers}.AddPeer(m.ID, m.PeerURLs)
 		}
 	}
 	return nil
 }
+
+// memberTransport makes the recipient's member ID the user name in the URL of every Raft request. The address does
+// not identify the recipient: configurations differ between members, and all released addresses have the same host.
+type memberTransport struct{ *rafthttp.Transport }
+
+func (t memberTransport) AddPeer(memberID types.ID, peerURLs []string) {
+	t.Transport.AddPeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
+}
+
+func (t memberTransport) UpdatePeer(memberID types.ID, peerURLs []string) {
+	t.Transport.UpdatePeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
+}
+
+func formatMemberURL(memberID types.ID, peerURL string) string {
+	return fmt.Sprintf("https://%s@%s", memberID, trimUserName(parsePeerURL(peerURL)))
+}
+
+func trimUserName(address string) string { return address[strings.LastIndex(address, "@")+1:] }
 
 // raftRoundTripper sends etcd's requests to the address at which a member last answered, and checks who replies.
 type raftRoundTripper struct {
@@ -63,12 +78,14 @@ type raftRoundTripper struct {
 
 func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	if request.URL.User.Username() != advertisedURLUser {
-		applied := configuration{Index: t.running.etcd.AppliedIndex(), Members: convertMembers(t.running.etcd.Cluster().Members())}
-		request.URL.Host = t.service.addresses.resolveAddress(request.URL.Host, applied, t.service.getState().Configuration)
+	if recipient, err := types.IDFromString(request.URL.User.Username()); err == nil {
+		request.URL.Host = t.service.addresses.resolveMember(recipient, request.URL.Host, t.running.etcd.AppliedIndex(), t.service.getState().Configuration)
 	}
 	t.service.getIdentity().writeHeader(request.Header)
 	response, err := t.next.RoundTrip(request)
+	if err != nil || response.StatusCode >= http.StatusBadRequest {
+		t.running.hasFailedRequest.Store(true)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +126,10 @@ func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 			return
 		}
-		request.Header.Set("X-PeerURLs", strings.Replace(request.Header.Get("X-PeerURLs"), "://", "://"+advertisedURLUser+"@", 1))
+		// etcd replies to this URL if its configuration lacks the sender.
+		if senderURL := request.Header.Get("X-PeerURLs"); senderURL != "" {
+			request.Header.Set("X-PeerURLs", formatMemberURL(sender, senderURL))
+		}
 		if strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
 			running.streams.trackStream(request.Context(), sender)
 		}

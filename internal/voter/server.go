@@ -72,6 +72,8 @@ type server struct {
 	// confirmedIndex is peerIdentity.ConfirmedIndex.
 	confirmedIndex         atomic.Uint64
 	hasCaughtUp, isStalled atomic.Bool
+	// hasFailedRequest means that a request to another member has failed since followPeers last polled.
+	hasFailedRequest atomic.Bool
 }
 
 func (s *Service) buildEtcdConfig() config.ServerConfig {

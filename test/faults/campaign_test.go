@@ -64,6 +64,17 @@ func TestOperatorMistakes(t *testing.T) {
 	})
 }
 
+func TestRestartsDuringColdStartAtSwappedAddresses(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, [2]int{5, 5}, *coldStartCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, roundCount int) {
+		injector := cluster.NewInjector(config.Seed)
+		for range roundCount {
+			injector.RunColdStartRound()
+		}
+		t.Logf("result: %d rounds", roundCount)
+	}, "--log-preallocation", "4MiB")
+}
+
 func runRandomFaults(t *testing.T, cluster *testbed.Cluster, injector *testbed.Injector, config verify.Config, faultCount int) {
 	workload := cluster.StartWorkload(config)
 	// A busy writer without failovers has long log tails, and must outlast every fault.

@@ -30,6 +30,32 @@ func (i *Injector) AddMistakes() {
 	i.kinds, i.queue = slices.Concat(failures, mistakes), i.permuteKinds(mistakes)
 }
 
+// RunColdStartRound replaces a voter, swaps the addresses of all five nodes, and restarts three of them
+// while the voters commit their new addresses. It then requires that the cluster becomes healthy by itself.
+func (i *Injector) RunColdStartRound() {
+	nodes := i.selectNodes(i.cluster.Nodes, len(i.cluster.Nodes))
+	i.cluster.Logf("cold start round with the node order %v", nodes)
+	i.changeAddresses(nodes[2:3])()
+	i.cluster.WaitUntilHealthy()
+
+	restoreDisks := i.swapDisks([]*Node{nodes[0], nodes[3]})
+	time.Sleep(1600 * time.Millisecond)
+	restoreDisks()
+	i.sleepUpTo(700 * time.Millisecond)
+
+	i.swapAddresses(nodes)()
+	time.Sleep(400 * time.Millisecond)
+	i.sleepUpTo(700 * time.Millisecond)
+
+	mountDisks := i.unmountDisks([]*Node{nodes[1], nodes[4]})
+	time.Sleep(time.Second)
+	i.cluster.StopNodes(nodes[2])
+	time.Sleep(time.Second)
+	i.cluster.StartNodes(nodes[2])
+	mountDisks()
+	i.cluster.WaitUntilHealthy()
+}
+
 // rotateField gives each node the value of the next one.
 func rotateField(nodes []*Node, getField func(*Node) *string) (undo func()) {
 	var values []string
