@@ -27,16 +27,21 @@ type claimOutcome uint8
 const (
 	// claimAccepted means that this process is registered.
 	claimAccepted claimOutcome = iota
-	// claimRejected means that the predecessor is up, and that no claim of this process was pending.
-	claimRejected
+	// claimWritten means that the predecessor is up, and has rejected any earlier claim of this process.
+	claimWritten
+	// claimUnsupported means that the predecessor is up and does not react to claims.
+	claimUnsupported
 	// claimPending means that the predecessor has not reacted to the claim yet.
 	claimPending
 )
 
 // registerNode makes this process the owner of the node's name, unless its predecessor still runs.
-// It counts attempts instead of elapsed time, so that a catalog outage is not the predecessor's silence.
+// The predecessor's silence is measured in attempts, so that a catalog outage does not count. Its
+// rejection of a claim that was written after nameConflictTimeout proves that it ran for that long.
 func (a *Agent) registerNode(ctx context.Context) error {
+	startTime, isFinalClaim := time.Now(), false
 	for waited, pendingFor := time.Duration(0), time.Duration(0); ; waited += claimInterval {
+		hasTimedOut := time.Since(startTime) >= nameConflictTimeout
 		var outcome claimOutcome
 		var predecessor nodeRecord
 		_, err := a.catalog.Transact(ctx, func(tx *catalog.Transaction) (err error) {
@@ -48,10 +53,10 @@ func (a *Agent) registerNode(ctx context.Context) error {
 			return err
 		case outcome == claimPending:
 			pendingFor += claimInterval
-		case waited >= nameConflictTimeout:
+		case isFinalClaim || outcome == claimUnsupported && waited >= nameConflictTimeout:
 			return a.newNameInUseError(predecessor.Address)
 		default:
-			pendingFor = claimInterval
+			pendingFor, isFinalClaim = claimInterval, outcome == claimWritten && hasTimedOut
 		}
 		if err := retry.Sleep(ctx, claimInterval); err != nil {
 			return err
@@ -66,7 +71,7 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 	node, _, nodeErr := a.records.Read(tx, nodeKeyPrefix+string(self.Name))
 	liveness, isUp, livenessErr := a.records.Read(tx, livenessKeyPrefix+string(self.Name))
 	if err := errors.Join(nodeErr, livenessErr); err != nil {
-		return claimRejected, node.Value, err
+		return claimPending, node.Value, err
 	}
 	isClaimPending := liveness.Value.Claimant == self.Boot
 	hasExited := node.Value.Address == self.Address &&
@@ -77,10 +82,10 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 	case isClaimPending:
 		return claimPending, node.Value, nil
 	case !liveness.Value.RejectsClaims: // Only the expiry of its record shows that a process of release 0.1.0 has exited.
-		return claimRejected, node.Value, nil
+		return claimUnsupported, node.Value, nil
 	default:
 		liveness.Value.Claimant = self.Boot
-		return claimRejected, node.Value, a.records.Write(tx, livenessKeyPrefix+string(self.Name), liveness.Value)
+		return claimWritten, node.Value, a.records.Write(tx, livenessKeyPrefix+string(self.Name), liveness.Value)
 	}
 }
 

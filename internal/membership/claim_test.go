@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,19 @@ func TestCloneAtTheSameAddressIsRefusedAndChangesNoView(t *testing.T) {
 		require.ErrorIs(t, <-clone.result, membership.ErrNameInUse)
 		time.Sleep(time.Minute)
 		require.Same(t, unchanged, observer.GetSnapshot())
+		require.Empty(t, subject.result)
+	})
+}
+
+func TestSlowCommitsDoNotMultiplyTheTimeUntilACloneIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		observer, subject := startPair(t)
+		slowStore := observer.store.NewClient()
+		slowStore.SetBeforeCommit(func(context.Context, []catalog.Write) { time.Sleep(time.Second) })
+		start := time.Now()
+		clone := startAgent(t, slowStore, "subject", "host-2", t.TempDir())
+		require.ErrorIs(t, <-clone.result, membership.ErrNameInUse)
+		require.WithinRange(t, time.Now(), start.Add(9*time.Second), start.Add(15*time.Second))
 		require.Empty(t, subject.result)
 	})
 }
