@@ -23,6 +23,8 @@ type configuration struct {
 	ClusterID   types.ID
 	// Index is a log index through which Members reflects all changes.
 	Index uint64
+	// Term is a term whose leader's log has the committed entries through Index, or zero if unknown.
+	Term uint64 `json:",omitempty"`
 	// Members is sorted by address. It is empty until the group has elected a leader.
 	Members []member
 }
@@ -39,6 +41,15 @@ func (c configuration) isEstablished() bool { return len(c.Members) > 0 }
 
 func (c configuration) isNewerThan(other configuration) bool {
 	return c.isEstablished() && cmp.Or(cmp.Compare(c.Incarnation, other.Incarnation), cmp.Compare(c.Index, other.Index)) > 0
+}
+
+// findCommitIndex returns an index through which the log that ends at position is provably committed, or zero.
+// A log whose last entry is of c.Term is a prefix of the log of that term's leader.
+func (c configuration) findCommitIndex(position *logPosition) uint64 {
+	if position == nil || position.ClusterID != c.ClusterID || position.Term != c.Term {
+		return 0
+	}
+	return min(position.Index, c.Index)
 }
 
 func (c configuration) findMember(isMatch func(member) bool) (found member, exists bool) {

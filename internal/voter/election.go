@@ -73,9 +73,18 @@ func (s *server) adaptElectionTimeout(ctx context.Context) {
 	}
 }
 
-// raiseTerm makes a member that has not started yet enter term, unless it is in a later one.
-// Raft adopts the term of any message, and this type has no other effect without a leader.
-func raiseTerm(etcd *etcdserver.EtcdServer, term uint64) error {
-	self := uint64(etcd.MemberID())
-	return etcd.Process(context.Background(), &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &self, To: &self, Term: &term})
+// minHardState holds the lower bounds that a cold start's survey gives for a member's Raft state.
+type minHardState struct {
+	term uint64
+	// commitIndex makes the member apply the configuration that the cold start was planned for. Raft does not
+	// sync its own commit index, and the starters need not be a quorum of the previous configuration.
+	commitIndex uint64
+}
+
+// raiseHardState applies bounds to a member that has not started yet. Raft adopts the
+// term and the commit index of a heartbeat. Without a sender it names no leader, and etcd drops the reply.
+func raiseHardState(etcd *etcdserver.EtcdServer, bounds minHardState) error {
+	return etcd.Process(context.Background(), &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(etcd.MemberID())), Term: &bounds.term, Commit: &bounds.commitIndex,
+	})
 }

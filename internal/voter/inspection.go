@@ -111,7 +111,8 @@ func inspectReplica(directory string, logger *slog.Logger) (summary replicaSumma
 	}
 	if summary.database.term >= firstElectedTerm {
 		summary.configuration = configuration{
-			Incarnation: incarnation, ClusterID: summary.log.ClusterID, Index: summary.database.index, Members: summary.database.members,
+			Incarnation: incarnation, ClusterID: summary.log.ClusterID, Index: summary.database.index, Term: summary.database.term,
+			Members: summary.database.members,
 		}
 	}
 	return summary, nil

@@ -113,8 +113,7 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(output), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
 }
 
-// startServer starts the member in minTerm, or in the term of its log if that is later.
-func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, minTerm uint64) (running *server, err error) {
+func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	defer convertPanic(&err)
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
@@ -128,7 +127,7 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	firstIndex, err := (*getPrivateField[*raft.MemoryStorage](etcd, "r", "raftStorage")).FirstIndex()
 	running.firstSnapshotIndex = firstIndex - 1
 	s.setPhase(PhaseJoining, etcd.MemberID())
-	if err := errors.Join(err, raiseTerm(etcd, minTerm), s.connectPeers(running)); err != nil {
+	if err := errors.Join(err, raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
 		running.raftNode.Stop()
 		etcd.Cleanup()
 		return nil, err

@@ -112,6 +112,8 @@ func (s *Service) adoptMemberState(running *server) configuration {
 		s.adoptCatalogID(running.readCatalogID())
 	}
 	current := running.getConfiguration()
+	status := running.raftNode.Status() // Read after the index, which was then committed in this term or before.
+	current.Term = status.GetTerm()
 	if slices.ContainsFunc(current.Members, func(m member) bool { return m.ID == running.etcd.MemberID() && m.Process == s.getProcess() }) {
 		running.confirmedIndex.Store(current.Index)
 	}

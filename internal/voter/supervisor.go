@@ -233,7 +233,7 @@ func (s *Service) startFromLeader(ctx context.Context, leaderAddress string, cur
 		return nil, err
 	}
 	s.hasLeakedFiles = false
-	return s.startMember(s.buildEtcdConfig(), current.Incarnation, 0)
+	return s.startMember(s.buildEtcdConfig(), current.Incarnation, minHardState{})
 }
 
 // startWithoutLeader returns the running member, or the reason why it cannot start yet.
@@ -264,13 +264,13 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 			s.setPhase(PhaseStarting, 0)
 			return nil, fmt.Errorf("prepare the catalog replica: %w", err)
 		}
-		return s.startMember(etcdConfig, incarnation, 0)
+		return s.startMember(etcdConfig, incarnation, minHardState{})
 	}
 	if !s.confirmColdStart(ctx, own) {
 		s.setPhase(PhaseWaiting, 0)
 		return nil, errors.New("another voter has changed its phase during the cold start")
 	}
-	return s.startMember(etcdConfig, result.newest.Incarnation, result.findUnusedTerm())
+	return s.startMember(etcdConfig, result.newest.Incarnation, minHardState{term: result.findUnusedTerm(), commitIndex: result.newest.findCommitIndex(own.Log)})
 }
 
 // confirmColdStart repeats the survey once this node reports PhaseJoining. Of any members that
@@ -281,10 +281,10 @@ func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report) bool 
 	return slices.Contains(result.planColdStart(s.config.InitialVoters).starters, ownWaiting.endpoint)
 }
 
-func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, minTerm uint64) (running *server, err error) {
+func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	err = prepareForWrites(etcdConfig.DataDir, s.databaseBytes)
 	if err == nil {
-		running, err = s.startServer(etcdConfig, incarnation, minTerm)
+		running, err = s.startServer(etcdConfig, incarnation, bounds)
 		s.hasLeakedFiles = err != nil
 	}
 	s.recordFailure(err)

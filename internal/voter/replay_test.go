@@ -1,0 +1,86 @@
+package voter
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/catalog"
+)
+
+func TestCommitIndexCoversOnlyPrefixesOfTheCommittedLog(t *testing.T) {
+	newest := configuration{ClusterID: 1, Term: 4, Index: 10}
+	for position, expected := range map[logPosition]uint64{
+		{ClusterID: 1, Term: 4, Index: 12}: 10,
+		{ClusterID: 1, Term: 4, Index: 8}:  8,
+		{ClusterID: 1, Term: 3, Index: 12}: 0,
+		{ClusterID: 1, Term: 5, Index: 12}: 0,
+		{ClusterID: 2, Term: 4, Index: 12}: 0,
+	} {
+		require.Equal(t, expected, newest.findCommitIndex(&position), "%+v", position)
+	}
+}
+
+// appendLogEntry extends the log of the stopped member in directory, and leaves its commit index unchanged.
+func appendLogEntry(t testing.TB, directory string, entry *raftpb.Entry) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
+	require.NoError(t, err)
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(directory), snapshots[len(snapshots)-1])
+	require.NoError(t, err)
+	_, hardState, _, err := log.ReadAll()
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Save(hardState, []*raftpb.Entry{entry}), log.Close()))
+}
+
+// appendConfigurationChange extends the most complete logs of the stopped nodes 0 to 4, and returns the new entry.
+func (c *testCluster) appendConfigurationChange(change *raftpb.ConfChange) *raftpb.Entry {
+	logs, mostComplete := map[string]*logPosition{}, &logPosition{}
+	for _, settings := range c.settings[:5] {
+		directory := filepath.Join(settings.Directory, replicaDirectoryName)
+		summary, err := inspectReplica(directory, slog.Default())
+		require.NoError(c.t, err)
+		logs[directory], mostComplete = summary.log, slices.MaxFunc([]*logPosition{mostComplete, summary.log}, compareLogs)
+	}
+	encoded, err := proto.Marshal(change)
+	require.NoError(c.t, err)
+	entry := &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &mostComplete.Term, Index: new(mostComplete.Index + 1), Data: encoded}
+	for directory, position := range logs {
+		if compareLogs(position, mostComplete) == 0 {
+			appendLogEntry(c.t, directory, entry)
+		}
+	}
+	return entry
+}
+
+// All voters fail just after the removal of the sixth is committed. Three starters are no quorum of six.
+func TestColdStartAfterRemovalThatOnlyOneStateFileRecordsAsCommitted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 6, 6, time.Hour)
+	c.waitUntilRedundant()
+	c.createVolume("committed")
+	c.service.pollVoters(c.ctx, false)
+	state := c.service.getState()
+	c.killNodes(c.listIndexes()...)
+
+	newest := &state.Configuration
+	require.GreaterOrEqual(t, newest.Term, uint64(firstElectedTerm))
+	isRemoved := func(m member) bool { return m.Process.Node == c.settings[5].Name }
+	removed, _ := newest.findMember(isRemoved)
+	entry := c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(removed.ID))})
+	newest.Term, newest.Index, newest.Members = entry.GetTerm(), entry.GetIndex(), slices.DeleteFunc(slices.Clone(newest.Members), isRemoved)
+	require.NoError(t, catalog.SaveCacheFile(filepath.Join(c.settings[0].Directory, stateFileName), state))
+
+	c.startNodes(c.listIndexes(5)...)
+	c.findLeader()
+	c.requireVolumes("committed")
+}
