@@ -13,7 +13,10 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"github.com/varve-storage/varve/internal/pki"
 )
@@ -42,10 +45,12 @@ func (s *Service) connectPeers(running *server) error {
 	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
 	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
 	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
-	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = memberTransport{peers}
-	for _, m := range running.etcd.Cluster().Members() {
+	wrapper := memberTransport{Transport: peers, etcd: running.etcd, storedMembers: running.etcd.Cluster().Members()}
+	wrapper.storedIndex, _ = schema.ReadConsistentIndex(running.etcd.Backend().ReadTx())
+	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = wrapper
+	for _, m := range wrapper.storedMembers {
 		if m.ID != running.etcd.MemberID() {
-			memberTransport{peers}.AddPeer(m.ID, m.PeerURLs)
+			wrapper.AddPeer(m.ID, m.PeerURLs)
 		}
 	}
 	return nil
@@ -53,13 +58,27 @@ func (s *Service) connectPeers(running *server) error {
 
 // memberTransport makes the recipient's member ID the user name in the URL of every Raft request. The address does
 // not identify the recipient: configurations differ between members, and all released addresses have the same host.
-type memberTransport struct{ *rafthttp.Transport }
+type memberTransport struct {
+	*rafthttp.Transport
+	etcd *etcdserver.EtcdServer
+	// storedMembers is the configuration of the database at the start, which includes the log through storedIndex.
+	storedMembers []*etcdmembership.Member
+	storedIndex   uint64
+}
 
 func (t memberTransport) AddPeer(memberID types.ID, peerURLs []string) {
 	t.Transport.AddPeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
 }
 
+// UpdatePeer reverts an update that the database already includes. etcd replays those
+// into its configuration in memory without validation, also the ones that it has refused.
 func (t memberTransport) UpdatePeer(memberID types.ID, peerURLs []string) {
+	for _, stored := range t.storedMembers {
+		if stored.ID == memberID && t.etcd.AppliedIndex() < t.storedIndex {
+			t.etcd.Cluster().(*etcdmembership.RaftCluster).UpdateRaftAttributes(memberID, stored.RaftAttributes, etcdmembership.ApplyV2storeOnly)
+			return
+		}
+	}
 	t.Transport.UpdatePeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
 }
 

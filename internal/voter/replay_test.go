@@ -1,14 +1,17 @@
 package voter
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
@@ -83,4 +86,31 @@ func TestColdStartAfterRemovalThatOnlyOneStateFileRecordsAsCommitted(t *testing.
 	c.startNodes(c.listIndexes(5)...)
 	c.findLeader()
 	c.requireVolumes("committed")
+}
+
+// Node 0 takes the address of node 1, which it can release only if it knows that node 1 still has it.
+func TestColdStartIgnoresARefusedAddressUpdateInTheLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	updated, _ := c.service.getState().Configuration.findMemberAt(c.settings[1].Address)
+	c.killNodes(c.listIndexes()...)
+	update, err := json.Marshal(etcdmembership.Member{
+		ID: updated.ID, RaftAttributes: etcdmembership.RaftAttributes{PeerURLs: buildPeerURLs(c.settings[2].Address).StringSlice()},
+	})
+	require.NoError(t, err)
+	c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(updated.ID)), Context: update})
+	c.eraseDisks(1, 2) // The others start on their own logs, and thus keep the entry.
+	c.startNodes(c.listIndexes()...)
+	c.waitUntilUp(c.listIndexes()...)
+	c.signalNodes(syscall.SIGTERM, c.listIndexes()...) // A graceful stop commits the database.
+	for _, index := range c.listIndexes() {
+		require.Zero(t, c.waitForExit(index))
+	}
+
+	c.eraseDisks(1, 2)
+	c.changeAddresses(1, 0, newAddress)
+	c.startNodes(c.listIndexes()...)
+	c.waitUntilUp(c.listIndexes()...)
+	c.waitForVoters(c.listIndexes()...)
 }
