@@ -32,7 +32,7 @@ func (m *Manager) Attach(ctx context.Context, request AttachRequest) (Attachment
 			return Attachment{}, err
 		}
 	}
-	return callNode[Attachment](ctx, m, request.Node, targetTimeout, attachMethod, request)
+	return callTarget[Attachment](ctx, m, request.Node, attachMethod, request)
 }
 
 func isRepeatedAttach(volume catalog.Volume, request AttachRequest) bool {

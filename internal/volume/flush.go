@@ -39,7 +39,7 @@ func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
 		request.Epoch, err = volume.Epoch, errNoWriter
 		needsWriter := request.SizeBytes != 0 && volume.Attachment != nil && volume.Attachment.Device
 		if needsWriter {
-			_, err = callNode[empty](ctx, m, volume.Attachment.Node, targetTimeout, flushMethod, request)
+			_, err = callTarget[empty](ctx, m, volume.Attachment.Node, flushMethod, request)
 		} else if volume.Attachment != nil {
 			err = callWriter(ctx, m, volume.Attachment.Node, flushMethod, request)
 		}

@@ -21,6 +21,8 @@ const (
 	writerProgressTimeout = 5 * time.Second
 	// targetTimeout is how long a node that a command needs may be silent before the command fails.
 	targetTimeout = 10 * time.Second
+	// registrationTimeout is how long such a node may be unreachable, as it is after a restart until this node has its new record.
+	registrationTimeout = 2 * time.Second
 )
 
 var (
@@ -85,6 +87,16 @@ func callNode[Response, Request any](
 		err = fmt.Errorf("%w: %s does not answer; see `varve cluster status`", ErrNodeUnavailable, node)
 	}
 	return response, err
+}
+
+// callTarget is callNode for a node that a command needs.
+func callTarget[Response, Request any](ctx context.Context, m *Manager, node id.Node, method transport.Method, request Request) (Response, error) {
+	probeContext, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	_ = retry.UntilSuccess(probeContext, func() error { // The call reports a node that stays unreachable.
+		return m.config.Endpoint.ProbePeer(probeContext, node, registrationTimeout)
+	})
+	return callNode[Response](ctx, m, node, targetTimeout, method, request)
 }
 
 func (m *Manager) pingUntilFailure(ctx context.Context, node id.Node, timeout time.Duration) {

@@ -46,7 +46,7 @@ func (m *Manager) AttachAt(ctx context.Context, request AttachAtRequest) (Attach
 	if err := m.checkTargetNode(request.Node); err != nil {
 		return Attachment{}, err
 	}
-	return callNode[Attachment](ctx, m, request.Node, targetTimeout, attachAtMethod, request)
+	return callTarget[Attachment](ctx, m, request.Node, attachAtMethod, request)
 }
 
 func (m *Manager) attachViewLocally(ctx context.Context, request AttachAtRequest) (Attachment, error) {
