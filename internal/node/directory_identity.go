@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/version"
 )
@@ -122,7 +123,7 @@ func (d *ownedDirectory) saveIdentity(catalogID id.Catalog) error {
 	d.identity.Catalog = catalogID
 	copies := slices.Repeat([]directoryIdentity{d.identity}, len(identityFileNames))
 	if slices.Equal(copies, d.stored) {
-		return nil
+		return d.syncIdentity()
 	}
 	for _, name := range identityFileNames {
 		file := catalog.CacheFile{FS: d.fileSystem, Path: filepath.Join(d.path, name)}
@@ -133,4 +134,18 @@ func (d *ownedDirectory) saveIdentity(catalogID id.Catalog) error {
 	d.stored = copies
 	_ = d.fileSystem.Remove(filepath.Join(d.path, adoptionFilePrefix+string(d.identity.Node))) // It has no effect beside an identity.
 	return nil
+}
+
+// syncIdentity keeps the data of a directory that was just copied from outlasting its identity at a power loss.
+func (d *ownedDirectory) syncIdentity() error {
+	for _, name := range identityFileNames {
+		file, err := d.fileSystem.Open(filepath.Join(d.path, name))
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fileio.SyncDirectory(d.fileSystem, d.path)
 }

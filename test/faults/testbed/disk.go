@@ -46,6 +46,9 @@ func (c *Cluster) RollBackData(nodes ...*Node) {
 func (c *Cluster) replaceDirectory(destination, source string) {
 	require.NoError(c.t, errors.Join(os.MkdirAll(source, 0o700), os.MkdirAll(filepath.Dir(destination), 0o700), os.RemoveAll(destination)))
 	runProgram(c.t, "", "cp", "--archive", "--sparse=always", source, destination)
+	if c.options.DataMode != "" { // CutPower must not turn the copy into a partial one, which a node refuses.
+		runProgram(c.t, "", "sync", "--file-system", destination)
+	}
 }
 
 // FlipBits inverts bitCount random bits in each file that matches pattern, and returns
