@@ -43,6 +43,48 @@ them late, and 0 of 4 false alarms. The other constants were not tuned.
   Incompressible overwrites now count there.
 - The overwritten share separates the kinds weakly: in-place encryption with `fsync` had 49%, and a table of UUIDs 48%.
 
+## InnoDB
+
+`sysbench oltp_read_write` fills its rows with random digits. The codec finds no matches in them and has no entropy coder, so
+65% of the writes were incompressible, which is the share of encrypted source files. No threshold on the totals separates the two.
+
+The number of distinct values among a few bytes does. For the blocks that the codec stores uncompressed:
+
+| Content | 64 samples: minimum, median, 99th percentile, maximum | 128 samples |
+| --- | --- | --- |
+| InnoDB table | 13, 16, 17, 17 | 18, 21, 24, 24 |
+| InnoDB redo log | 16, 30, 40, 46 | 22, 46, 69, 82 |
+| Base64 of random bytes | 30, 41, 46, 51 | 46, 56, 60, 64 |
+| Random bytes | 47, 57, 62, 64 | 85, 101, 109, 116 |
+
+64 samples and a limit of 46 suffice. Base64 overlaps the redo log at both sizes, so it is recognized by its alphabet. With this
+alone, sysbench has 0% incompressible writes, copied executables are no longer a false alarm, and no attack of the survey is lost.
+
+The result is recorded as a stored size of 4,095, which every release already counts as compressible, so no format changes.
+Destage takes the sample. A direct write has no content by then, and takes it where it hashes the block: 84 ns, beside 8.8 µs to
+encode and hash in the same run on a loaded machine. Two options were not built. Reading blocks of a suspect run would leave
+InnoDB in the baseline, where it hides a later attack. An entropy coder would put its cost on every commit.
+
+## Dependence on the view
+
+The first search used 400 buckets of the viewed range and ignored later writes. A zoom to the first second of an attack cut
+the run short, so it fell below the threshold, or became too small for the step back over journal commits, which moved the instant by 14 s.
+The analysis now always covers the whole history. Its bucket widths are powers of two, aligned to the epoch and selected by
+the first and last write, so the present time does not move them either. Further writes can still double the width, which may
+change a marginal finding. At 7 days a bucket became 37 minutes instead of 25, which hid a one-minute burst; bursts now get probes too.
+
+A restore ends a run. Otherwise an attack that resumed within 2 minutes would share the finding, and the mark, of the restored one.
+
+## All volumes
+
+Running the client's search for each volume would cost about ten pins, of two catalog writes each, per volume. Nodes instead read the
+published root without a pin; if it is collected meanwhile, the next scan has a newer one. The maintenance scan already lists all
+volumes, so an unchanged root costs a comparison. For a changed one, the CUSUM sums continue over 16 buckets of the new writes, and
+the full search runs only when a sum reaches a quarter of its threshold, a finding may have grown, or a restore or expiry has touched one.
+
+A detector inside the writer would be a minute faster, but would lose its state at every detach and need a stored format. Keeping the
+results in the catalog would add writes just when the cluster is in trouble. Neither was built.
+
 ## Open
 
 Slow encryption under pgbench is about 3% of the writes, and was found only near its end. Extending a run backwards
@@ -52,5 +94,5 @@ of workload. It was not built. Counts per region of the volume would separate th
 ## The page
 
 It is plain ES modules and SVG, so `go build` stays the only build step. The volume list is one response (3.7 MB for 12,000),
-filtered in the browser, because a node reads the whole catalog for each page of the list anyway. The content security
+searched and sorted in the browser. A node applies label selectors, because a second implementation matched `env=prod-test` for `env=prod`. The content security
 policy requires trusted types, so a later use of `innerHTML` fails instead of rendering a label as markup.

@@ -26,7 +26,7 @@ type Bucket struct {
 	// WriteCount is the number of non-zero blocks written. WrittenBytes is
 	// their size, and StoredBytes their size after compression.
 	WriteCount, WrittenBytes, StoredBytes uint64
-	// IncompressibleBytes is the part of WrittenBytes that is stored uncompressed.
+	// IncompressibleBytes is the part of WrittenBytes that is stored uncompressed and has high entropy.
 	IncompressibleBytes uint64
 	// ZeroedBytes is the size of the zeroed and discarded ranges.
 	ZeroedBytes uint64

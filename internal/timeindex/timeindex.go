@@ -59,7 +59,7 @@ type Entry struct {
 	Count uint64
 	// Hash is zero for a zeroed range.
 	Hash block.Hash
-	// StoredSize is the length of the block's encoding in bytes.
+	// StoredSize is the result of block.Encoded.ComputeTimelineSize.
 	StoredSize uint32
 }
 

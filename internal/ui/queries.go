@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,8 +21,9 @@ import (
 )
 
 const (
-	queryTimeout = 15 * time.Second
-	maxBarCount  = 240
+	queryTimeout       = 10 * time.Second
+	maxClosedMoveCount = 50
+	maxBarCount        = 240
 )
 
 // Cluster is the read-only part of client.Client that the page uses.
@@ -32,13 +34,28 @@ type Cluster interface {
 	ListAllMoves(context.Context, *varvev1.ListMovesRequest) ([]*varvev1.Move, error)
 }
 
-// queryFunc is a handler that responds with its result as JSON, or with its error as plain text.
-type queryFunc func(ctx context.Context, parameters url.Values) (any, error)
+type queryFunc func(ctx context.Context, cluster Cluster, parameters url.Values) (any, error)
 
-func (query queryFunc) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
-	defer cancel()
-	result, err := query(ctx, request.URL.Query())
+type queryServer struct{ clusters []Cluster }
+
+// newHandler runs query on the cluster in the parameter "cluster", or on the first one.
+func (s queryServer) newHandler(query queryFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		name := request.URL.Query().Get("cluster")
+		index := slices.IndexFunc(s.clusters, func(cluster Cluster) bool { return name == "" || cluster.GetClusterName() == name })
+		if index < 0 {
+			writeResponse(w, nil, status.Errorf(codes.NotFound, "the configuration has no cluster %q", name))
+			return
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
+		defer cancel()
+		result, err := query(ctx, s.clusters[index], request.URL.Query())
+		writeResponse(w, result, err)
+	}
+}
+
+// writeResponse writes result as JSON, or err as plain text.
+func writeResponse(w http.ResponseWriter, result any, err error) {
 	switch outcome := status.Convert(err); outcome.Code() {
 	case codes.OK:
 		w.Header().Set("Content-Type", "application/json")
@@ -59,41 +76,47 @@ func (m jsonMessage) MarshalJSON() ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(m.Message)
 }
 
-type queryServer struct{ cluster Cluster }
+func (s queryServer) listClusters(context.Context, Cluster, url.Values) (any, error) {
+	var names []string
+	for _, cluster := range s.clusters {
+		names = append(names, cluster.GetClusterName())
+	}
+	return names, nil
+}
 
-func (s queryServer) getStatus(ctx context.Context, _ url.Values) (any, error) {
-	clusterStatus, err := s.cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
+func getStatus(ctx context.Context, cluster Cluster, _ url.Values) (any, error) {
+	clusterStatus, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
 	return jsonMessage{clusterStatus}, err
 }
 
-func (s queryServer) listVolumes(ctx context.Context, _ url.Values) (any, error) {
-	volumes, err := s.cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{})
+func listVolumes(ctx context.Context, cluster Cluster, parameters url.Values) (any, error) {
+	volumes, err := cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: parameters.Get("selector")})
 	return jsonMessage{&varvev1.ListVolumesResponse{Volumes: volumes}}, err
 }
 
-func (s queryServer) listMoves(ctx context.Context, _ url.Values) (any, error) {
-	moves, err := s.cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{})
+func listMoves(ctx context.Context, cluster Cluster, _ url.Values) (any, error) {
+	moves, err := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{IncludeClosed: true, MaxClosedCount: maxClosedMoveCount})
 	return jsonMessage{&varvev1.MoveList{Moves: moves}}, err
 }
 
 // getHistory takes a GetHistoryRequest, as JSON, in the parameter "request", and selects its step.
-func (s queryServer) getHistory(ctx context.Context, parameters url.Values) (any, error) {
+func getHistory(ctx context.Context, cluster Cluster, parameters url.Values) (any, error) {
 	request := &varvev1.GetHistoryRequest{}
 	if err := protojson.Unmarshal([]byte(parameters.Get("request")), request); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "invalid parameter \"request\": %v", err)
 	}
 	// A request for a single bucket returns the retained part of the interval.
 	request.Step = durationpb.New(math.MaxInt64)
-	retained, err := s.cluster.GetHistory(ctx, request)
+	retained, err := cluster.GetHistory(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	request.To, request.Step = retained.To, durationpb.New(selectStep(retained.To.AsTime().Sub(retained.From.AsTime())))
-	history, err := s.cluster.GetHistory(ctx, request)
+	history, err := cluster.GetHistory(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	report, err := anomaly.AnalyzeVolume(ctx, s.cluster, request.Name)
+	report, err := anomaly.AnalyzeVolume(ctx, cluster, request.Name)
 	return struct {
 		History jsonMessage `json:"history"`
 		anomaly.Report

@@ -1,4 +1,4 @@
-// Package ui serves the read-only web page of one cluster.
+// Package ui serves the read-only web page of one or more clusters.
 //
 // Invariants:
 //   - Only GET and HEAD are served, and Cluster has no method that changes a volume.
@@ -22,15 +22,16 @@ const contentSecurityPolicy = "default-src 'self'; img-src data:; base-uri 'none
 //go:embed assets
 var assets embed.FS
 
-// NewHandler returns the handler of the page, and the random path under which it serves it.
-func NewHandler(cluster Cluster) (handler http.Handler, path string) {
+// NewHandler returns the handler of the page, and the random path under which it serves it. The page opens with the first of clusters.
+func NewHandler(clusters ...Cluster) (handler http.Handler, path string) {
 	path = "/" + rand.Text() + "/"
-	queries := queryServer{cluster}
+	queries := queryServer{clusters}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+path+"api/status", queryFunc(queries.getStatus))
-	mux.Handle("GET "+path+"api/volumes", queryFunc(queries.listVolumes))
-	mux.Handle("GET "+path+"api/moves", queryFunc(queries.listMoves))
-	mux.Handle("GET "+path+"api/history", queryFunc(queries.getHistory))
+	mux.Handle("GET "+path+"api/clusters", queries.newHandler(queries.listClusters))
+	mux.Handle("GET "+path+"api/status", queries.newHandler(getStatus))
+	mux.Handle("GET "+path+"api/volumes", queries.newHandler(listVolumes))
+	mux.Handle("GET "+path+"api/moves", queries.newHandler(listMoves))
+	mux.Handle("GET "+path+"api/history", queries.newHandler(getHistory))
 	mux.HandleFunc("GET "+path+"{file...}", func(w http.ResponseWriter, request *http.Request) {
 		http.ServeFileFS(w, request, assets, strings.TrimSuffix("assets/"+request.PathValue("file"), "/"))
 	})

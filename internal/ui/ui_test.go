@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,24 +21,31 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/anomaly/anomalytest"
+	"github.com/varve-storage/varve/internal/labels"
 )
 
-const markup = `<b id="markup">&amp;</b>`
+const (
+	markup       = `<b id="markup">&amp;</b>`
+	attackOffset = 137*time.Hour + 754500*time.Millisecond
+)
 
 // fakeCluster has 12,000 volumes, each with a daily load cycle and one encryption.
 type fakeCluster struct {
 	anomalytest.Source
-	isUnreachable atomic.Bool
+	// mutex guards the loads and events.
+	mutex                                                   sync.RWMutex
+	name                                                    string
+	isUnreachable, hasDownNode, lacksCatalog, isMoveAborted atomic.Bool
 }
 
 func newFakeCluster() *fakeCluster {
-	c := &fakeCluster{}
+	c := &fakeCluster{name: "east"}
 	for offset := time.Duration(0); offset < anomalytest.Retention; offset += time.Hour {
 		phase := math.Sin(offset.Hours() * math.Pi / 12)
 		c.Loads = append(c.Loads, anomalytest.Load{Offset: offset, Duration: time.Hour, BytesPerSecond: 5e6 + 3e6*phase, OverwrittenShare: 0.4 - 0.1*phase})
 	}
 	c.Loads = append(c.Loads, anomalytest.Load{
-		Offset: 137*time.Hour + 754500*time.Millisecond, Duration: 160 * time.Minute, BytesPerSecond: 14e6, IncompressibleShare: 1, OverwrittenShare: 1,
+		Offset: attackOffset, Duration: 160 * time.Minute, BytesPerSecond: 14e6, IncompressibleShare: 1, OverwrittenShare: 1,
 	})
 	c.Events = []*varvev1.HistoryEvent{
 		{Time: anomalytest.NewTimestamp(46 * time.Hour), Kind: "attach", Detail: "node east-2"},
@@ -45,35 +54,64 @@ func newFakeCluster() *fakeCluster {
 	return c
 }
 
+func (c *fakeCluster) GetClusterName() string { return c.name }
+
+func (c *fakeCluster) addEvents(events ...*varvev1.HistoryEvent) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Events = append(c.Events, events...)
+}
+
+func (c *fakeCluster) GetHistory(ctx context.Context, request *varvev1.GetHistoryRequest, _ ...grpc.CallOption) (*varvev1.History, error) {
+	if c.isUnreachable.Load() {
+		return nil, status.Error(codes.Unavailable, markup)
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.Source.GetHistory(ctx, request)
+}
+
 func (c *fakeCluster) GetStatus(context.Context, *varvev1.GetStatusRequest, ...grpc.CallOption) (*varvev1.ClusterStatus, error) {
 	if c.isUnreachable.Load() {
 		return nil, status.Error(codes.Unavailable, markup)
 	}
 	result := &varvev1.ClusterStatus{
-		Cluster: c.GetClusterName(), Healthy: true, CatalogAvailable: true,
+		Cluster: c.GetClusterName(), Healthy: true, CatalogAvailable: !c.lacksCatalog.Load(),
 		VolumeCount: 12_000, LogicalBytes: 12_000 * 200 << 30, UniqueBytes: 9 << 40, PhysicalBytes: 10 << 40,
 	}
 	for index := range 5 {
 		result.Nodes = append(result.Nodes, &varvev1.NodeStatus{
-			Name: fmt.Sprint("east-", index), Zone: fmt.Sprint("rack-", index), State: "up",
+			Name: fmt.Sprint("east-", index), Zone: fmt.Sprint("rack-", index), State: "up", Version: "0.2.0",
 			AttachedVolumeCount: 2400, PhysicalBytes: 2 << 40, CapacityBytes: 8 << 40,
 		})
+	}
+	if c.hasDownNode.Load() {
+		result.Healthy, result.Nodes[4] = false, &varvev1.NodeStatus{Name: "east-4", State: "down", AttachedVolumeCount: 2400}
 	}
 	return result, nil
 }
 
-func (*fakeCluster) ListAllVolumes(context.Context, *varvev1.ListVolumesRequest) (volumes []*varvev1.Volume, _ error) {
+func (*fakeCluster) ListAllVolumes(_ context.Context, request *varvev1.ListVolumesRequest) (volumes []*varvev1.Volume, _ error) {
 	for index := range 12_000 {
 		volumes = append(volumes, &varvev1.Volume{
 			Name: fmt.Sprintf("orders-%05d", index), SizeBytes: 200 << 30, Retention: durationpb.New(anomalytest.Retention),
-			AttachedNode: fmt.Sprint("east-", index%5), Labels: map[string]string{"team": "shop"},
+			AttachedNode: fmt.Sprint("east-", index%5), Labels: map[string]string{"team": "shop", "env": []string{"prod", "prod-test", "prod-test"}[index%3]},
 		})
 	}
 	volumes[len(volumes)-1].Labels["note"] = markup
-	return volumes, nil
+	selector, err := labels.ParseSelector(request.Selector)
+	return slices.DeleteFunc(volumes, func(volume *varvev1.Volume) bool { return !selector.Matches(volume.Labels) }), err
 }
 
-func (*fakeCluster) ListAllMoves(context.Context, *varvev1.ListMovesRequest) ([]*varvev1.Move, error) {
+func (c *fakeCluster) ListAllMoves(_ context.Context, request *varvev1.ListMovesRequest) ([]*varvev1.Move, error) {
+	if c.isMoveAborted.Load() {
+		if !request.IncludeClosed {
+			return nil, nil
+		}
+		return []*varvev1.Move{{
+			Volume: "search", Direction: "outgoing", Peer: "west", State: "aborted", Problem: "no space", EndedTime: anomalytest.NewTimestamp(0),
+		}}, nil
+	}
 	return []*varvev1.Move{{
 		Volume: "search", Direction: "outgoing", Peer: "west", State: "hydrating",
 		CompletedFraction: 0.62, BytesPerSecond: 900 << 20, RemainingTime: durationpb.New(84 * time.Second),
@@ -94,6 +132,7 @@ func TestResponseStatus(t *testing.T) {
 		{http.MethodGet, "", path, http.StatusForbidden},
 		{http.MethodGet, "localhost", "/", http.StatusNotFound},
 		{http.MethodGet, "localhost", "/api/status", http.StatusNotFound},
+		{http.MethodGet, "localhost", path + "api/status?cluster=north", http.StatusNotFound},
 		{http.MethodPost, "localhost", path + "api/status", http.StatusMethodNotAllowed},
 		{http.MethodGet, "localhost", path + "api/history?request=invalid", http.StatusBadRequest},
 		{http.MethodGet, "localhost", path + "api/history?request=" + url.QueryEscape(`{"to": "2001-01-01T00:00:00Z"}`), http.StatusBadRequest},

@@ -59,7 +59,7 @@ func (m *Monitor) ListWarnings() []string {
 	for _, affected := range volumes[:min(len(volumes), maxWarningNameCount)] {
 		names = append(names, affected.name)
 	}
-	return []string{fmt.Sprintf("possible encryption of %d of %d volumes since %s, first of %s; run `varve cluster hold`, and then `varve volume history --all`",
+	return []string{fmt.Sprintf("possible encryption of %d of %d volumes since %s, starting with %s; run `varve cluster hold`, and then `varve volume history --all`",
 		len(volumes), len(results), volumes[0].start, strings.Join(names, ", "))}
 }
 

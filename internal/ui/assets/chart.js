@@ -8,6 +8,12 @@ const minDragWidth = 4;
 const day = 86400e3;
 const tickIntervals = [100, 200, 500, 1e3, 2e3, 5e3, 15e3, 30e3, 60e3, 120e3, 300e3, 900e3, 1800e3, 3600e3, day / 8, day / 4, day / 2];
 const usageHint = "Drag across the chart to zoom in; point at a bar for its values.";
+// A detach precedes every restore and move of an attached volume.
+const eventPriorities = { restore: 2, move: 1, attach: -1, detach: -1 };
+
+let dragStartX;
+
+export const isDragging = () => dragStartX !== undefined;
 
 function createScale(history, right) {
   const [from, to] = [history.from, history.to].map(Date.parse);
@@ -73,17 +79,18 @@ function createTimeAxis(scale) {
   return axis;
 }
 
-// createEventMarkers labels an event only where the label overlaps no earlier one.
+// createEventMarkers labels an event only where the label overlaps none of the same or a higher priority.
 function createEventMarkers(scale, events) {
   const labelWidth = minLabelSpacing / 1.5;
-  let labelEnd = 0;
-  return events.map((event) => {
+  const labelPositions = [];
+  const getPriority = (event) => eventPriorities[event.kind] ?? 0;
+  return events.toSorted((a, b) => getPriority(b) - getPriority(a)).map((event) => {
     const x = scale.getX(Date.parse(event.time));
     const marker = createShape("g", {}, createShape("title", {}, `${event.time} ${event.kind} ${event.detail}`), createVerticalLine(x, "event"));
     const labelX = Math.min(x, scale.right - labelWidth / 2);
-    if (labelX >= labelEnd) {
-      marker.append(createShape("text", { x: labelX, y: plot.top - 5, "text-anchor": "middle" }, event.kind));
-      labelEnd = labelX + labelWidth;
+    if (labelPositions.every((position) => Math.abs(position - labelX) >= labelWidth)) {
+      marker.append(createShape("text", { class: "event-label", x: labelX, y: plot.top - 5, "text-anchor": "middle" }, event.kind));
+      labelPositions.push(labelX);
     }
     return marker;
   });
@@ -97,7 +104,6 @@ const describeBar = (bar) => [
 function addPointerHandlers(chart, scale, bars, selectInterval) {
   const selection = chart.appendChild(createShape("g", {}));
   const getPointerX = (event) => event.clientX - chart.getBoundingClientRect().left;
-  let dragStartX;
   chart.onpointerdown = (event) => {
     if (event.button !== 0) return;
     dragStartX = getPointerX(event);
@@ -129,7 +135,7 @@ export function drawChart(history, findings, selectInterval) {
   const shareTrack = { height: 40, maximum: 1, maximumLabel: "100%" };
   chart.replaceChildren(
     createTimeAxis(scale),
-    ...findings.flatMap((finding) => {
+    ...findings.filter((finding) => Date.parse(finding.start_time) < scale.to && Date.parse(finding.end_time) >= scale.from).flatMap((finding) => {
       const [x1, x2] = [finding.start_time, finding.end_time].map((time) => scale.getX(Date.parse(time)));
       return [createHighlight(x1, x2, finding.kind), createVerticalLine(x1, finding.kind)];
     }),

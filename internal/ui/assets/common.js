@@ -22,10 +22,30 @@ export function renderTable(id, headings, rows, emptyText) {
   getElement(id).replaceChildren(createRow("th", rows.length ? headings : [emptyText]), ...rows.map((row) => createRow("td", row)));
 }
 
-export async function fetchJSON(path, signal) {
-  const response = await fetch(`api/${path}`, { signal });
+// selectedCluster is empty for the first cluster.
+export const selectedCluster = new URLSearchParams(location.search).get("cluster") ?? "";
+
+export async function fetchJSON(name, parameters, signal) {
+  const response = await fetch(`api/${name}?${new URLSearchParams({ cluster: selectedCluster, ...parameters })}`, { signal });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
+}
+
+// runQuery renders the result of a query, or shows its error in the element NAME-error.
+export async function runQuery(name, { parameters, signal, renderResult, handleError }) {
+  const [{ value, reason }] = await Promise.allSettled([fetchJSON(name, parameters, signal)]);
+  if (signal?.aborted) return;
+  getElement(`${name}-error`).textContent = reason ? `Cannot update the ${name}: ${reason.message}` : "";
+  if (reason) handleError?.();
+  else renderResult(value);
+}
+
+export async function repeatWhileVisible(intervalSeconds, action) {
+  for (;;) {
+    await action().catch(reportError);
+    // A hidden page gets no animation frames.
+    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), 1000 * intervalSeconds));
+  }
 }
 
 // formatBytes accepts a number, or a 64-bit integer of the API, which JSON holds as a string.

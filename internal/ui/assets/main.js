@@ -1,22 +1,25 @@
-// The cluster status, the volume list and the moves.
+// The list of clusters, the status of the selected one, and its moves.
 
 import {
-  createBadge, createElement, createNote, fetchJSON, formatBytes, formatCount, formatDuration, formatShare, getElement, renderTable,
+  createBadge, createElement, createNote, fetchJSON, formatBytes, formatCount, formatDuration, formatShare, formatTime, getElement,
+  renderTable, repeatWhileVisible, runQuery, selectedCluster,
 } from "./common.js";
 import { startTimeline } from "./timeline.js";
+import { startVolumeList } from "./volumes.js";
 
-const pageSize = 12;
-let volumes = [];
-let pageIndex = 0;
+// lastNodes are the nodes of the last status.
+let lastNodes = [];
 
-function renderHealth(text, className) {
-  Object.assign(getElement("health"), { textContent: text, className: `badge ${className}` });
+// renderHealth shows an unreachable cluster if status is undefined.
+function renderHealth(badge, status) {
+  const text = status?.healthy ? "healthy" : status ? "not healthy" : "unreachable";
+  Object.assign(badge, { textContent: text, className: `badge ${status?.healthy ? "success" : "danger"}` });
 }
 
+const renderNodes = (rows) => renderTable("nodes", ["Name", "State", "Zone", "Attached", "Disk"], rows, "No nodes");
+
 function renderStatus(status) {
-  getElement("cluster-name").textContent = `/ ${status.cluster}`;
-  if (status.healthy) renderHealth("healthy", "success");
-  else renderHealth("not healthy", "danger");
+  renderHealth(getElement("health"), status);
   const isUp = (node) => node.state === "up";
   const totals = {
     "Nodes up": `${status.nodes.filter(isUp).length} of ${status.nodes.length}`,
@@ -31,66 +34,53 @@ function renderStatus(status) {
   getElement("problems").replaceChildren(
     ...[...status.problems, ...waits].map((text) => createElement("li", { class: "danger" }, text)),
     ...status.warnings.map((text) => createElement("li", { class: "warning" }, text)));
-  renderTable("nodes", ["Name", "State", "Zone", "Attached", "Disk"], status.nodes.toSorted((a, b) => isUp(a) - isUp(b)).map((node) => [
-    node.name, createBadge(node.state, isUp(node) ? "success" : "danger"), node.zone, formatCount(node.attached_volume_count),
+  lastNodes = status.nodes;
+  // Only a node that has answered has a version. The attachments of the others come from the catalog.
+  renderNodes(status.nodes.toSorted((a, b) => isUp(a) - isUp(b)).map((node) => [
+    node.name, createBadge(node.state, isUp(node) ? "success" : "danger"), node.zone,
+    node.version || status.catalog_available ? formatCount(node.attached_volume_count) : createNote("unknown"),
     node.capacity_bytes > 0 ? `${formatBytes(node.physical_bytes)} of ${formatBytes(node.capacity_bytes)}` : "",
-  ]), "No nodes");
+  ]));
 }
 
-const createVolumeLink = (name) => createElement("a", { href: `#${new URLSearchParams({ volume: name })}` }, name);
-
-function setVolumes(response) {
-  volumes = response.volumes.map((volume) => {
-    const labelText = Object.entries(volume.labels).map((label) => label.join("=")).join(" ");
-    return { ...volume, labelText, searchText: `${volume.name} ${volume.attached_node} ${labelText}`.toLowerCase() };
-  });
-  renderVolumePage(pageIndex);
+function clearStatus() {
+  renderHealth(getElement("health"));
+  getElement("totals").replaceChildren();
+  getElement("problems").replaceChildren();
+  renderNodes(lastNodes.map((node) => [node.name, createBadge("unknown", "warning"), node.zone, "", ""]));
 }
 
-function renderVolumePage(requestedIndex) {
-  const terms = getElement("filter").value.toLowerCase().split(/\s+/);
-  const matches = volumes.filter((volume) => terms.every((term) => volume.searchText.includes(term)));
-  const lastPageIndex = Math.max(Math.ceil(matches.length / pageSize) - 1, 0);
-  pageIndex = Math.min(requestedIndex, lastPageIndex);
-  const offset = pageIndex * pageSize;
-  const page = matches.slice(offset, offset + pageSize);
-  getElement("volume-count").textContent = page.length ? `${offset + 1}–${offset + page.length} of ${formatCount(matches.length)}` : "";
-  getElement("previous-page").disabled = pageIndex === 0;
-  getElement("next-page").disabled = pageIndex === lastPageIndex;
-  renderTable("volumes", ["Name", "Size", "Node", "Retention", "Labels"], page.map((volume) => [
-    createVolumeLink(volume.name), formatBytes(volume.size_bytes), volume.attached_node || createNote("detached"),
-    volume.hold ? createBadge("hold", "warning") : formatDuration(parseFloat(volume.retention)), createNote(volume.labelText),
-  ]), "No matching volumes");
+function createMoveRow(move) {
+  const state = move.ended_time ? createBadge(move.state, move.state === "completed" ? "success" : "danger") : move.state;
+  const progress = move.ended_time ? [createNote(`ended ${formatTime(move.ended_time)}`), "", ""] : [
+    createElement("span", {}, createElement("progress", { value: move.completed_fraction }), ` ${formatShare(move.completed_fraction)}`),
+    `${formatBytes(move.bytes_per_second)}/s`, move.remaining_time ? formatDuration(parseFloat(move.remaining_time)) : "",
+  ];
+  return [
+    move.volume, `${move.direction === "outgoing" ? "to" : "from"} ${move.peer}`,
+    createElement("div", {}, state, createElement("div", { class: "error" }, move.problem)), ...progress,
+  ];
 }
 
 function renderMoves({ moves }) {
-  renderTable("moves", ["Volume", "Peer", "State", "Progress", "Rate", "Left"], moves.map((move) => [
-    move.volume, `${move.direction === "outgoing" ? "to" : "from"} ${move.peer}`,
-    createElement("div", {}, move.state, createElement("div", { class: "error" }, move.problem)),
-    createElement("span", {}, createElement("progress", { value: move.completed_fraction }), ` ${formatShare(move.completed_fraction)}`),
-    `${formatBytes(move.bytes_per_second)}/s`, move.remaining_time ? formatDuration(parseFloat(move.remaining_time)) : "",
-  ]), "No move is in progress");
+  const ordered = [...moves.filter((move) => !move.ended_time), ...moves.filter((move) => move.ended_time).reverse()];
+  renderTable("moves", ["Volume", "Peer", "State", "Progress", "Rate", "Left"], ordered.map(createMoveRow), "No moves");
 }
 
-// pollQuery renders the result of a query every intervalSeconds while the page is visible.
-async function pollQuery(name, intervalSeconds, renderResult, handleError) {
-  for (;;) {
-    try {
-      renderResult(await fetchJSON(name));
-      getElement(`${name}-error`).textContent = "";
-    } catch (error) {
-      getElement(`${name}-error`).textContent = `Cannot update the ${name}: ${error.message}`;
-      handleError?.();
-    }
-    // A hidden page gets no animation frames.
-    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), 1000 * intervalSeconds));
-  }
+function createClusterLink(name) {
+  const badge = createBadge("connecting", "");
+  repeatWhileVisible(5, async () => renderHealth(badge, await fetchJSON("status", { cluster: name }).catch(() => undefined)));
+  return createElement("a", { href: `?${new URLSearchParams({ cluster: name })}` }, `${name} `, badge);
 }
 
-getElement("filter").oninput = () => renderVolumePage(0);
-getElement("previous-page").onclick = () => renderVolumePage(pageIndex - 1);
-getElement("next-page").onclick = () => renderVolumePage(pageIndex + 1);
-pollQuery("status", 5, renderStatus, () => renderHealth("unreachable", "danger"));
-pollQuery("volumes", 30, setVolumes);
-pollQuery("moves", 2, renderMoves);
+function renderClusters(names) {
+  const selected = selectedCluster || names[0];
+  getElement("cluster-name").textContent = `/ ${selected}`;
+  getElement("clusters").replaceChildren(...names.filter((name) => name !== selected).map(createClusterLink));
+}
+
+repeatWhileVisible(5, () => runQuery("status", { renderResult: renderStatus, handleError: clearStatus }));
+repeatWhileVisible(3, () => runQuery("moves", { renderResult: renderMoves }));
+startVolumeList();
 startTimeline();
+renderClusters(await fetchJSON("clusters"));

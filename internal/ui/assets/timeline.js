@@ -1,13 +1,17 @@
 // The timeline of one volume. The URL fragment holds the volume and the interval, in Unix milliseconds.
 
-import { drawChart } from "./chart.js";
-import { createBadge, createElement, createNote, fetchJSON, formatDuration, formatTime, getElement, renderTable } from "./common.js";
+import { drawChart, isDragging } from "./chart.js";
+import {
+  createBadge, createElement, createNote, formatDuration, formatTime, getElement, renderTable, repeatWhileVisible, runQuery,
+} from "./common.js";
 
 const minIntervalMilliseconds = 1000;
 
 let pendingRequest;
 // current is the displayed response.
 let current;
+// renderedFindings is the JSON of the displayed findings.
+let renderedFindings;
 
 const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
@@ -28,9 +32,15 @@ function selectUntilPresent(parameters) {
   loadTimeline();
 }
 
-function fetchTimeline({ volume, from, to }, signal) {
-  const request = { name: volume, from: from && new Date(Number(from)), to: to && new Date(Number(to)) };
-  return fetchJSON(`history?${new URLSearchParams({ request: JSON.stringify(request) })}`, signal);
+function createCommand(command) {
+  const code = createElement("code", {}, command);
+  const button = createElement("button", {}, "Copy");
+  button.onclick = async () => {
+    await navigator.clipboard.writeText(command);
+    button.textContent = "Copied";
+  };
+  button.onblur = () => (button.textContent = "Copy");
+  return createElement("div", { class: "command" }, code, button);
 }
 
 function createFinding(finding) {
@@ -39,12 +49,27 @@ function createFinding(finding) {
   const element = createElement("div", { class: `finding ${finding.kind}` },
     createElement("div", { class: "toolbar" }, createBadge(finding.kind.replace("-", " "), finding.kind),
       createElement("strong", {}, formatTime(finding.start_time)), createNote(`until ${formatTime(finding.end_time)}`), zoomButton),
-    createElement("p", {}, finding.description), createElement("code", {}, finding.restore_command));
+    createElement("p", {}, finding.description));
+  if (finding.restored) {
+    element.append(createBadge("already restored", "success"), createNote(` at ${formatTime(finding.reverted_time)}`));
+    return element;
+  }
+  element.append(createCommand(finding.restore_command));
   if (finding.fallback_command) {
     element.append(createElement("p", { class: "note" }, "If files are missing or empty there, go back past the kernel's writeback delay:"),
-      createElement("code", {}, finding.fallback_command));
+      createCommand(finding.fallback_command));
   }
   return element;
+}
+
+// renderFindings leaves unchanged findings in place, so that a refresh keeps the focus and the selected text.
+function renderFindings(findings, omittedCount) {
+  const text = JSON.stringify([findings, omittedCount]);
+  if (text === renderedFindings) return;
+  renderedFindings = text;
+  getElement("findings").replaceChildren(...findings.map(createFinding));
+  if (!findings.length) getElement("findings").append(createNote("No findings in the retained history."));
+  if (omittedCount) getElement("findings").append(createNote(`${omittedCount} less severe findings are omitted.`));
 }
 
 function renderTimeline() {
@@ -53,34 +78,42 @@ function renderTimeline() {
   const { history, findings, omitted_finding_count: omittedCount } = current;
   getElement("timeline-range").textContent =
     `${formatTime(history.from)} to ${formatTime(history.to)} · ${formatDuration(parseFloat(history.step))} per bar`;
-  drawChart(history, findings, selectInterval);
-  getElement("findings").replaceChildren(...findings.map(createFinding));
-  if (!findings.length) getElement("findings").append(createNote("No findings in this interval."));
-  if (omittedCount) getElement("findings").append(createNote(`${omittedCount} more findings are omitted; zoom in to see them.`));
+  if (!isDragging()) drawChart(history, findings, selectInterval);
+  renderFindings(findings, omittedCount);
   const omission = history.omitted_event_count > 0 ? `; zoom in to see ${history.omitted_event_count} earlier ones` : "";
   getElement("event-count").textContent = `Events (${history.events.length}${omission})`;
   renderTable("events", ["Time", "Event", "Detail"], history.events.map((event) => [event.time, event.kind, event.detail]), "No events");
 }
 
-async function loadTimeline() {
+function setTimeline(response) {
+  current = response;
+  getElement("timeline-content").ariaBusy = false;
+  renderTimeline();
+}
+
+async function fetchTimeline() {
   pendingRequest?.abort();
-  const { signal } = (pendingRequest = new AbortController());
-  const selection = getSelection();
-  getElement("timeline").hidden = !selection.volume;
-  if (!selection.volume) return;
-  if (getElement("timeline-name").textContent !== selection.volume) {
-    getElement("timeline-name").textContent = selection.volume;
-    current = undefined; // The restore commands of another volume must not stay visible.
-    renderTimeline();
+  pendingRequest = new AbortController();
+  const { volume, from, to } = getSelection();
+  if (!volume) return;
+  const request = JSON.stringify({ name: volume, from: from && new Date(Number(from)), to: to && new Date(Number(to)) });
+  await runQuery("history", { parameters: { request }, signal: pendingRequest.signal, renderResult: setTimeline, handleError: setTimeline });
+}
+
+function loadTimeline() {
+  const { volume = "" } = getSelection();
+  getElement("timeline").hidden = !volume;
+  if (getElement("timeline-name").textContent !== volume) {
+    getElement("timeline-name").textContent = volume;
+    setTimeline(undefined); // The restore commands of another volume must not stay visible.
     scrollTo(0, 0);
   }
   getElement("timeline-content").ariaBusy = true;
-  const [outcome] = await Promise.allSettled([fetchTimeline(selection, signal)]);
-  if (signal.aborted) return;
-  current = outcome.value;
-  getElement("history-error").textContent = outcome.reason?.message ?? "";
-  getElement("timeline-content").ariaBusy = false;
-  renderTimeline();
+  fetchTimeline();
+}
+
+async function refreshTimeline() {
+  if (getElement("timeline-content").ariaBusy !== "true") await fetchTimeline();
 }
 
 export function startTimeline() {
@@ -92,4 +125,5 @@ export function startTimeline() {
   addEventListener("hashchange", loadTimeline);
   addEventListener("resize", renderTimeline);
   loadTimeline();
+  repeatWhileVisible(5, refreshTimeline);
 }

@@ -1,0 +1,77 @@
+// The volume list. A node applies the label selector; the page matches names, sorts and pages.
+
+import {
+  createBadge, createElement, createNote, formatBytes, formatCount, formatDuration, getElement, renderTable, repeatWhileVisible, runQuery,
+} from "./common.js";
+
+const pageSize = 12;
+const typingDelayMilliseconds = 250;
+const sortHeadings = { name: "Name", size_bytes: "Size" };
+
+let volumes = [];
+let pageIndex = 0;
+let sortField = "name";
+let requestedSelector = "";
+let pendingRequest;
+let typingTimer;
+
+// parseFilter treats the words with "=" or "," as a selector, and the others as search terms.
+function parseFilter() {
+  const words = getElement("filter").value.replace(/\s*(!?=|,)\s*/g, "$1").split(/\s+/);
+  const isSelector = (word) => /[=,]/.test(word);
+  return { selector: words.filter(isSelector).join(","), terms: words.filter((word) => !isSelector(word)) };
+}
+
+const matchesTerm = (volume, term) => `${volume.name} ${volume.attached_node}`.includes(term.toLowerCase()) || Object.hasOwn(volume.labels, term);
+
+function createSortButton([field, heading]) {
+  const button = createElement("button", { "data-sort": field, "aria-pressed": field === sortField }, heading);
+  button.onclick = () => {
+    sortField = field;
+    renderPage(0);
+  };
+  return button;
+}
+
+const createRow = (volume) => [
+  createElement("a", { href: `#${new URLSearchParams({ volume: volume.name })}` }, volume.name),
+  formatBytes(volume.size_bytes),
+  volume.attached_node || createNote("detached"), volume.hold ? createBadge("hold", "warning") : formatDuration(parseFloat(volume.retention)),
+  createNote(Object.entries(volume.labels).map((label) => label.join("=")).join(" ")),
+];
+
+function renderPage(requestedIndex) {
+  const { terms } = parseFilter();
+  const matches = volumes.filter((volume) => terms.every((term) => matchesTerm(volume, term)));
+  if (sortField !== "name") matches.sort((a, b) => b[sortField] - a[sortField]);
+  const lastPageIndex = Math.max(Math.ceil(matches.length / pageSize) - 1, 0);
+  pageIndex = Math.min(requestedIndex, lastPageIndex);
+  const offset = pageIndex * pageSize;
+  const page = matches.slice(offset, offset + pageSize);
+  getElement("volume-count").textContent = page.length ? `${offset + 1}–${offset + page.length} of ${formatCount(matches.length)}` : "";
+  getElement("previous-page").disabled = pageIndex === 0;
+  getElement("next-page").disabled = pageIndex === lastPageIndex;
+  renderTable("volumes", [...Object.entries(sortHeadings).map(createSortButton), "Node", "Retention", "Labels"], page.map(createRow), "No matching volumes");
+}
+
+function loadVolumes() {
+  pendingRequest?.abort();
+  pendingRequest = new AbortController();
+  requestedSelector = parseFilter().selector;
+  const renderResult = (response) => {
+    volumes = response.volumes;
+    renderPage(pageIndex);
+  };
+  return runQuery("volumes", { parameters: { selector: requestedSelector }, signal: pendingRequest.signal, renderResult });
+}
+
+export function startVolumeList() {
+  getElement("filter").oninput = () => {
+    clearTimeout(typingTimer);
+    if (parseFilter().selector !== requestedSelector) typingTimer = setTimeout(loadVolumes, typingDelayMilliseconds);
+    renderPage(0);
+  };
+  getElement("previous-page").onclick = () => renderPage(pageIndex - 1);
+  getElement("next-page").onclick = () => renderPage(pageIndex + 1);
+  repeatWhileVisible(15, loadVolumes);
+}
