@@ -73,7 +73,7 @@ A log of each Raft request showed two causes.
 
 A third was found by reading: etcd replies to an unknown sender at its stated address, which a route could redirect to another member.
 
-Those fixes left 3 of 32 clusters stuck. All three causes had one root: a request was matched to its recipient by address. That also fails for every released address, since
+Those fixes left 3 of 32 clusters stuck. A request was still matched to its recipient by address. That also fails for every released address, since
 they share the host `127.0.0.1:0`. Such a member still exchanged heartbeats over the connections that it opened itself, which hid the fault. Raft's status showed a leader that kept its quorum
 and committed nothing, because its third voter needed a snapshot, and the leader dials for that.
 
@@ -87,7 +87,7 @@ Differing voter sets were a wrong guess for these failures. Reading etcd's repla
 | Raft does not sync its commit index. If all voters fail just after a change, one state file can have the new configuration while every starter uses the old one. Three starters are no quorum of six. | A configuration carries a term. A log that ends in that term is a prefix of that leader's log, so its starter commits through the configuration's index. | Starting a quorum of both configurations, which lets three incomplete logs elect. Trusting the most complete log, because running members report outdated positions. |
 | etcd replays address updates into memory without validation, including refused ones. A voter then releases the wrong member, or none, and never gets its address. | The transport wrapper reverts each replayed update to the database's value. | Reading the members from the database while the member runs, which races with its replacement by a snapshot. |
 
-The commit index remains unknown for a log that ends in a later term. That takes a new leader that has not learned of the commit, and a failure of all voters before its own first commit.
+With all three fixes, 512 of 512 rounds on new seeds passed. The commit index remains unknown for a log that ends in a later term. That takes a new leader that has not learned of the commit, and a failure of all voters before its own first commit.
 
 ## Refusing a clone on a slow catalog
 
