@@ -39,7 +39,7 @@ var errorCodes = []struct {
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
-	{codes.Unimplemented, []error{volume.ErrPlansUnsupported}},
+	{codes.Unimplemented, []error{volume.ErrPlansUnsupported, volume.ErrExpiryUnsupported}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
 }
 

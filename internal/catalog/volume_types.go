@@ -52,6 +52,10 @@ type Volume struct {
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
 	// LostTail is set while Segments may hold the first writes of one of those ranges.
 	LostTail *LostTail `cbor:",omitempty"`
+	// ExpiredTimes are the sorted, disjoint ranges that an administrator has removed from Root.
+	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
+	// LastExpiry is nil if no range was ever expired.
+	LastExpiry *VolumeExpiry `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore
 	// Imports lists the moves whose blocks may still be remote.

@@ -55,7 +55,7 @@ func findReportedInstant(t *testing.T, stderr string) string {
 }
 
 func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
-	const volumeCount, restoreLine = restoreConcurrency + 2, "volume restore -l team=shop --to " + presentAge
+	const volumeCount, restoreLine = volumeConcurrency + 2, "volume restore -l team=shop --to " + presentAge
 	runner, last := startTestCluster(t), fmt.Sprint("data-", volumeCount-1)
 	for index := range volumeCount {
 		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))

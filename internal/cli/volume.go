@@ -32,6 +32,7 @@ func newVolumeCommand(app *application) *cobra.Command {
 		newVolumeDetachCommand(app),
 		newVolumeViewsCommand(app),
 		newVolumeRestoreCommand(app),
+		newVolumeExpireCommand(app),
 		newVolumeCloneCommand(app),
 		newVolumeMoveCommand(app),
 		newVolumeResizeCommand(app),
@@ -72,6 +73,9 @@ func (app *application) printVolume(volume *varvev1.Volume) error {
 		fmt.Fprintf(w, "State:\t%s\n", describeVolumeState(volume))
 		fmt.Fprintf(w, "Retention:\t%s\n", units.FormatDuration(volume.Retention.AsDuration()))
 		fmt.Fprintf(w, "Restorable from:\t%s\n", formatTime(volume.EarliestTime))
+		for _, expired := range volume.ExpiredRanges {
+			fmt.Fprintf(w, "Expired:\t%s\n", describeTimeRange(expired))
+		}
 		fmt.Fprintf(w, "Write limits:\t%s\n", describeWriteLimits(volume))
 		fmt.Fprintf(w, "Log nodes:\t%s\n", cmp.Or(strings.Join(volume.LogNodes, ", "), "-"))
 		fmt.Fprintf(w, "Labels:\t%s\n", cmp.Or(labels.Format(volume.Labels), "-"))

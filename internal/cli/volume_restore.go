@@ -7,21 +7,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/units"
 )
-
-const restoreConcurrency = 32
 
 type restoreOutcome string
 
@@ -222,36 +215,26 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 	if isCheck {
 		verb = "Checking"
 	}
-	var finishedCount atomic.Int64
-	progress := rate.Sometimes{Interval: time.Second}
-	var group errgroup.Group
-	slots := make(scheduling.ExpiringSlots, restoreConcurrency)
-	for _, volume := range report.Volumes {
+	err := app.runForVolumes(verb, len(report.Volumes), func(index int) error {
+		volume := report.Volumes[index]
 		if volume.Outcome == outcomeSkipped || volume.IsAlreadyRestored {
-			finishedCount.Add(1)
-			continue
+			return nil
 		}
-		slots.StartOperation(&group, func() error {
-			request := &varvev1.RestoreVolumeRequest{
-				Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun,
-			}
-			response, err := cluster.RestoreVolume(ctx, request)
-			if response.GetUndoTime() != nil {
-				volume.UndoTime = formatTime(response.UndoTime)
-			}
-			if err == nil && report.DryRun {
-				volume.ChangedBytes = &response.ChangedBytes
-			}
-			if volume.Outcome = success; err != nil {
-				volume.Outcome, volume.Error = outcomeFailed, describeError(err)
-			}
-			if count := finishedCount.Add(1); len(report.Volumes) > 1 {
-				progress.Do(func() { fmt.Fprintf(app.stderr, "%s: %d of %d volumes\n", verb, count, len(report.Volumes)) })
-			}
-			return err
-		})
-	}
-	err := group.Wait()
+		request := &varvev1.RestoreVolumeRequest{
+			Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun,
+		}
+		response, err := cluster.RestoreVolume(ctx, request)
+		if response.GetUndoTime() != nil {
+			volume.UndoTime = formatTime(response.UndoTime)
+		}
+		if err == nil && report.DryRun {
+			volume.ChangedBytes = &response.ChangedBytes
+		}
+		if volume.Outcome = success; err != nil {
+			volume.Outcome, volume.Error = outcomeFailed, describeError(err)
+		}
+		return err
+	})
 	switch {
 	case err == nil:
 		return nil

@@ -57,6 +57,15 @@ func (i Interval) Overlaps(other Interval) bool {
 	return i.Earliest <= other.Latest && other.Earliest <= i.Latest
 }
 
+// OpenInterval is the instants strictly between From and To. The zero value is empty.
+type OpenInterval struct{ From, To Timestamp }
+
+// Contains reports whether instant is after From and before To.
+func (i OpenInterval) Contains(instant Timestamp) bool { return i.From < instant && instant < i.To }
+
+// IsZero reports whether i is the zero value.
+func (i OpenInterval) IsZero() bool { return i == OpenInterval{} }
+
 // FromTime converts a time.Time between the years 1678 and 2262.
 func FromTime(instant time.Time) Timestamp { return Timestamp(instant.UnixNano()) }
 

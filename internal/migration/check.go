@@ -10,15 +10,24 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
 // maxClockSkew is the largest proven difference between two cluster times at which a move starts.
 const maxClockSkew = 500 * time.Millisecond
 
+// getRequiredVersion returns the checkRequest.Version of a volume. Below version.Cluster2, a
+// destination may drop the expired ranges from the record, and return another state for their instants.
+func getRequiredVersion(record catalog.Volume) int {
+	if len(record.ExpiredTimes) > 0 {
+		return int(version.Cluster2)
+	}
+	return protocolVersion
+}
+
 // checkDestination changes nothing in either cluster.
 func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
-	request.Version = protocolVersion
 	sent := s.Clock.ReadInterval()
 	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
 	if err != nil {

@@ -19,15 +19,15 @@ func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mov
 	if len(moveIDs) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
 	}
-	moves, err := mapConcurrently(moveIDs, func(moveID id.Move) (registry.Move, error) { return s.checkCommit(ctx, moveID) })
+	candidates, err := mapConcurrently(moveIDs, func(moveID id.Move) (candidate, error) { return s.checkCommit(ctx, moveID) })
 	if err != nil {
 		return nil, err
 	}
-	return mapConcurrently(moves, func(move registry.Move) (registry.Move, error) {
-		if err := s.markLeaving(ctx, move); err != nil {
-			return move, err
+	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) {
+		if err := s.markLeaving(ctx, c.move, getRequiredVersion(c.volume)); err != nil {
+			return c.move, err
 		}
-		move, err := s.waitForOutcome(ctx, move.ID)
+		move, err := s.waitForOutcome(ctx, c.move.ID)
 		if err == nil && move.State == registry.Aborted {
 			err = s.newAbortedError(move)
 		}
@@ -36,7 +36,8 @@ func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mov
 }
 
 // checkCommit repeats the checks whose result may have changed during the warm-up.
-func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
+func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (candidate, error) {
+	var record catalog.Volume
 	move, err := s.Registry.GetMove(ctx, moveID)
 	switch {
 	case err != nil:
@@ -45,9 +46,13 @@ func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Mov
 	case move.State == registry.Aborted:
 		err = s.newAbortedError(move)
 	case move.State == registry.Warming:
-		err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}}))
+		// markLeaving handles a volume that a concurrent command has moved.
+		if record, err = s.Catalog.GetVolume(ctx, move.Volume); err == nil || errors.Is(err, catalog.ErrNotFound) {
+			request := checkRequest{Version: getRequiredVersion(record), Names: []string{move.Name}}
+			err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, request))
+		}
 	}
-	return move, err
+	return candidate{volume: record, move: move}, err
 }
 
 func (s *Service) newAbortedError(move registry.Move) error {
@@ -55,11 +60,14 @@ func (s *Service) newAbortedError(move registry.Move) error {
 }
 
 // markLeaving ends the warm-up. From then on no command changes or attaches the volume.
-func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
+func (s *Service) markLeaving(ctx context.Context, move registry.Move, checkedVersion int) error {
 	if move.State != registry.Warming {
 		return nil
 	}
 	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
+		if getRequiredVersion(*record) > checkedVersion {
+			return fmt.Errorf("%w: history of volume %q was expired during the move; run the command again", volume.ErrPreconditionFailed, move.Name)
+		}
 		err := volume.CheckMovable(*record)
 		record.Leaving = move.ID
 		return err

@@ -88,5 +88,5 @@ func (s *Service) checkNoOpenMove(ctx context.Context, peer string) error {
 
 // CheckPeer verifies that a peer answers, accepts this cluster and has a similar cluster time.
 func (s *Service) CheckPeer(ctx context.Context, name string) error {
-	return s.checkDestination(ctx, name, checkRequest{})
+	return s.checkDestination(ctx, name, checkRequest{Version: protocolVersion})
 }

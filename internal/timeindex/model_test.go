@@ -51,6 +51,7 @@ func TestIndexMatchesModel(t *testing.T) {
 			"restore":        m.restoreInstant,
 			"clone":          m.switchToClone,
 			"trim":           m.raiseHorizon,
+			"expire":         m.expireRange,
 			"collect":        m.checkWalk,
 			"diff":           m.checkDiff,
 			"history":        m.checkHistory,
@@ -157,6 +158,33 @@ func (m *model) raiseHorizon(t *rapid.T) {
 	require.False(t, m.index.NeedsTrim(horizon))
 	_, err := m.index.GetViewAt(m.ctx, horizon-1)
 	require.ErrorIs(t, err, ErrBeforeHorizon)
+}
+
+// expireRange replaces the steps of a range with their result. The range may start before the horizon, and end after the last step.
+func (m *model) expireRange(t *rapid.T) {
+	from := m.selectInstant() - 2
+	to := from + 1 + clock.Timestamp(m.random.IntN(rapid.SampledFrom([]int{3, 30, 600}).Draw(t, "maxLength")))
+	image, sizeBytes := m.getState(to)
+	var earlier, later []modelStep
+	var lastTime clock.Timestamp
+	for _, step := range m.steps {
+		if lastTime = max(lastTime, step.Time); step.Time <= max(from, m.horizon) {
+			earlier = append(earlier, step)
+		} else if step.Time > to {
+			later = append(later, step)
+		}
+	}
+	if len(earlier)+len(later) < len(m.steps) {
+		stamp := Entry{Time: min(to, lastTime)}
+		m.steps = slices.Concat(earlier, []modelStep{{Entry: stamp, sizeBytes: sizeBytes}, {Entry: stamp, image: image}}, later)
+	}
+	m.publishChange(Change{Expire: clock.OpenInterval{From: from, To: to}})
+	for _, bound := range []clock.Timestamp{max(from, m.horizon), max(to, m.horizon)} {
+		expected, _ := m.getState(bound)
+		requireEqualImages(t, expected, m.readImage(m.getViewAt(bound), m.blockCount))
+	}
+	children := m.index.state.Load().root.timeline.children
+	require.True(t, slices.IsSortedFunc(children, func(a, b timelineRef) int { return int(b.height) - int(a.height) }))
 }
 
 func collectHashes(hashes []block.Hash) hashSet {

@@ -120,6 +120,9 @@ func (d *draft) applyChange(ctx context.Context, previous *indexState, change Ch
 			return err
 		}
 	}
+	if err := d.expireRange(ctx, change.Expire); err != nil {
+		return err
+	}
 	return d.trimHistory(ctx, change.TrimBefore)
 }
 

@@ -12,7 +12,7 @@
 //     at least Update.MinGeneration.
 //   - A merge never changes the hash that a block resolves to, so a shadowed
 //     extent never becomes visible again. Walk relies on this to omit it.
-//   - Every instant at or after the earliest time is restorable.
+//   - Every instant at or after the earliest time is restorable, except those within a Change.Expire.
 //   - Prepare never waits for a background merge, and the number of runs does
 //     not depend on whether merges run.
 //   - Memory use is independent of the size and the age of the volume.
@@ -75,6 +75,7 @@ const (
 	EventClone      EventKind = "clone"
 	EventResize     EventKind = "resize"
 	EventSnapshot   EventKind = "snapshot"
+	EventExpire     EventKind = "expire"
 	EventMove       EventKind = "move"
 	EventClockBound EventKind = "clock-bound"
 )
@@ -92,7 +93,7 @@ type Event struct {
 }
 
 // Change is the difference between two roots. Its parts apply in the order
-// Entries, RestoreTo, TrimBefore. The zero Change publishes only finished merges.
+// Entries, RestoreTo, Expire, TrimBefore. The zero Change publishes only finished merges.
 type Change struct {
 	// Entries are in write order. Their times never decrease, and are not
 	// before any earlier entry, resize or restore.
@@ -107,6 +108,9 @@ type Change struct {
 	// RestoreTo replaces the state. On an empty index it makes a clone whose
 	// history starts at Time. The root that it came from must stay pinned.
 	RestoreTo *View
+	// Expire gives up the instants within it. The index does not record them, and
+	// returns the state at one of the bounds for them, so the caller must refuse them.
+	Expire clock.OpenInterval
 	// TrimBefore gives up the instants before it.
 	TrimBefore clock.Timestamp
 }

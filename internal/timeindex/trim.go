@@ -70,7 +70,12 @@ func (d *draft) trimTimeline(ctx context.Context, horizon clock.Timestamp) error
 	if d.root.timeline, err = d.dropRecords(ctx, d.root.timeline, dropCount); err != nil {
 		return err
 	}
-	d.root.replayCount = min(d.root.replayCount, d.root.timeline.summarize().recordCount)
+	return d.limitReplay(ctx, d.root.timeline.summarize().recordCount)
+}
+
+// limitReplay follows the removal of records, after which a stored state precedes the last recordCount.
+func (d *draft) limitReplay(ctx context.Context, recordCount uint64) error {
+	d.root.replayCount = min(d.root.replayCount, recordCount)
 	if d.root.tailCount > d.root.replayCount {
 		return d.flushTail(ctx, d.editor) // Open could no longer rebuild the tail from the timeline.
 	}

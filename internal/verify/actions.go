@@ -27,6 +27,7 @@ var allActions = []action{
 	{"snapshot", 2, (*volumeDriver).createSnapshot},
 	{"view", 3, (*volumeDriver).readView},
 	{"lookup", 2, (*volumeDriver).lookUpBlock},
+	{"expire", 2, (*volumeDriver).expireRange},
 	{"resize", 1, (*volumeDriver).growVolume},
 	{"undelete", 1, (*volumeDriver).deleteAndUndelete},
 	{moveAction, 6, (*volumeDriver).moveVolume},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,8 +20,13 @@ import (
 
 const maxSnapshotCount = 3
 
-// selectInstant favors the most recent writes, which are only in the log, and the edge of the retention.
+// selectInstant favors the most recent writes, which are only in the log, and the edges of the retention and of an expired range.
 func (d *volumeDriver) selectInstant() Time {
+	if len(d.boundaryInstants) > 0 && d.random.IntN(2) == 0 {
+		instant := selectElement(d.random, d.boundaryInstants)
+		d.boundaryInstants = slices.DeleteFunc(d.boundaryInstants, func(other Time) bool { return other == instant })
+		return instant
+	}
 	now := d.recorder.readClock()
 	maxAge := min(time.Duration(now-d.knownSince), d.config.Retention)
 	shortAge := time.Duration(d.random.Float64() * float64(min(maxAge, 200*time.Millisecond)))

@@ -68,6 +68,7 @@ func CheckRecords(records []Record, clockUncertainty time.Duration) (*Report, er
 			return nil, err
 		}
 		c.checkCalls(volumes[name])
+		c.checkExpiredInstants(volumes[name])
 	}
 	return c.report, nil
 }
@@ -197,7 +198,7 @@ func (c *checker) checkCalls(volume *volumeHistory) {
 	createdAt := volume.creation[len(volume.creation)-1].ReceivedAt
 	for _, call := range volume.calls {
 		window := interval{max(createdAt, call.ReceivedAt.add(-volume.retention)), call.SentAt}.addMargin(-c.clockUncertainty)
-		isRetained := window.first <= call.Instant && call.Instant <= window.last || call.Instant == 0 && call.Snapshot != ""
+		isRetained := window.first <= call.Instant && call.Instant <= window.last && !c.mayBeExpired(volume, call) || call.Instant == 0 && call.Snapshot != ""
 		if isRetained {
 			c.report.countCheck(PromiseRetention)
 		}

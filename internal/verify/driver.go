@@ -26,6 +26,8 @@ type volumeState struct {
 	session       *session
 	snapshots     []string
 	snapshotCount int
+	// boundaryInstants are those at and beside the bounds of the last expired range that no action has selected yet.
+	boundaryInstants []Time
 }
 
 // volumeDriver is the only operator of one volume.

@@ -15,7 +15,9 @@ type volumeHistory struct {
 	creation []*Operation
 	// snapshots holds the attempts to create each snapshot.
 	snapshots map[string][]*Operation
-	sessions  []*sessionHistory
+	// expiries holds the attempts to expire a range.
+	expiries []*Operation
+	sessions []*sessionHistory
 	// calls holds all operator requests and failed scans; callsSinceScan those after the last successful scan.
 	calls, callsSinceScan []*Operation
 	lastSentAt            Time
@@ -92,6 +94,8 @@ func (v *volumeHistory) addCall(call *Operation) {
 	switch {
 	case call.Kind == KindCreate || call.Kind == KindClone:
 		v.creation = append(v.creation, call)
+	case call.Kind == KindExpire:
+		v.expiries = append(v.expiries, call)
 	case call.Kind == KindSnapshot:
 		v.snapshots[call.Snapshot] = append(v.snapshots[call.Snapshot], call)
 	case call.Kind.isFencing() && len(v.sessions) > 0:

@@ -49,6 +49,7 @@ const (
 	KindClone          Kind = "clone"
 	KindSnapshot       Kind = "snapshot"
 	KindDeleteSnapshot Kind = "delete-snapshot"
+	KindExpire         Kind = "expire"
 	KindResize         Kind = "resize"
 	KindDelete         Kind = "delete"
 	KindUndelete       Kind = "undelete"
@@ -87,6 +88,9 @@ type Request struct {
 	// Instant selects a past state. Without it, Snapshot does, and without both the request means the present.
 	Instant  Time   `json:"instant,omitempty"`
 	Snapshot string `json:"snapshot,omitempty"`
+	// From and To bound the instants that an expire drops, and are not among them.
+	From Time `json:"from,omitempty"`
+	To   Time `json:"to,omitempty"`
 	// Undo says that Instant is the undo time of the restore before the current session.
 	Undo bool `json:"undo,omitempty"`
 }

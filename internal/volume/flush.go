@@ -16,7 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
 
-// flushRequest asks for a barrier, optionally followed by a resize or a trim.
+// flushRequest asks for a barrier, optionally followed by a resize, a trim or an expiry.
 type flushRequest struct {
 	Volume id.Volume
 	// Epoch selects the writer. flushVolume sets it.
@@ -25,6 +25,7 @@ type flushRequest struct {
 	// TrimBefore is valid only while the volume has Retention.
 	TrimBefore clock.Timestamp
 	Retention  time.Duration
+	Expiry     *catalog.VolumeExpiry `cbor:",omitempty"`
 }
 
 // flushVolume publishes every write that was acknowledged before the call, and then the
@@ -75,7 +76,8 @@ func (m *Manager) flushWriter(ctx context.Context, request flushRequest) error {
 }
 
 func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume, request flushRequest) error {
-	isBarrierOnly := request.SizeBytes == 0 && request.TrimBefore == 0
+	dropsHistory := request.TrimBefore != 0 || request.Expiry != nil
+	isBarrierOnly := request.SizeBytes == 0 && !dropsHistory
 	if isBarrierOnly && !hasLog(volume) {
 		return nil
 	}
@@ -84,7 +86,7 @@ func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 		return err
 	}
 	publisher, err := m.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
-	if errors.Is(err, pool.ErrFull) && request.TrimBefore != 0 { // The trim may free the space that the tail waits for.
+	if errors.Is(err, pool.ErrFull) && dropsHistory { // The change may free the space that the tail waits for.
 		publisher, err = m.destage.OpenPublisher(ctx, recovered, requireEpoch(volume.Epoch))
 	}
 	if err != nil {
@@ -114,6 +116,8 @@ func (m *Manager) newChange(request flushRequest) destage.Change {
 		change.Index.SizeBytes = request.SizeBytes
 		change.Index.Events = m.newEvents(timeindex.EventResize, fmt.Sprintf("%d bytes", request.SizeBytes))
 		change.Mutate = func(volume *catalog.Volume) error { return checkMutable(*volume, Precondition{}) }
+	case request.Expiry != nil:
+		change = m.newExpiryChange(request.Volume, *request.Expiry)
 	case request.TrimBefore != 0:
 		change.Index.TrimBefore = request.TrimBefore
 		change.Options = []catalog.Option{m.retention.RequireNoHold(errClusterHeld)}

@@ -117,6 +117,9 @@ func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
 	if instant < volume.EarliestTime {
 		return newError("before the retention window")
 	}
+	if expired := volume.FindExpiredTimes(instant); !expired.IsZero() {
+		return newError(fmt.Sprintf("expired, like all instants after %s and before %s", expired.From, expired.To))
+	}
 	for _, ambiguous := range volume.AmbiguousTimes {
 		if ambiguous.Contains(instant) {
 			return fmt.Errorf("%w: the instants of volume %q from %s to %s are ambiguous, because cluster time stepped or writes were lost with a log, a catalog or a cluster; "+

@@ -21,6 +21,8 @@ func NewInfo(volume catalog.Volume) Info {
 		Hold: volume.Hold, CreatedAt: volume.CreatedAt, EarliestTime: volume.EarliestTime, DeletedAt: volume.DeletedAt,
 		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits, SourceInstant: getSourceInstant(volume),
 	}
+	info.ExpiredTimes, info.LastExpiry = volume.ExpiredTimes, volume.LastExpiry
+	info.EarliestTime = max(info.EarliestTime, volume.FindExpiredTimes(volume.EarliestTime).To)
 	if volume.Attachment != nil {
 		info.AttachedNode = volume.Attachment.Node
 	}

@@ -78,7 +78,9 @@ func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, sou
 	stamp := max(volume.PublishedTime+1, now.Latest)
 	restore := catalog.VolumeRestore{To: source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence}
 	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.
-	if last := volume.LastRestore; last.To == restore.To && last.Sequence == restore.Sequence && last.UndoTime >= volume.EarliestTime {
+	last := volume.LastRestore
+	isUndoRetained := last.UndoTime >= volume.EarliestTime && volume.FindExpiredTimes(last.UndoTime).IsZero()
+	if last.To == restore.To && last.Sequence == restore.Sequence && isUndoRetained {
 		restore = last
 	}
 	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: fmt.Sprintf("to %s; undo with %s", restore.To, restore.UndoTime)}

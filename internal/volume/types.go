@@ -70,6 +70,10 @@ type Info struct {
 	CreatedAt   clock.Timestamp
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
+	// ExpiredTimes are the ranges that Manager.Expire has dropped, in order.
+	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
+	// LastExpiry is nil if no range was ever expired.
+	LastExpiry *catalog.VolumeExpiry `cbor:",omitempty"`
 	// DeletedAt is zero unless the volume is deleted and still recoverable.
 	DeletedAt clock.Timestamp
 	Epoch     id.Epoch

@@ -51,6 +51,10 @@ type Volume struct {
 	MaxWriteBytesPerSecond uint64 `protobuf:"varint,15,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
 	// The instant that a clone has copied.
 	SourceInstant *Instant `protobuf:"bytes,16,opt,name=source_instant,json=sourceInstant,proto3,oneof" json:"source_instant,omitempty"`
+	// The ranges whose instants ExpireHistory has dropped, in order.
+	ExpiredRanges []*TimeRange `protobuf:"bytes,20,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
+	// The range of the last ExpireHistory, with its ages, so that a repeated command can recognize it.
+	LastExpiry    *TimeRange `protobuf:"bytes,21,opt,name=last_expiry,json=lastExpiry,proto3,oneof" json:"last_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +201,134 @@ func (x *Volume) GetSourceInstant() *Instant {
 	return nil
 }
 
+func (x *Volume) GetExpiredRanges() []*TimeRange {
+	if x != nil {
+		return x.ExpiredRanges
+	}
+	return nil
+}
+
+func (x *Volume) GetLastExpiry() *TimeRange {
+	if x != nil {
+		return x.LastExpiry
+	}
+	return nil
+}
+
+// TimeRange is the instants strictly between two times. Neither is a snapshot.
+type TimeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Instant               `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            *Instant               `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRange) Reset() {
+	*x = TimeRange{}
+	mi := &file_varve_v1_volume_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRange) ProtoMessage() {}
+
+func (x *TimeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
+func (*TimeRange) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimeRange) GetFrom() *Instant {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *TimeRange) GetTo() *Instant {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+type ExpireHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Range *TimeRange             `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// Validate the request, and return the volume unchanged.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireHistoryRequest) Reset() {
+	*x = ExpireHistoryRequest{}
+	mi := &file_varve_v1_volume_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireHistoryRequest) ProtoMessage() {}
+
+func (x *ExpireHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_volume_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ExpireHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExpireHistoryRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ExpireHistoryRequest) GetRange() *TimeRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ExpireHistoryRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 // Instant is a point in a volume's history. An unset Instant is the present.
 type Instant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +346,7 @@ type Instant struct {
 
 func (x *Instant) Reset() {
 	*x = Instant{}
-	mi := &file_varve_v1_volume_proto_msgTypes[1]
+	mi := &file_varve_v1_volume_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +358,7 @@ func (x *Instant) String() string {
 func (*Instant) ProtoMessage() {}
 
 func (x *Instant) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[1]
+	mi := &file_varve_v1_volume_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +371,7 @@ func (x *Instant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instant.ProtoReflect.Descriptor instead.
 func (*Instant) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{1}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Instant) GetKind() isInstant_Kind {
@@ -302,7 +434,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_varve_v1_volume_proto_msgTypes[2]
+	mi := &file_varve_v1_volume_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +446,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[2]
+	mi := &file_varve_v1_volume_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +459,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{2}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Precondition) GetVolumeId() string {
@@ -364,7 +496,7 @@ type CreateVolumeRequest struct {
 
 func (x *CreateVolumeRequest) Reset() {
 	*x = CreateVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[3]
+	mi := &file_varve_v1_volume_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +508,7 @@ func (x *CreateVolumeRequest) String() string {
 func (*CreateVolumeRequest) ProtoMessage() {}
 
 func (x *CreateVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[3]
+	mi := &file_varve_v1_volume_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +521,7 @@ func (x *CreateVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CreateVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{3}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateVolumeRequest) GetName() string {
@@ -450,7 +582,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[4]
+	mi := &file_varve_v1_volume_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +594,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[4]
+	mi := &file_varve_v1_volume_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +607,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{4}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetVolumeRequest) GetName() string {
@@ -500,7 +632,7 @@ type ListVolumesRequest struct {
 
 func (x *ListVolumesRequest) Reset() {
 	*x = ListVolumesRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[5]
+	mi := &file_varve_v1_volume_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +644,7 @@ func (x *ListVolumesRequest) String() string {
 func (*ListVolumesRequest) ProtoMessage() {}
 
 func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[5]
+	mi := &file_varve_v1_volume_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +657,7 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{5}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListVolumesRequest) GetSelector() string {
@@ -567,7 +699,7 @@ type ListVolumesResponse struct {
 
 func (x *ListVolumesResponse) Reset() {
 	*x = ListVolumesResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[6]
+	mi := &file_varve_v1_volume_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +711,7 @@ func (x *ListVolumesResponse) String() string {
 func (*ListVolumesResponse) ProtoMessage() {}
 
 func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[6]
+	mi := &file_varve_v1_volume_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +724,7 @@ func (x *ListVolumesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVolumesResponse.ProtoReflect.Descriptor instead.
 func (*ListVolumesResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{6}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListVolumesResponse) GetVolumes() []*Volume {
@@ -634,7 +766,7 @@ type AttachVolumeRequest struct {
 
 func (x *AttachVolumeRequest) Reset() {
 	*x = AttachVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[7]
+	mi := &file_varve_v1_volume_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +778,7 @@ func (x *AttachVolumeRequest) String() string {
 func (*AttachVolumeRequest) ProtoMessage() {}
 
 func (x *AttachVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[7]
+	mi := &file_varve_v1_volume_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +791,7 @@ func (x *AttachVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVolumeRequest.ProtoReflect.Descriptor instead.
 func (*AttachVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{7}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AttachVolumeRequest) GetName() string {
@@ -742,7 +874,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_varve_v1_volume_proto_msgTypes[8]
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +886,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[8]
+	mi := &file_varve_v1_volume_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +899,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{8}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attachment) GetNbdUri() string {
@@ -828,7 +960,7 @@ type DetachVolumeRequest struct {
 
 func (x *DetachVolumeRequest) Reset() {
 	*x = DetachVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[9]
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +972,7 @@ func (x *DetachVolumeRequest) String() string {
 func (*DetachVolumeRequest) ProtoMessage() {}
 
 func (x *DetachVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[9]
+	mi := &file_varve_v1_volume_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +985,7 @@ func (x *DetachVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DetachVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{9}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DetachVolumeRequest) GetName() string {
@@ -903,7 +1035,7 @@ type ListViewsRequest struct {
 
 func (x *ListViewsRequest) Reset() {
 	*x = ListViewsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1047,7 @@ func (x *ListViewsRequest) String() string {
 func (*ListViewsRequest) ProtoMessage() {}
 
 func (x *ListViewsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[10]
+	mi := &file_varve_v1_volume_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1060,7 @@ func (x *ListViewsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListViewsRequest.ProtoReflect.Descriptor instead.
 func (*ListViewsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{10}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListViewsRequest) GetVolume() string {
@@ -956,7 +1088,7 @@ type ListViewsResponse struct {
 
 func (x *ListViewsResponse) Reset() {
 	*x = ListViewsResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1100,7 @@ func (x *ListViewsResponse) String() string {
 func (*ListViewsResponse) ProtoMessage() {}
 
 func (x *ListViewsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[11]
+	mi := &file_varve_v1_volume_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1113,7 @@ func (x *ListViewsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListViewsResponse.ProtoReflect.Descriptor instead.
 func (*ListViewsResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{11}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListViewsResponse) GetViews() []*View {
@@ -1013,7 +1145,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1157,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[12]
+	mi := &file_varve_v1_volume_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1170,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{12}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *View) GetId() string {
@@ -1087,7 +1219,7 @@ type FormatRequest struct {
 
 func (x *FormatRequest) Reset() {
 	*x = FormatRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1231,7 @@ func (x *FormatRequest) String() string {
 func (*FormatRequest) ProtoMessage() {}
 
 func (x *FormatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[13]
+	mi := &file_varve_v1_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1244,7 @@ func (x *FormatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormatRequest.ProtoReflect.Descriptor instead.
 func (*FormatRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{13}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FormatRequest) GetName() string {
@@ -1139,7 +1271,7 @@ type BeginFormatResponse struct {
 
 func (x *BeginFormatResponse) Reset() {
 	*x = BeginFormatResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1283,7 @@ func (x *BeginFormatResponse) String() string {
 func (*BeginFormatResponse) ProtoMessage() {}
 
 func (x *BeginFormatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[14]
+	mi := &file_varve_v1_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1296,7 @@ func (x *BeginFormatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFormatResponse.ProtoReflect.Descriptor instead.
 func (*BeginFormatResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{14}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BeginFormatResponse) GetAllowed() bool {
@@ -1191,7 +1323,7 @@ type RestoreVolumeRequest struct {
 
 func (x *RestoreVolumeRequest) Reset() {
 	*x = RestoreVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1335,7 @@ func (x *RestoreVolumeRequest) String() string {
 func (*RestoreVolumeRequest) ProtoMessage() {}
 
 func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[15]
+	mi := &file_varve_v1_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1348,7 @@ func (x *RestoreVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeRequest.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{15}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestoreVolumeRequest) GetName() string {
@@ -1274,7 +1406,7 @@ type RestoreVolumeResponse struct {
 
 func (x *RestoreVolumeResponse) Reset() {
 	*x = RestoreVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1418,7 @@ func (x *RestoreVolumeResponse) String() string {
 func (*RestoreVolumeResponse) ProtoMessage() {}
 
 func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[16]
+	mi := &file_varve_v1_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1431,7 @@ func (x *RestoreVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreVolumeResponse.ProtoReflect.Descriptor instead.
 func (*RestoreVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{16}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestoreVolumeResponse) GetRestoredTo() *timestamppb.Timestamp {
@@ -1341,7 +1473,7 @@ type CloneVolumeRequest struct {
 
 func (x *CloneVolumeRequest) Reset() {
 	*x = CloneVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1485,7 @@ func (x *CloneVolumeRequest) String() string {
 func (*CloneVolumeRequest) ProtoMessage() {}
 
 func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[17]
+	mi := &file_varve_v1_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1498,7 @@ func (x *CloneVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneVolumeRequest.ProtoReflect.Descriptor instead.
 func (*CloneVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{17}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CloneVolumeRequest) GetSource() string {
@@ -1428,7 +1560,7 @@ type ResizeVolumeRequest struct {
 
 func (x *ResizeVolumeRequest) Reset() {
 	*x = ResizeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1572,7 @@ func (x *ResizeVolumeRequest) String() string {
 func (*ResizeVolumeRequest) ProtoMessage() {}
 
 func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[18]
+	mi := &file_varve_v1_volume_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1585,7 @@ func (x *ResizeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*ResizeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{18}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResizeVolumeRequest) GetName() string {
@@ -1482,7 +1614,7 @@ type DeleteVolumeRequest struct {
 
 func (x *DeleteVolumeRequest) Reset() {
 	*x = DeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1626,7 @@ func (x *DeleteVolumeRequest) String() string {
 func (*DeleteVolumeRequest) ProtoMessage() {}
 
 func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[19]
+	mi := &file_varve_v1_volume_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1639,7 @@ func (x *DeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{19}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteVolumeRequest) GetName() string {
@@ -1540,7 +1672,7 @@ type UndeleteVolumeRequest struct {
 
 func (x *UndeleteVolumeRequest) Reset() {
 	*x = UndeleteVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1684,7 @@ func (x *UndeleteVolumeRequest) String() string {
 func (*UndeleteVolumeRequest) ProtoMessage() {}
 
 func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[20]
+	mi := &file_varve_v1_volume_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1697,7 @@ func (x *UndeleteVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteVolumeRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{20}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UndeleteVolumeRequest) GetName() string {
@@ -1584,7 +1716,7 @@ type PurgeVolumeRequest struct {
 
 func (x *PurgeVolumeRequest) Reset() {
 	*x = PurgeVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1728,7 @@ func (x *PurgeVolumeRequest) String() string {
 func (*PurgeVolumeRequest) ProtoMessage() {}
 
 func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[21]
+	mi := &file_varve_v1_volume_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1741,7 @@ func (x *PurgeVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeRequest.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{21}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PurgeVolumeRequest) GetName() string {
@@ -1630,7 +1762,7 @@ type PurgeVolumeResponse struct {
 
 func (x *PurgeVolumeResponse) Reset() {
 	*x = PurgeVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1774,7 @@ func (x *PurgeVolumeResponse) String() string {
 func (*PurgeVolumeResponse) ProtoMessage() {}
 
 func (x *PurgeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[22]
+	mi := &file_varve_v1_volume_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1787,7 @@ func (x *PurgeVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeVolumeResponse.ProtoReflect.Descriptor instead.
 func (*PurgeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{22}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PurgeVolumeResponse) GetName() string {
@@ -1685,7 +1817,7 @@ type Retainer struct {
 
 func (x *Retainer) Reset() {
 	*x = Retainer{}
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1829,7 @@ func (x *Retainer) String() string {
 func (*Retainer) ProtoMessage() {}
 
 func (x *Retainer) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[23]
+	mi := &file_varve_v1_volume_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1842,7 @@ func (x *Retainer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retainer.ProtoReflect.Descriptor instead.
 func (*Retainer) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{23}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Retainer) GetKind() string {
@@ -1738,7 +1870,7 @@ type SalvageVolumeRequest struct {
 
 func (x *SalvageVolumeRequest) Reset() {
 	*x = SalvageVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1882,7 @@ func (x *SalvageVolumeRequest) String() string {
 func (*SalvageVolumeRequest) ProtoMessage() {}
 
 func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[24]
+	mi := &file_varve_v1_volume_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1895,7 @@ func (x *SalvageVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageVolumeRequest.ProtoReflect.Descriptor instead.
 func (*SalvageVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{24}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SalvageVolumeRequest) GetName() string {
@@ -1790,7 +1922,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1934,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[25]
+	mi := &file_varve_v1_volume_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1947,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{25}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetRetentionRequest) GetName() string {
@@ -1844,7 +1976,7 @@ type SetWriteLimitsRequest struct {
 
 func (x *SetWriteLimitsRequest) Reset() {
 	*x = SetWriteLimitsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1988,7 @@ func (x *SetWriteLimitsRequest) String() string {
 func (*SetWriteLimitsRequest) ProtoMessage() {}
 
 func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[26]
+	mi := &file_varve_v1_volume_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2001,7 @@ func (x *SetWriteLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWriteLimitsRequest.ProtoReflect.Descriptor instead.
 func (*SetWriteLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{26}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetWriteLimitsRequest) GetName() string {
@@ -1904,7 +2036,7 @@ type SetHoldRequest struct {
 
 func (x *SetHoldRequest) Reset() {
 	*x = SetHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2048,7 @@ func (x *SetHoldRequest) String() string {
 func (*SetHoldRequest) ProtoMessage() {}
 
 func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[27]
+	mi := &file_varve_v1_volume_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2061,7 @@ func (x *SetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{27}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetHoldRequest) GetName() string {
@@ -1956,7 +2088,7 @@ type SetClusterHoldRequest struct {
 
 func (x *SetClusterHoldRequest) Reset() {
 	*x = SetClusterHoldRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2100,7 @@ func (x *SetClusterHoldRequest) String() string {
 func (*SetClusterHoldRequest) ProtoMessage() {}
 
 func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[28]
+	mi := &file_varve_v1_volume_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2113,7 @@ func (x *SetClusterHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterHoldRequest.ProtoReflect.Descriptor instead.
 func (*SetClusterHoldRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{28}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetClusterHoldRequest) GetRelease() bool {
@@ -2002,7 +2134,7 @@ type UpdateLabelsRequest struct {
 
 func (x *UpdateLabelsRequest) Reset() {
 	*x = UpdateLabelsRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2146,7 @@ func (x *UpdateLabelsRequest) String() string {
 func (*UpdateLabelsRequest) ProtoMessage() {}
 
 func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[29]
+	mi := &file_varve_v1_volume_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2159,7 @@ func (x *UpdateLabelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLabelsRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLabelsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{29}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpdateLabelsRequest) GetName() string {
@@ -2062,7 +2194,7 @@ type MapOffsetRequest struct {
 
 func (x *MapOffsetRequest) Reset() {
 	*x = MapOffsetRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2206,7 @@ func (x *MapOffsetRequest) String() string {
 func (*MapOffsetRequest) ProtoMessage() {}
 
 func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[30]
+	mi := &file_varve_v1_volume_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2219,7 @@ func (x *MapOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetRequest.ProtoReflect.Descriptor instead.
 func (*MapOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{30}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MapOffsetRequest) GetName() string {
@@ -2123,7 +2255,7 @@ type MapOffsetResponse struct {
 
 func (x *MapOffsetResponse) Reset() {
 	*x = MapOffsetResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2267,7 @@ func (x *MapOffsetResponse) String() string {
 func (*MapOffsetResponse) ProtoMessage() {}
 
 func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[31]
+	mi := &file_varve_v1_volume_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2280,7 @@ func (x *MapOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapOffsetResponse.ProtoReflect.Descriptor instead.
 func (*MapOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{31}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MapOffsetResponse) GetHash() string {
@@ -2180,7 +2312,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2324,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[32]
+	mi := &file_varve_v1_volume_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2337,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{32}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetHistoryRequest) GetName() string {
@@ -2251,7 +2383,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2395,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[33]
+	mi := &file_varve_v1_volume_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2408,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{33}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *History) GetFrom() *timestamppb.Timestamp {
@@ -2339,7 +2471,7 @@ type HistoryBucket struct {
 
 func (x *HistoryBucket) Reset() {
 	*x = HistoryBucket{}
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2483,7 @@ func (x *HistoryBucket) String() string {
 func (*HistoryBucket) ProtoMessage() {}
 
 func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[34]
+	mi := &file_varve_v1_volume_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2496,7 @@ func (x *HistoryBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBucket.ProtoReflect.Descriptor instead.
 func (*HistoryBucket) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{34}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HistoryBucket) GetStartTime() *timestamppb.Timestamp {
@@ -2427,7 +2559,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2571,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[35]
+	mi := &file_varve_v1_volume_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2584,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{35}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HistoryEvent) GetTime() *timestamppb.Timestamp {
@@ -2489,7 +2621,7 @@ type DiffVolumeRequest struct {
 
 func (x *DiffVolumeRequest) Reset() {
 	*x = DiffVolumeRequest{}
-	mi := &file_varve_v1_volume_proto_msgTypes[36]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2633,7 @@ func (x *DiffVolumeRequest) String() string {
 func (*DiffVolumeRequest) ProtoMessage() {}
 
 func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[36]
+	mi := &file_varve_v1_volume_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2646,7 @@ func (x *DiffVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeRequest.ProtoReflect.Descriptor instead.
 func (*DiffVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{36}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DiffVolumeRequest) GetName() string {
@@ -2556,7 +2688,7 @@ type DiffVolumeResponse struct {
 
 func (x *DiffVolumeResponse) Reset() {
 	*x = DiffVolumeResponse{}
-	mi := &file_varve_v1_volume_proto_msgTypes[37]
+	mi := &file_varve_v1_volume_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2700,7 @@ func (x *DiffVolumeResponse) String() string {
 func (*DiffVolumeResponse) ProtoMessage() {}
 
 func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[37]
+	mi := &file_varve_v1_volume_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2713,7 @@ func (x *DiffVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffVolumeResponse.ProtoReflect.Descriptor instead.
 func (*DiffVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{37}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DiffVolumeResponse) GetRanges() []*ByteRange {
@@ -2608,7 +2740,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_varve_v1_volume_proto_msgTypes[38]
+	mi := &file_varve_v1_volume_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2752,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_volume_proto_msgTypes[38]
+	mi := &file_varve_v1_volume_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2765,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_varve_v1_volume_proto_rawDescGZIP(), []int{38}
+	return file_varve_v1_volume_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ByteRange) GetOffset() uint64 {
@@ -2654,7 +2786,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfd\x05\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x84\a\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2673,11 +2805,22 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\bhydrated\x18\r \x01(\bR\bhydrated\x121\n" +
 	"\x15max_writes_per_second\x18\x0e \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
 	"\x1amax_write_bytes_per_second\x18\x0f \x01(\x04R\x16maxWriteBytesPerSecond\x12=\n" +
-	"\x0esource_instant\x18\x10 \x01(\v2\x11.varve.v1.InstantH\x00R\rsourceInstant\x88\x01\x01\x1a9\n" +
+	"\x0esource_instant\x18\x10 \x01(\v2\x11.varve.v1.InstantH\x00R\rsourceInstant\x88\x01\x01\x12:\n" +
+	"\x0eexpired_ranges\x18\x14 \x03(\v2\x13.varve.v1.TimeRangeR\rexpiredRanges\x129\n" +
+	"\vlast_expiry\x18\x15 \x01(\v2\x13.varve.v1.TimeRangeH\x01R\n" +
+	"lastExpiry\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
-	"\x0f_source_instant\"\x9b\x01\n" +
+	"\x0f_source_instantB\x0e\n" +
+	"\f_last_expiry\"U\n" +
+	"\tTimeRange\x12%\n" +
+	"\x04from\x18\x01 \x01(\v2\x11.varve.v1.InstantR\x04from\x12!\n" +
+	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\"n\n" +
+	"\x14ExpireHistoryRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x05range\x18\x02 \x01(\v2\x13.varve.v1.TimeRangeR\x05range\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x9b\x01\n" +
 	"\aInstant\x120\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampH\x00R\x04time\x12\x1c\n" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x120\n" +
@@ -2871,7 +3014,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\f_next_offset\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length2\xa8\f\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length2\xeb\f\n" +
 	"\rVolumeService\x12?\n" +
 	"\fCreateVolume\x12\x1d.varve.v1.CreateVolumeRequest\x1a\x10.varve.v1.Volume\x129\n" +
 	"\tGetVolume\x12\x1a.varve.v1.GetVolumeRequest\x1a\x10.varve.v1.Volume\x12J\n" +
@@ -2881,7 +3024,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\tListViews\x12\x1a.varve.v1.ListViewsRequest\x1a\x1b.varve.v1.ListViewsResponse\x12E\n" +
 	"\vBeginFormat\x12\x17.varve.v1.FormatRequest\x1a\x1d.varve.v1.BeginFormatResponse\x12?\n" +
 	"\fFinishFormat\x12\x17.varve.v1.FormatRequest\x1a\x16.google.protobuf.Empty\x12P\n" +
-	"\rRestoreVolume\x12\x1e.varve.v1.RestoreVolumeRequest\x1a\x1f.varve.v1.RestoreVolumeResponse\x12=\n" +
+	"\rRestoreVolume\x12\x1e.varve.v1.RestoreVolumeRequest\x1a\x1f.varve.v1.RestoreVolumeResponse\x12A\n" +
+	"\rExpireHistory\x12\x1e.varve.v1.ExpireHistoryRequest\x1a\x10.varve.v1.Volume\x12=\n" +
 	"\vCloneVolume\x12\x1c.varve.v1.CloneVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fResizeVolume\x12\x1d.varve.v1.ResizeVolumeRequest\x1a\x10.varve.v1.Volume\x12?\n" +
 	"\fDeleteVolume\x12\x1d.varve.v1.DeleteVolumeRequest\x1a\x10.varve.v1.Volume\x12C\n" +
@@ -2911,152 +3055,161 @@ func file_varve_v1_volume_proto_rawDescGZIP() []byte {
 	return file_varve_v1_volume_proto_rawDescData
 }
 
-var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_varve_v1_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_varve_v1_volume_proto_goTypes = []any{
 	(*Volume)(nil),                // 0: varve.v1.Volume
-	(*Instant)(nil),               // 1: varve.v1.Instant
-	(*Precondition)(nil),          // 2: varve.v1.Precondition
-	(*CreateVolumeRequest)(nil),   // 3: varve.v1.CreateVolumeRequest
-	(*GetVolumeRequest)(nil),      // 4: varve.v1.GetVolumeRequest
-	(*ListVolumesRequest)(nil),    // 5: varve.v1.ListVolumesRequest
-	(*ListVolumesResponse)(nil),   // 6: varve.v1.ListVolumesResponse
-	(*AttachVolumeRequest)(nil),   // 7: varve.v1.AttachVolumeRequest
-	(*Attachment)(nil),            // 8: varve.v1.Attachment
-	(*DetachVolumeRequest)(nil),   // 9: varve.v1.DetachVolumeRequest
-	(*ListViewsRequest)(nil),      // 10: varve.v1.ListViewsRequest
-	(*ListViewsResponse)(nil),     // 11: varve.v1.ListViewsResponse
-	(*View)(nil),                  // 12: varve.v1.View
-	(*FormatRequest)(nil),         // 13: varve.v1.FormatRequest
-	(*BeginFormatResponse)(nil),   // 14: varve.v1.BeginFormatResponse
-	(*RestoreVolumeRequest)(nil),  // 15: varve.v1.RestoreVolumeRequest
-	(*RestoreVolumeResponse)(nil), // 16: varve.v1.RestoreVolumeResponse
-	(*CloneVolumeRequest)(nil),    // 17: varve.v1.CloneVolumeRequest
-	(*ResizeVolumeRequest)(nil),   // 18: varve.v1.ResizeVolumeRequest
-	(*DeleteVolumeRequest)(nil),   // 19: varve.v1.DeleteVolumeRequest
-	(*UndeleteVolumeRequest)(nil), // 20: varve.v1.UndeleteVolumeRequest
-	(*PurgeVolumeRequest)(nil),    // 21: varve.v1.PurgeVolumeRequest
-	(*PurgeVolumeResponse)(nil),   // 22: varve.v1.PurgeVolumeResponse
-	(*Retainer)(nil),              // 23: varve.v1.Retainer
-	(*SalvageVolumeRequest)(nil),  // 24: varve.v1.SalvageVolumeRequest
-	(*SetRetentionRequest)(nil),   // 25: varve.v1.SetRetentionRequest
-	(*SetWriteLimitsRequest)(nil), // 26: varve.v1.SetWriteLimitsRequest
-	(*SetHoldRequest)(nil),        // 27: varve.v1.SetHoldRequest
-	(*SetClusterHoldRequest)(nil), // 28: varve.v1.SetClusterHoldRequest
-	(*UpdateLabelsRequest)(nil),   // 29: varve.v1.UpdateLabelsRequest
-	(*MapOffsetRequest)(nil),      // 30: varve.v1.MapOffsetRequest
-	(*MapOffsetResponse)(nil),     // 31: varve.v1.MapOffsetResponse
-	(*GetHistoryRequest)(nil),     // 32: varve.v1.GetHistoryRequest
-	(*History)(nil),               // 33: varve.v1.History
-	(*HistoryBucket)(nil),         // 34: varve.v1.HistoryBucket
-	(*HistoryEvent)(nil),          // 35: varve.v1.HistoryEvent
-	(*DiffVolumeRequest)(nil),     // 36: varve.v1.DiffVolumeRequest
-	(*DiffVolumeResponse)(nil),    // 37: varve.v1.DiffVolumeResponse
-	(*ByteRange)(nil),             // 38: varve.v1.ByteRange
-	nil,                           // 39: varve.v1.Volume.LabelsEntry
-	nil,                           // 40: varve.v1.CreateVolumeRequest.LabelsEntry
-	nil,                           // 41: varve.v1.CloneVolumeRequest.LabelsEntry
-	nil,                           // 42: varve.v1.UpdateLabelsRequest.SetEntry
-	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
-	(*emptypb.Empty)(nil),         // 45: google.protobuf.Empty
+	(*TimeRange)(nil),             // 1: varve.v1.TimeRange
+	(*ExpireHistoryRequest)(nil),  // 2: varve.v1.ExpireHistoryRequest
+	(*Instant)(nil),               // 3: varve.v1.Instant
+	(*Precondition)(nil),          // 4: varve.v1.Precondition
+	(*CreateVolumeRequest)(nil),   // 5: varve.v1.CreateVolumeRequest
+	(*GetVolumeRequest)(nil),      // 6: varve.v1.GetVolumeRequest
+	(*ListVolumesRequest)(nil),    // 7: varve.v1.ListVolumesRequest
+	(*ListVolumesResponse)(nil),   // 8: varve.v1.ListVolumesResponse
+	(*AttachVolumeRequest)(nil),   // 9: varve.v1.AttachVolumeRequest
+	(*Attachment)(nil),            // 10: varve.v1.Attachment
+	(*DetachVolumeRequest)(nil),   // 11: varve.v1.DetachVolumeRequest
+	(*ListViewsRequest)(nil),      // 12: varve.v1.ListViewsRequest
+	(*ListViewsResponse)(nil),     // 13: varve.v1.ListViewsResponse
+	(*View)(nil),                  // 14: varve.v1.View
+	(*FormatRequest)(nil),         // 15: varve.v1.FormatRequest
+	(*BeginFormatResponse)(nil),   // 16: varve.v1.BeginFormatResponse
+	(*RestoreVolumeRequest)(nil),  // 17: varve.v1.RestoreVolumeRequest
+	(*RestoreVolumeResponse)(nil), // 18: varve.v1.RestoreVolumeResponse
+	(*CloneVolumeRequest)(nil),    // 19: varve.v1.CloneVolumeRequest
+	(*ResizeVolumeRequest)(nil),   // 20: varve.v1.ResizeVolumeRequest
+	(*DeleteVolumeRequest)(nil),   // 21: varve.v1.DeleteVolumeRequest
+	(*UndeleteVolumeRequest)(nil), // 22: varve.v1.UndeleteVolumeRequest
+	(*PurgeVolumeRequest)(nil),    // 23: varve.v1.PurgeVolumeRequest
+	(*PurgeVolumeResponse)(nil),   // 24: varve.v1.PurgeVolumeResponse
+	(*Retainer)(nil),              // 25: varve.v1.Retainer
+	(*SalvageVolumeRequest)(nil),  // 26: varve.v1.SalvageVolumeRequest
+	(*SetRetentionRequest)(nil),   // 27: varve.v1.SetRetentionRequest
+	(*SetWriteLimitsRequest)(nil), // 28: varve.v1.SetWriteLimitsRequest
+	(*SetHoldRequest)(nil),        // 29: varve.v1.SetHoldRequest
+	(*SetClusterHoldRequest)(nil), // 30: varve.v1.SetClusterHoldRequest
+	(*UpdateLabelsRequest)(nil),   // 31: varve.v1.UpdateLabelsRequest
+	(*MapOffsetRequest)(nil),      // 32: varve.v1.MapOffsetRequest
+	(*MapOffsetResponse)(nil),     // 33: varve.v1.MapOffsetResponse
+	(*GetHistoryRequest)(nil),     // 34: varve.v1.GetHistoryRequest
+	(*History)(nil),               // 35: varve.v1.History
+	(*HistoryBucket)(nil),         // 36: varve.v1.HistoryBucket
+	(*HistoryEvent)(nil),          // 37: varve.v1.HistoryEvent
+	(*DiffVolumeRequest)(nil),     // 38: varve.v1.DiffVolumeRequest
+	(*DiffVolumeResponse)(nil),    // 39: varve.v1.DiffVolumeResponse
+	(*ByteRange)(nil),             // 40: varve.v1.ByteRange
+	nil,                           // 41: varve.v1.Volume.LabelsEntry
+	nil,                           // 42: varve.v1.CreateVolumeRequest.LabelsEntry
+	nil,                           // 43: varve.v1.CloneVolumeRequest.LabelsEntry
+	nil,                           // 44: varve.v1.UpdateLabelsRequest.SetEntry
+	(*durationpb.Duration)(nil),   // 45: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 46: google.protobuf.Timestamp
+	(*emptypb.Empty)(nil),         // 47: google.protobuf.Empty
 }
 var file_varve_v1_volume_proto_depIdxs = []int32{
-	43, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
-	39, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
-	44, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
-	44, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
-	44, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
-	1,  // 5: varve.v1.Volume.source_instant:type_name -> varve.v1.Instant
-	44, // 6: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
-	43, // 7: varve.v1.Instant.age:type_name -> google.protobuf.Duration
-	43, // 8: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
-	40, // 9: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
-	0,  // 10: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
-	1,  // 11: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
-	2,  // 12: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	43, // 13: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	44, // 14: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
-	2,  // 15: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	43, // 16: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
-	12, // 17: varve.v1.ListViewsResponse.views:type_name -> varve.v1.View
-	44, // 18: varve.v1.View.view_time:type_name -> google.protobuf.Timestamp
-	1,  // 19: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
-	2,  // 20: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	44, // 21: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
-	44, // 22: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
-	1,  // 23: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
-	41, // 24: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
-	43, // 25: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
-	2,  // 26: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
-	23, // 27: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
-	43, // 28: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
-	42, // 29: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
-	1,  // 30: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
-	44, // 31: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
-	44, // 32: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
-	44, // 33: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
-	43, // 34: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
-	44, // 35: varve.v1.History.from:type_name -> google.protobuf.Timestamp
-	44, // 36: varve.v1.History.to:type_name -> google.protobuf.Timestamp
-	43, // 37: varve.v1.History.step:type_name -> google.protobuf.Duration
-	34, // 38: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
-	35, // 39: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
-	44, // 40: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
-	44, // 41: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
-	1,  // 42: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
-	1,  // 43: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
-	38, // 44: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
-	3,  // 45: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
-	4,  // 46: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
-	5,  // 47: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
-	7,  // 48: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
-	9,  // 49: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
-	10, // 50: varve.v1.VolumeService.ListViews:input_type -> varve.v1.ListViewsRequest
-	13, // 51: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
-	13, // 52: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
-	15, // 53: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
-	17, // 54: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
-	18, // 55: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
-	19, // 56: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
-	20, // 57: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
-	21, // 58: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
-	24, // 59: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
-	25, // 60: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
-	26, // 61: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
-	27, // 62: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
-	28, // 63: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
-	29, // 64: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
-	30, // 65: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
-	32, // 66: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
-	36, // 67: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
-	0,  // 68: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
-	0,  // 69: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
-	6,  // 70: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
-	8,  // 71: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
-	0,  // 72: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
-	11, // 73: varve.v1.VolumeService.ListViews:output_type -> varve.v1.ListViewsResponse
-	14, // 74: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
-	45, // 75: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
-	16, // 76: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
-	0,  // 77: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
-	0,  // 78: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
-	0,  // 79: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
-	0,  // 80: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
-	22, // 81: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
-	0,  // 82: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
-	0,  // 83: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
-	0,  // 84: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
-	0,  // 85: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
-	45, // 86: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
-	0,  // 87: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
-	31, // 88: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
-	33, // 89: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
-	37, // 90: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
-	68, // [68:91] is the sub-list for method output_type
-	45, // [45:68] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	45, // 0: varve.v1.Volume.retention:type_name -> google.protobuf.Duration
+	41, // 1: varve.v1.Volume.labels:type_name -> varve.v1.Volume.LabelsEntry
+	46, // 2: varve.v1.Volume.created_time:type_name -> google.protobuf.Timestamp
+	46, // 3: varve.v1.Volume.earliest_time:type_name -> google.protobuf.Timestamp
+	46, // 4: varve.v1.Volume.deleted_time:type_name -> google.protobuf.Timestamp
+	3,  // 5: varve.v1.Volume.source_instant:type_name -> varve.v1.Instant
+	1,  // 6: varve.v1.Volume.expired_ranges:type_name -> varve.v1.TimeRange
+	1,  // 7: varve.v1.Volume.last_expiry:type_name -> varve.v1.TimeRange
+	3,  // 8: varve.v1.TimeRange.from:type_name -> varve.v1.Instant
+	3,  // 9: varve.v1.TimeRange.to:type_name -> varve.v1.Instant
+	1,  // 10: varve.v1.ExpireHistoryRequest.range:type_name -> varve.v1.TimeRange
+	46, // 11: varve.v1.Instant.time:type_name -> google.protobuf.Timestamp
+	45, // 12: varve.v1.Instant.age:type_name -> google.protobuf.Duration
+	45, // 13: varve.v1.CreateVolumeRequest.retention:type_name -> google.protobuf.Duration
+	42, // 14: varve.v1.CreateVolumeRequest.labels:type_name -> varve.v1.CreateVolumeRequest.LabelsEntry
+	0,  // 15: varve.v1.ListVolumesResponse.volumes:type_name -> varve.v1.Volume
+	3,  // 16: varve.v1.AttachVolumeRequest.at:type_name -> varve.v1.Instant
+	4,  // 17: varve.v1.AttachVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	45, // 18: varve.v1.AttachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	46, // 19: varve.v1.Attachment.view_time:type_name -> google.protobuf.Timestamp
+	4,  // 20: varve.v1.DetachVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	45, // 21: varve.v1.DetachVolumeRequest.takeover_delay:type_name -> google.protobuf.Duration
+	14, // 22: varve.v1.ListViewsResponse.views:type_name -> varve.v1.View
+	46, // 23: varve.v1.View.view_time:type_name -> google.protobuf.Timestamp
+	3,  // 24: varve.v1.RestoreVolumeRequest.to:type_name -> varve.v1.Instant
+	4,  // 25: varve.v1.RestoreVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	46, // 26: varve.v1.RestoreVolumeResponse.restored_to:type_name -> google.protobuf.Timestamp
+	46, // 27: varve.v1.RestoreVolumeResponse.undo_time:type_name -> google.protobuf.Timestamp
+	3,  // 28: varve.v1.CloneVolumeRequest.at:type_name -> varve.v1.Instant
+	43, // 29: varve.v1.CloneVolumeRequest.labels:type_name -> varve.v1.CloneVolumeRequest.LabelsEntry
+	45, // 30: varve.v1.CloneVolumeRequest.retention:type_name -> google.protobuf.Duration
+	4,  // 31: varve.v1.DeleteVolumeRequest.precondition:type_name -> varve.v1.Precondition
+	25, // 32: varve.v1.PurgeVolumeResponse.retained_by:type_name -> varve.v1.Retainer
+	45, // 33: varve.v1.SetRetentionRequest.retention:type_name -> google.protobuf.Duration
+	44, // 34: varve.v1.UpdateLabelsRequest.set:type_name -> varve.v1.UpdateLabelsRequest.SetEntry
+	3,  // 35: varve.v1.MapOffsetRequest.at:type_name -> varve.v1.Instant
+	46, // 36: varve.v1.MapOffsetResponse.time:type_name -> google.protobuf.Timestamp
+	46, // 37: varve.v1.GetHistoryRequest.from:type_name -> google.protobuf.Timestamp
+	46, // 38: varve.v1.GetHistoryRequest.to:type_name -> google.protobuf.Timestamp
+	45, // 39: varve.v1.GetHistoryRequest.step:type_name -> google.protobuf.Duration
+	46, // 40: varve.v1.History.from:type_name -> google.protobuf.Timestamp
+	46, // 41: varve.v1.History.to:type_name -> google.protobuf.Timestamp
+	45, // 42: varve.v1.History.step:type_name -> google.protobuf.Duration
+	36, // 43: varve.v1.History.buckets:type_name -> varve.v1.HistoryBucket
+	37, // 44: varve.v1.History.events:type_name -> varve.v1.HistoryEvent
+	46, // 45: varve.v1.HistoryBucket.start_time:type_name -> google.protobuf.Timestamp
+	46, // 46: varve.v1.HistoryEvent.time:type_name -> google.protobuf.Timestamp
+	3,  // 47: varve.v1.DiffVolumeRequest.from:type_name -> varve.v1.Instant
+	3,  // 48: varve.v1.DiffVolumeRequest.to:type_name -> varve.v1.Instant
+	40, // 49: varve.v1.DiffVolumeResponse.ranges:type_name -> varve.v1.ByteRange
+	5,  // 50: varve.v1.VolumeService.CreateVolume:input_type -> varve.v1.CreateVolumeRequest
+	6,  // 51: varve.v1.VolumeService.GetVolume:input_type -> varve.v1.GetVolumeRequest
+	7,  // 52: varve.v1.VolumeService.ListVolumes:input_type -> varve.v1.ListVolumesRequest
+	9,  // 53: varve.v1.VolumeService.AttachVolume:input_type -> varve.v1.AttachVolumeRequest
+	11, // 54: varve.v1.VolumeService.DetachVolume:input_type -> varve.v1.DetachVolumeRequest
+	12, // 55: varve.v1.VolumeService.ListViews:input_type -> varve.v1.ListViewsRequest
+	15, // 56: varve.v1.VolumeService.BeginFormat:input_type -> varve.v1.FormatRequest
+	15, // 57: varve.v1.VolumeService.FinishFormat:input_type -> varve.v1.FormatRequest
+	17, // 58: varve.v1.VolumeService.RestoreVolume:input_type -> varve.v1.RestoreVolumeRequest
+	2,  // 59: varve.v1.VolumeService.ExpireHistory:input_type -> varve.v1.ExpireHistoryRequest
+	19, // 60: varve.v1.VolumeService.CloneVolume:input_type -> varve.v1.CloneVolumeRequest
+	20, // 61: varve.v1.VolumeService.ResizeVolume:input_type -> varve.v1.ResizeVolumeRequest
+	21, // 62: varve.v1.VolumeService.DeleteVolume:input_type -> varve.v1.DeleteVolumeRequest
+	22, // 63: varve.v1.VolumeService.UndeleteVolume:input_type -> varve.v1.UndeleteVolumeRequest
+	23, // 64: varve.v1.VolumeService.PurgeVolume:input_type -> varve.v1.PurgeVolumeRequest
+	26, // 65: varve.v1.VolumeService.SalvageVolume:input_type -> varve.v1.SalvageVolumeRequest
+	27, // 66: varve.v1.VolumeService.SetRetention:input_type -> varve.v1.SetRetentionRequest
+	28, // 67: varve.v1.VolumeService.SetWriteLimits:input_type -> varve.v1.SetWriteLimitsRequest
+	29, // 68: varve.v1.VolumeService.SetHold:input_type -> varve.v1.SetHoldRequest
+	30, // 69: varve.v1.VolumeService.SetClusterHold:input_type -> varve.v1.SetClusterHoldRequest
+	31, // 70: varve.v1.VolumeService.UpdateLabels:input_type -> varve.v1.UpdateLabelsRequest
+	32, // 71: varve.v1.VolumeService.MapOffset:input_type -> varve.v1.MapOffsetRequest
+	34, // 72: varve.v1.VolumeService.GetHistory:input_type -> varve.v1.GetHistoryRequest
+	38, // 73: varve.v1.VolumeService.DiffVolume:input_type -> varve.v1.DiffVolumeRequest
+	0,  // 74: varve.v1.VolumeService.CreateVolume:output_type -> varve.v1.Volume
+	0,  // 75: varve.v1.VolumeService.GetVolume:output_type -> varve.v1.Volume
+	8,  // 76: varve.v1.VolumeService.ListVolumes:output_type -> varve.v1.ListVolumesResponse
+	10, // 77: varve.v1.VolumeService.AttachVolume:output_type -> varve.v1.Attachment
+	0,  // 78: varve.v1.VolumeService.DetachVolume:output_type -> varve.v1.Volume
+	13, // 79: varve.v1.VolumeService.ListViews:output_type -> varve.v1.ListViewsResponse
+	16, // 80: varve.v1.VolumeService.BeginFormat:output_type -> varve.v1.BeginFormatResponse
+	47, // 81: varve.v1.VolumeService.FinishFormat:output_type -> google.protobuf.Empty
+	18, // 82: varve.v1.VolumeService.RestoreVolume:output_type -> varve.v1.RestoreVolumeResponse
+	0,  // 83: varve.v1.VolumeService.ExpireHistory:output_type -> varve.v1.Volume
+	0,  // 84: varve.v1.VolumeService.CloneVolume:output_type -> varve.v1.Volume
+	0,  // 85: varve.v1.VolumeService.ResizeVolume:output_type -> varve.v1.Volume
+	0,  // 86: varve.v1.VolumeService.DeleteVolume:output_type -> varve.v1.Volume
+	0,  // 87: varve.v1.VolumeService.UndeleteVolume:output_type -> varve.v1.Volume
+	24, // 88: varve.v1.VolumeService.PurgeVolume:output_type -> varve.v1.PurgeVolumeResponse
+	0,  // 89: varve.v1.VolumeService.SalvageVolume:output_type -> varve.v1.Volume
+	0,  // 90: varve.v1.VolumeService.SetRetention:output_type -> varve.v1.Volume
+	0,  // 91: varve.v1.VolumeService.SetWriteLimits:output_type -> varve.v1.Volume
+	0,  // 92: varve.v1.VolumeService.SetHold:output_type -> varve.v1.Volume
+	47, // 93: varve.v1.VolumeService.SetClusterHold:output_type -> google.protobuf.Empty
+	0,  // 94: varve.v1.VolumeService.UpdateLabels:output_type -> varve.v1.Volume
+	33, // 95: varve.v1.VolumeService.MapOffset:output_type -> varve.v1.MapOffsetResponse
+	35, // 96: varve.v1.VolumeService.GetHistory:output_type -> varve.v1.History
+	39, // 97: varve.v1.VolumeService.DiffVolume:output_type -> varve.v1.DiffVolumeResponse
+	74, // [74:98] is the sub-list for method output_type
+	50, // [50:74] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_volume_proto_init() }
@@ -3065,20 +3218,20 @@ func file_varve_v1_volume_proto_init() {
 		return
 	}
 	file_varve_v1_volume_proto_msgTypes[0].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[1].OneofWrappers = []any{
+	file_varve_v1_volume_proto_msgTypes[3].OneofWrappers = []any{
 		(*Instant_Time)(nil),
 		(*Instant_Snapshot)(nil),
 	}
-	file_varve_v1_volume_proto_msgTypes[8].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[26].OneofWrappers = []any{}
-	file_varve_v1_volume_proto_msgTypes[37].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[10].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[28].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_volume_proto_rawDesc), len(file_varve_v1_volume_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	VolumeService_BeginFormat_FullMethodName    = "/varve.v1.VolumeService/BeginFormat"
 	VolumeService_FinishFormat_FullMethodName   = "/varve.v1.VolumeService/FinishFormat"
 	VolumeService_RestoreVolume_FullMethodName  = "/varve.v1.VolumeService/RestoreVolume"
+	VolumeService_ExpireHistory_FullMethodName  = "/varve.v1.VolumeService/ExpireHistory"
 	VolumeService_CloneVolume_FullMethodName    = "/varve.v1.VolumeService/CloneVolume"
 	VolumeService_ResizeVolume_FullMethodName   = "/varve.v1.VolumeService/ResizeVolume"
 	VolumeService_DeleteVolume_FullMethodName   = "/varve.v1.VolumeService/DeleteVolume"
@@ -67,6 +68,8 @@ type VolumeServiceClient interface {
 	FinishFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached.
 	RestoreVolume(ctx context.Context, in *RestoreVolumeRequest, opts ...grpc.CallOption) (*RestoreVolumeResponse, error)
+	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
+	ExpireHistory(ctx context.Context, in *ExpireHistoryRequest, opts ...grpc.CallOption) (*Volume, error)
 	// CloneVolume creates a writable copy of an instant.
 	CloneVolume(ctx context.Context, in *CloneVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
 	// ResizeVolume grows a volume.
@@ -188,6 +191,16 @@ func (c *volumeServiceClient) RestoreVolume(ctx context.Context, in *RestoreVolu
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreVolumeResponse)
 	err := c.cc.Invoke(ctx, VolumeService_RestoreVolume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *volumeServiceClient) ExpireHistory(ctx context.Context, in *ExpireHistoryRequest, opts ...grpc.CallOption) (*Volume, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Volume)
+	err := c.cc.Invoke(ctx, VolumeService_ExpireHistory_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -356,6 +369,8 @@ type VolumeServiceServer interface {
 	FinishFormat(context.Context, *FormatRequest) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached.
 	RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error)
+	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
+	ExpireHistory(context.Context, *ExpireHistoryRequest) (*Volume, error)
 	// CloneVolume creates a writable copy of an instant.
 	CloneVolume(context.Context, *CloneVolumeRequest) (*Volume, error)
 	// ResizeVolume grows a volume.
@@ -419,6 +434,9 @@ func (UnimplementedVolumeServiceServer) FinishFormat(context.Context, *FormatReq
 }
 func (UnimplementedVolumeServiceServer) RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreVolume not implemented")
+}
+func (UnimplementedVolumeServiceServer) ExpireHistory(context.Context, *ExpireHistoryRequest) (*Volume, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExpireHistory not implemented")
 }
 func (UnimplementedVolumeServiceServer) CloneVolume(context.Context, *CloneVolumeRequest) (*Volume, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloneVolume not implemented")
@@ -641,6 +659,24 @@ func _VolumeService_RestoreVolume_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(VolumeServiceServer).RestoreVolume(ctx, req.(*RestoreVolumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VolumeService_ExpireHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExpireHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VolumeServiceServer).ExpireHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VolumeService_ExpireHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VolumeServiceServer).ExpireHistory(ctx, req.(*ExpireHistoryRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -939,6 +975,10 @@ var VolumeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreVolume",
 			Handler:    _VolumeService_RestoreVolume_Handler,
+		},
+		{
+			MethodName: "ExpireHistory",
+			Handler:    _VolumeService_ExpireHistory_Handler,
 		},
 		{
 			MethodName: "CloneVolume",

@@ -60,8 +60,8 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change) error
 		return err
 	}
 	err = d.waitUntilPublished(ctx, position.sequence)
-	// A trim may free the space that the tail waits for.
-	skipsTail := errors.Is(err, pool.ErrFull) && change.Index.TrimBefore != 0
+	// The change may free the space that the tail waits for.
+	skipsTail := errors.Is(err, pool.ErrFull) && change.DropsHistory()
 	if err != nil && !skipsTail {
 		return err
 	}

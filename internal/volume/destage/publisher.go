@@ -34,8 +34,11 @@ type Change struct {
 }
 
 func (c Change) isEmpty() bool {
-	return c.Mutate == nil && len(c.Index.Events) == 0 && c.Index.SizeBytes == 0 && c.Index.RestoreTo == nil && c.Index.TrimBefore == 0
+	return c.Mutate == nil && len(c.Index.Events) == 0 && c.Index.SizeBytes == 0 && c.Index.RestoreTo == nil && !c.DropsHistory()
 }
+
+// DropsHistory reports whether c may free space in the pool.
+func (c Change) DropsHistory() bool { return c.Index.TrimBefore != 0 || !c.Index.Expire.IsZero() }
 
 // findLastStamp returns the stamp of the last entry before sequence end, or zero.
 func (c Change) findLastStamp(end id.Sequence) clock.Timestamp {
@@ -215,6 +218,7 @@ func (p *Publisher) publishOnce(ctx context.Context, batches []*StoredBatch, cha
 	if change.Index.SizeBytes <= p.volume.SizeBytes {
 		change.Index.SizeBytes = 0
 	}
+	change.Index.Expire = p.volume.JoinExpiredTimes(change.Index.Expire)
 	indexChange := change.Index
 	if indexChange.TrimBefore != 0 && !p.index.NeedsTrim(indexChange.TrimBefore) {
 		indexChange.TrimBefore = 0
@@ -249,6 +253,7 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 	volume.Root = update.Root
 	volume.PublishedTime = max(volume.PublishedTime, change.Index.Time)
 	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
+	volume.UpdateExpiredTimes(change.Index.Expire)
 	volume.SizeBytes = max(volume.SizeBytes, change.Index.SizeBytes)
 	volume.ShrinkLostTail(change.findLastStamp)
 	dropPublishedLog(volume)

@@ -1,0 +1,103 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume/destage"
+)
+
+// MaxExpiredRangeCount bounds the record of a volume, which every publish rewrites.
+const MaxExpiredRangeCount = 256
+
+// ErrExpiryUnsupported reports a cluster whose nodes might drop the expired ranges from a volume's record.
+var ErrExpiryUnsupported = transport.NewError(0x0540, "expiring history needs cluster version 2")
+
+// ExpireRequest holds the parameters of Manager.Expire.
+type ExpireRequest struct {
+	Name   string
+	Expiry catalog.VolumeExpiry
+	// DryRun validates the request, but changes nothing.
+	DryRun bool
+}
+
+// Expire drops the instants within a range, and refuses them from then on. The writer keeps running.
+// Snapshots, clones, views and backups have their own roots, so they keep their states and those blocks.
+func (m *Manager) Expire(ctx context.Context, request ExpireRequest) (info Info, err error) {
+	defer translateError(&err)
+	volume, err := m.getVolume(ctx, request.Name)
+	if err != nil {
+		return Info{}, err
+	}
+	if err := m.checkExpiry(ctx, volume, request.Expiry.Times); err != nil || request.DryRun {
+		return NewInfo(volume), err
+	}
+	// The barrier must publish every write that is stamped within the range.
+	if err := clock.WaitUntilPast(ctx, m.config.Clock, request.Expiry.Times.To); err != nil {
+		return Info{}, err
+	}
+	if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, Expiry: &request.Expiry}); err != nil {
+		return Info{}, err
+	}
+	return m.Get(ctx, request.Name)
+}
+
+func (m *Manager) checkExpiry(ctx context.Context, volume catalog.Volume, times clock.OpenInterval) error {
+	if times.From == 0 || times.From >= times.To {
+		return fmt.Errorf("%w: the start %s of the range is not a time before its end %s", ErrInvalidArgument, times.From, times.To)
+	}
+	if !m.hasClusterVersion(version.Cluster2) {
+		return fmt.Errorf("%w; upgrade the nodes that `varve cluster status` names", ErrExpiryUnsupported)
+	}
+	now, clockErr := clock.ReadConfirmed(ctx, m.config.Clock)
+	state, stateErr := m.retention.ReadState(ctx)
+	if err := cmp.Or(clockErr, stateErr); err != nil {
+		return err
+	}
+	if state.Hold {
+		return errClusterHeld
+	}
+	volume.AmbiguousTimes = append(state.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
+	// A bound needs no check if the instant beside it is expired already, so a request can be repeated or extended.
+	if volume.FindExpiredTimes(times.From).IsZero() && volume.FindExpiredTimes(times.From+1).IsZero() {
+		if err := checkInstant(volume, times.From, now.Latest); err != nil {
+			return err
+		}
+	}
+	if volume.FindExpiredTimes(times.To).IsZero() && volume.FindExpiredTimes(times.To-1).IsZero() {
+		if err := checkInstant(volume, times.To, now.Latest); err != nil {
+			return err
+		}
+	}
+	volume.UpdateExpiredTimes(times)
+	// An interrupted restore may need an instant of the range.
+	return cmp.Or(checkExpiredVolume(volume), m.CheckRestoreFinished(ctx, volume.Name))
+}
+
+// checkExpiredVolume accepts the record that results from an expiry.
+func checkExpiredVolume(volume catalog.Volume) error {
+	if len(volume.ExpiredTimes) > MaxExpiredRangeCount {
+		return fmt.Errorf("%w: volume %q has the maximum of %d expired ranges; extend or join those that `varve volume show` lists",
+			ErrInvalidArgument, volume.Name, MaxExpiredRangeCount)
+	}
+	return cmp.Or(checkMutable(volume, Precondition{}), checkNotHeld(volume))
+}
+
+func (m *Manager) newExpiryChange(volumeID id.Volume, expiry catalog.VolumeExpiry) destage.Change {
+	detail := fmt.Sprintf("after %s and before %s", expiry.Times.From, expiry.Times.To)
+	return destage.Change{
+		Index:   timeindex.Change{Expire: expiry.Times, Events: m.newEvents(timeindex.EventExpire, detail)},
+		Options: []catalog.Option{m.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volumeID)},
+		Mutate: func(volume *catalog.Volume) error {
+			volume.LastExpiry = &expiry
+			return checkExpiredVolume(*volume)
+		},
+	}
+}
