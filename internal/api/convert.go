@@ -98,6 +98,7 @@ func formatVolume(info volume.Info) *varvev1.Volume {
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
 		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
 		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,
+		LiveBytes: info.Usage.LiveBytes, HistoryBytes: info.Usage.HistoryBytes, WrittenBytesPerSecond: info.Usage.WrittenBytesPerSecond,
 		ExpiredRanges: formatExpiredRanges(info.ExpiredTimes), LastExpiry: formatExpiry(info.LastExpiry),
 		SourceInstant: formatInstant(info.SourceInstant),
 		CreatedTime:   FormatTimestamp(info.CreatedAt),

@@ -54,6 +54,8 @@ type Volume struct {
 	LostTail *LostTail `cbor:",omitempty"`
 	// ExpiredTimes are the sorted, disjoint ranges that an administrator has removed from Root.
 	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
+	// Usage is nil until Root is measured at cluster version 2.
+	Usage *VolumeUsage `cbor:",omitempty"`
 	// LastExpiry is nil if no range was ever expired.
 	LastExpiry *VolumeExpiry `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.

@@ -93,7 +93,7 @@ func TestInterruptedGroupRestoreEndsAtOneInstant(t *testing.T) {
 
 func TestRepeatedGroupRestoreKeepsLaterWrites(t *testing.T) {
 	runner := startTestCluster(t)
-	for index := range restoreConcurrency + 2 {
+	for index := range volumeConcurrency + 2 {
 		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
 	}
 	instant := runner.interruptCommand("volume restore -l team=shop --to "+presentAge, "Restoring")

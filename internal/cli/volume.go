@@ -70,6 +70,8 @@ func (app *application) printVolume(volume *varvev1.Volume) error {
 	return app.printResult(volume, func(w io.Writer) {
 		fmt.Fprintf(w, "Name:\t%s\n", volume.Name)
 		fmt.Fprintf(w, "Size:\t%s (%d bytes)\n", units.FormatBytes(volume.SizeBytes), volume.SizeBytes)
+		fmt.Fprintf(w, "Data:\t%s live, %s of history\n", units.FormatBytes(volume.LiveBytes), units.FormatBytes(volume.HistoryBytes))
+		fmt.Fprintf(w, "Write rate:\t%s/s\n", units.FormatBytes(volume.WrittenBytesPerSecond))
 		fmt.Fprintf(w, "State:\t%s\n", describeVolumeState(volume))
 		fmt.Fprintf(w, "Retention:\t%s\n", units.FormatDuration(volume.Retention.AsDuration()))
 		fmt.Fprintf(w, "Restorable from:\t%s\n", formatTime(volume.EarliestTime))
@@ -121,32 +123,6 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 
 func addLabelFlag(command *cobra.Command, target *map[string]string) {
 	command.Flags().StringToStringVar(target, "label", nil, "label as `KEY=VALUE`; may be repeated")
-}
-
-func newVolumeListCommand(app *application) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List volumes",
-		Example: "  varve volume list\n  varve volume list --selector team=shop --json",
-		Args:    cobra.NoArgs,
-	}
-	request := &varvev1.ListVolumesRequest{}
-	command.Flags().StringVarP(&request.Selector, "selector", "l", "", selectorUsage)
-	command.Flags().BoolVar(&request.IncludeDeleted, "all", false, "include deleted volumes that are still recoverable")
-	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
-		volumes, err := cluster.ListAllVolumes(ctx, request)
-		if err != nil {
-			return err
-		}
-		return app.printResult(convertMessages(volumes), func(w io.Writer) {
-			fmt.Fprintln(w, "NAME\tSIZE\tRETENTION\tSTATE\tLABELS")
-			for _, volume := range volumes {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", volume.Name, units.FormatBytes(volume.SizeBytes),
-					units.FormatDuration(volume.Retention.AsDuration()), describeVolumeState(volume), labels.Format(volume.Labels))
-			}
-		})
-	})
-	return command
 }
 
 func newVolumeShowCommand(app *application) *cobra.Command {

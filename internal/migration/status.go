@@ -10,7 +10,6 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
-	"github.com/varve-storage/varve/internal/volume"
 )
 
 const (
@@ -69,7 +68,7 @@ func (s *Service) getReport(ctx context.Context, move registry.Move) (report Rep
 	}
 	record, err := s.Catalog.GetVolume(ctx, move.Volume)
 	if err == nil {
-		report.Volume = new(volume.NewInfo(record))
+		report.Volume = new(s.Volumes.DescribeRecord(record))
 	} else if errors.Is(err, catalog.ErrNotFound) {
 		err = nil
 	}

@@ -50,8 +50,9 @@ var statusGauges = []statusGauge{
 }
 
 type timedStatus struct {
-	status *varvev1.ClusterStatus
-	time   time.Time
+	status        *varvev1.ClusterStatus
+	volumeMetrics []prometheus.Metric
+	time          time.Time
 }
 
 // statusCollector exports the cluster status. A status queries every node, so only voters
@@ -87,21 +88,25 @@ func (c *statusCollector) runRefreshes(ctx context.Context) error {
 		case <-c.refreshRequests:
 		}
 		if c.getStatus(statusRefreshInterval) == nil {
-			c.latest.Store(&timedStatus{status: c.service.observeCluster(ctx).computeStatus(), time: time.Now()})
+			observed := c.service.observeCluster(ctx)
+			c.latest.Store(&timedStatus{status: observed.computeStatus(), volumeMetrics: computeVolumeMetrics(observed.volumes), time: time.Now()})
 		}
 	}
 }
 
 // getStatus returns nil if there is no status younger than maxAge.
-func (c *statusCollector) getStatus(maxAge time.Duration) *varvev1.ClusterStatus {
+func (c *statusCollector) getStatus(maxAge time.Duration) *timedStatus {
 	if latest := c.latest.Load(); latest != nil && time.Since(latest.time) < maxAge {
-		return latest.status
+		return latest
 	}
 	return nil
 }
 
 func (c *statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, gauge := range statusGauges {
+		descriptions <- gauge.description
+	}
+	for _, gauge := range volumeGauges {
 		descriptions <- gauge.description
 	}
 }
@@ -111,9 +116,12 @@ func (c *statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	notify.Send(c.refreshRequests)
-	if status := c.getStatus(maxStatusAge); status != nil {
+	if latest := c.getStatus(maxStatusAge); latest != nil {
 		for _, gauge := range statusGauges {
-			metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.getValue(status))
+			metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, gauge.getValue(latest.status))
+		}
+		for _, metric := range latest.volumeMetrics {
+			metrics <- metric
 		}
 	}
 }

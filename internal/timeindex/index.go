@@ -39,9 +39,18 @@ type Update struct {
 	// EarliestTime is the first restorable instant. It is 0 until the first
 	// trim, except in a clone.
 	EarliestTime clock.Timestamp
+	Blocks       BlockChange
 
 	state *indexState
 	merge *mergeResult
+}
+
+// BlockChange counts the blocks that the entries of a Change have written or zeroed.
+type BlockChange struct {
+	// OverwriteCount estimates the part of WriteCount that replaced non-zero blocks.
+	WriteCount, OverwriteCount, ZeroedCount uint64
+	// IsIncomplete means that a restore, an expiry or a trim has changed further blocks.
+	IsIncomplete bool
 }
 
 // Open opens the index at root, or an empty index if root is zero. It reads

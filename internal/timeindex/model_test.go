@@ -250,6 +250,15 @@ func (m *model) checkDiff(t *rapid.T) {
 	imageA, _ := m.getState(instantA)
 	imageB, _ := m.getState(instantB)
 	expected := listSpans(span{0, block.Index(m.blockCount)}, func(i block.Index) bool { return imageA[i] != imageB[i] })
+	if m.blockCount <= 60 { // Larger views may be sampled.
+		var addedCount uint64
+		for _, added := range listSpans(span{0, block.Index(m.blockCount)}, func(i block.Index) bool { return imageA[i] != imageB[i] && !imageA[i].IsZero() }) {
+			addedCount += added.getLength()
+		}
+		estimate, err := m.getViewAt(instantA).EstimateBlockCount(m.ctx, m.getViewAt(instantB))
+		require.NoError(t, err)
+		require.Equal(t, addedCount, estimate)
+	}
 	limit := rapid.SampledFrom([]int{m.blockCount, 2}).Draw(t, "limit")
 	var actual []span
 	require.NoError(t, Diff(m.ctx, m.getViewAt(instantA), m.getViewAt(instantB), func(first block.Index, count uint64) bool {

@@ -51,7 +51,11 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	if err := d.applyChange(ctx, state, change, records); err != nil {
 		return nil, err
 	}
-	update := &Update{}
+	total := timelineNode{records: records}.summarize()
+	update := &Update{Blocks: BlockChange{
+		WriteCount: total.writeCount, OverwriteCount: total.overwriteCount, ZeroedCount: total.zeroedBlocks,
+		IsIncomplete: change.RestoreTo != nil || !change.Expire.IsZero() || change.TrimBefore != 0,
+	}}
 	if merge := x.merger.getResult(); merge != nil && merge.levelsVersion == d.levelsVersion {
 		if err := d.adoptMerge(ctx, merge); err != nil {
 			return nil, err

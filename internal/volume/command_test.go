@@ -87,7 +87,7 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 	require.NoError(t, m.Detach(ctx, volume.DetachRequest{Name: "data", Node: f.Nodes[1].Name}))
 	after, err := m.List(ctx, volume.ListRequest{IncludeDeleted: true})
 	require.NoError(t, err)
-	before[0].LogNodes = after[0].LogNodes // The writer may replace its segment at any time.
+	before[0].LogNodes, before[0].Usage = after[0].LogNodes, after[0].Usage // The writer may replace its segment and publish at any time.
 	require.Equal(t, before, after)
 	target.requireData(0, generateBlock(2))
 	target.writeData(0, generateBlock(3))

@@ -87,6 +87,9 @@ func (m *Manager) createVolume(
 	}
 	now := m.config.Clock.ReadInterval().Earliest
 	volume.ID, volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = id.NewRandom[id.Volume](), now, now, now
+	if source == nil && m.hasClusterVersion(version.Cluster2) {
+		volume.Usage = &catalog.VolumeUsage{}
+	}
 	event.Time = now
 	change := timeindex.Change{Time: now, SizeBytes: volume.SizeBytes, RestoreTo: source, Events: []timeindex.Event{event}}
 	err = m.destage.CreateRoot(ctx, volume.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
@@ -97,7 +100,7 @@ func (m *Manager) createVolume(
 	if errors.Is(err, catalog.ErrExists) {
 		return m.getIdenticalVolume(ctx, volume)
 	}
-	return NewInfo(volume), err
+	return m.DescribeRecord(volume), err
 }
 
 // getIdenticalVolume returns the existing volume of requested.Name if the same request made it, or ErrExists.
@@ -118,5 +121,5 @@ func (m *Manager) getIdenticalVolume(ctx context.Context, requested catalog.Volu
 	case requested.WriteLimits != catalog.WriteLimits{} && existing.WriteLimits != requested.WriteLimits:
 		return Info{}, fmt.Errorf("%w: volume %q already exists with other write limits; run `varve volume set-limits`", ErrExists, existing.Name)
 	}
-	return NewInfo(existing), nil
+	return m.DescribeRecord(existing), nil
 }

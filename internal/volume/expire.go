@@ -37,7 +37,7 @@ func (m *Manager) Expire(ctx context.Context, request ExpireRequest) (info Info,
 		return Info{}, err
 	}
 	if err := m.checkExpiry(ctx, volume, request.Expiry.Times); err != nil || request.DryRun {
-		return NewInfo(volume), err
+		return m.DescribeRecord(volume), err
 	}
 	// The barrier must publish every write that is stamped within the range.
 	if err := clock.WaitUntilPast(ctx, m.config.Clock, request.Expiry.Times.To); err != nil {
@@ -78,7 +78,7 @@ func (m *Manager) checkExpiry(ctx context.Context, volume catalog.Volume, times 
 	}
 	volume.UpdateExpiredTimes(times)
 	// An interrupted restore may need an instant of the range.
-	return cmp.Or(checkExpiredVolume(volume), m.CheckRestoreFinished(ctx, volume.Name))
+	return cmp.Or(checkExpiredVolume(volume), m.CheckNoRestorePlan(ctx, volume.Name))
 }
 
 // checkExpiredVolume accepts the record that results from an expiry.

@@ -20,6 +20,8 @@ type Health struct {
 	ClusterHold  bool
 	// AttachmentCounts has the number of volumes that are attached to each node.
 	AttachmentCounts map[id.Node]int
+	// UsageByName includes the deleted volumes, which still take space.
+	UsageByName map[string]Usage
 	// Problems is empty if every log record has three copies.
 	Problems []Problem
 	// MisdirectedLogs names the volumes whose writer, of release 0.1.0, sends a member's records to another node.
@@ -48,8 +50,9 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	}
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
-	health := Health{AttachmentCounts: map[id.Node]int{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
+	health := Health{AttachmentCounts: map[id.Node]int{}, UsageByName: map[string]Usage{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
 	for _, volume := range volumes {
+		health.UsageByName[volume.Name] = m.getUsage(volume)
 		if volume.DeletedAt == 0 {
 			health.VolumeCount++
 			health.LogicalBytes += volume.SizeBytes

@@ -46,8 +46,8 @@ type maintainer struct {
 	manager *Manager
 	tasks   sync.WaitGroup
 	// Recoveries have their own queue, so that they never wait behind a long merge.
-	recoveries, trims    taskQueue
-	isRecordingAmbiguity atomic.Bool
+	recoveries, trims, measurements taskQueue
+	isRecordingAmbiguity            atomic.Bool
 	// orphanedSince holds the time at which each pin was first seen without its owner.
 	orphanedSince map[id.Pin]time.Time
 	// snapshotScanTime is the start of the last search for expired snapshots.
@@ -62,9 +62,10 @@ type taskQueue struct {
 
 func newMaintainer(manager *Manager) *maintainer {
 	return &maintainer{
-		manager:    manager,
-		recoveries: taskQueue{slots: make(scheduling.ExpiringSlots, recoveryConcurrency)},
-		trims:      taskQueue{slots: make(scheduling.ExpiringSlots, trimConcurrency)},
+		manager:      manager,
+		recoveries:   taskQueue{slots: make(scheduling.ExpiringSlots, recoveryConcurrency)},
+		trims:        taskQueue{slots: make(scheduling.ExpiringSlots, trimConcurrency)},
+		measurements: taskQueue{slots: make(scheduling.ExpiringSlots, measurementConcurrency)},
 	}
 }
 
@@ -124,6 +125,9 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 			t.startTask(ctx, &t.recoveries, volume.ID, func() error { return t.manager.maintainVolume(ctx, volume, 0) })
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
 			t.startTask(ctx, &t.trims, volume.ID, func() error { return t.manager.applyVolumeRetention(ctx, volume, horizon) })
+		}
+		if t.manager.needsMeasurement(volume) {
+			t.startTask(ctx, &t.measurements, volume.ID, func() error { return t.manager.correctUsage(ctx, volume.ID) })
 		}
 	}
 	if err == nil {

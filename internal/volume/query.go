@@ -14,14 +14,14 @@ import (
 
 const defaultBucketCount = 60
 
-// NewInfo describes a volume record.
-func NewInfo(volume catalog.Volume) Info {
+// DescribeRecord describes a volume record.
+func (m *Manager) DescribeRecord(volume catalog.Volume) Info {
 	info := Info{
 		ID: volume.ID, Name: volume.Name, SizeBytes: volume.SizeBytes, Retention: volume.Retention, Labels: volume.Labels,
 		Hold: volume.Hold, CreatedAt: volume.CreatedAt, EarliestTime: volume.EarliestTime, DeletedAt: volume.DeletedAt,
 		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits, SourceInstant: getSourceInstant(volume),
 	}
-	info.ExpiredTimes, info.LastExpiry = volume.ExpiredTimes, volume.LastExpiry
+	info.ExpiredTimes, info.LastExpiry, info.Usage = volume.ExpiredTimes, volume.LastExpiry, m.getUsage(volume)
 	info.EarliestTime = max(info.EarliestTime, volume.FindExpiredTimes(volume.EarliestTime).To)
 	if volume.Attachment != nil {
 		info.AttachedNode = volume.Attachment.Node
@@ -37,7 +37,7 @@ func NewInfo(volume catalog.Volume) Info {
 // Get describes a volume, deleted or not.
 func (m *Manager) Get(ctx context.Context, name string) (Info, error) {
 	volume, err := m.getVolume(ctx, name)
-	return NewInfo(volume), err
+	return m.DescribeRecord(volume), err
 }
 
 // List describes the volumes, ordered by name.
@@ -50,7 +50,7 @@ func (m *Manager) List(ctx context.Context, request ListRequest) (infos []Info, 
 	}
 	for _, volume := range volumes {
 		if volume.DeletedAt == 0 || request.IncludeDeleted {
-			infos = append(infos, NewInfo(volume))
+			infos = append(infos, m.DescribeRecord(volume))
 		}
 	}
 	return infos, err

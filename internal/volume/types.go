@@ -67,6 +67,7 @@ type Info struct {
 	Labels      map[string]string
 	Hold        bool
 	WriteLimits catalog.WriteLimits
+	Usage       Usage
 	CreatedAt   clock.Timestamp
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp

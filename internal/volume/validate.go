@@ -43,7 +43,7 @@ func (m *Manager) updateVolume(ctx context.Context, name string, mutate func(*ca
 		return Info{}, err
 	}
 	volume, err = m.config.Catalog.UpdateVolume(ctx, volume, mutate)
-	return NewInfo(volume), err
+	return m.DescribeRecord(volume), err
 }
 
 func wrapInvalidArgument(err error) error {

@@ -54,9 +54,15 @@ type Volume struct {
 	// The ranges whose instants ExpireHistory has dropped, in order.
 	ExpiredRanges []*TimeRange `protobuf:"bytes,20,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	// The range of the last ExpireHistory, with its ages, so that a repeated command can recognize it.
-	LastExpiry    *TimeRange `protobuf:"bytes,21,opt,name=last_expiry,json=lastExpiry,proto3,oneof" json:"last_expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastExpiry *TimeRange `protobuf:"bytes,21,opt,name=last_expiry,json=lastExpiry,proto3,oneof" json:"last_expiry,omitempty"`
+	// Estimates as of the last publish, before compression, deduplication and replication. Zero below cluster version 2.
+	// The data of the present state.
+	LiveBytes uint64 `protobuf:"varint,22,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	// The data that only earlier instants have, without snapshots.
+	HistoryBytes          uint64 `protobuf:"varint,23,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	WrittenBytesPerSecond uint64 `protobuf:"varint,24,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -213,6 +219,27 @@ func (x *Volume) GetLastExpiry() *TimeRange {
 		return x.LastExpiry
 	}
 	return nil
+}
+
+func (x *Volume) GetLiveBytes() uint64 {
+	if x != nil {
+		return x.LiveBytes
+	}
+	return 0
+}
+
+func (x *Volume) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
+func (x *Volume) GetWrittenBytesPerSecond() uint64 {
+	if x != nil {
+		return x.WrittenBytesPerSecond
+	}
+	return 0
 }
 
 // TimeRange is the instants strictly between two times. Neither is a snapshot.
@@ -2786,7 +2813,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x84\a\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2808,7 +2835,11 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x0esource_instant\x18\x10 \x01(\v2\x11.varve.v1.InstantH\x00R\rsourceInstant\x88\x01\x01\x12:\n" +
 	"\x0eexpired_ranges\x18\x14 \x03(\v2\x13.varve.v1.TimeRangeR\rexpiredRanges\x129\n" +
 	"\vlast_expiry\x18\x15 \x01(\v2\x13.varve.v1.TimeRangeH\x01R\n" +
-	"lastExpiry\x88\x01\x01\x1a9\n" +
+	"lastExpiry\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"live_bytes\x18\x16 \x01(\x04R\tliveBytes\x12#\n" +
+	"\rhistory_bytes\x18\x17 \x01(\x04R\fhistoryBytes\x127\n" +
+	"\x18written_bytes_per_second\x18\x18 \x01(\x04R\x15writtenBytesPerSecond\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +

@@ -250,6 +250,9 @@ func (p *Publisher) applyUpdate(volume *catalog.Volume, update *timeindex.Update
 		volume.PublishedSequence = max(volume.PublishedSequence, last.Sequence)
 		volume.PublishedTime = max(volume.PublishedTime, last.Time)
 	}
+	if volume.Root != update.Root {
+		adjustUsage(volume.Usage, update.Blocks)
+	}
 	volume.Root = update.Root
 	volume.PublishedTime = max(volume.PublishedTime, change.Index.Time)
 	volume.EarliestTime = max(volume.EarliestTime, update.EarliestTime, change.Index.TrimBefore)
