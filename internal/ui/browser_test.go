@@ -208,6 +208,10 @@ func TestMoveKeepsItsOutcome(t *testing.T) {
 
 func TestVolumesAreFilteredBySelectorAndSortedByUsage(t *testing.T) {
 	page := openPage(t, newFakeCluster())
+	for field, expected := range map[string]string{"live_bytes": "136 GiB", "history_bytes": "508 GiB", "written_bytes_per_second": "15 MiB/s"} {
+		page.runActions(chromedp.Click(fmt.Sprintf("[data-sort=%q]", field)))
+		page.waitForText("#volumes tr:nth-child(2)", expected)
+	}
 	page.runActions(chromedp.SendKeys("#filter", "env=prod"))
 	page.waitForText("#volume-count", "of 4,000")
 	page.runActions(chromedp.SendKeys("#filter", ", team!=shop"))

@@ -96,6 +96,7 @@ func (*fakeCluster) ListAllVolumes(_ context.Context, request *varvev1.ListVolum
 		volumes = append(volumes, &varvev1.Volume{
 			Name: fmt.Sprintf("orders-%05d", index), SizeBytes: 200 << 30, Retention: durationpb.New(anomalytest.Retention),
 			AttachedNode: fmt.Sprint("east-", index%5), Labels: map[string]string{"team": "shop", "env": []string{"prod", "prod-test", "prod-test"}[index%3]},
+			LiveBytes: uint64(40+index%97) << 30, HistoryBytes: uint64(9+index%500) << 30, WrittenBytesPerSecond: uint64(index%31) << 19,
 		})
 	}
 	volumes[len(volumes)-1].Labels["note"] = markup

@@ -6,7 +6,7 @@ import {
 
 const pageSize = 12;
 const typingDelayMilliseconds = 250;
-const sortHeadings = { name: "Name", size_bytes: "Size" };
+const sortHeadings = { name: "Name", size_bytes: "Size", live_bytes: "Live", history_bytes: "History", written_bytes_per_second: "Writes" };
 
 let volumes = [];
 let pageIndex = 0;
@@ -35,7 +35,7 @@ function createSortButton([field, heading]) {
 
 const createRow = (volume) => [
   createElement("a", { href: `#${new URLSearchParams({ volume: volume.name })}` }, volume.name),
-  formatBytes(volume.size_bytes),
+  ...[volume.size_bytes, volume.live_bytes, volume.history_bytes].map(formatBytes), `${formatBytes(volume.written_bytes_per_second)}/s`,
   volume.attached_node || createNote("detached"), volume.hold ? createBadge("hold", "warning") : formatDuration(parseFloat(volume.retention)),
   createNote(Object.entries(volume.labels).map((label) => label.join("=")).join(" ")),
 ];
