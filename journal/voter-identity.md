@@ -93,3 +93,8 @@ With all three fixes, 512 of 512 rounds on new seeds passed. The commit index re
 
 A new process made 36 claims to its name before it exited, so that an outage could not count as its predecessor's silence. With commits of 1 s that took 47 s.
 A rejection needs no such care: the process now exits when a claim that it wrote after 9 s is rejected. Exiting at the first rejection would refuse the successor of a process that is about to stop.
+
+## Two disks lost during a replacement
+
+Two of 16 campaigns with operator mistakes lost two voters' disks between the removal of a moved voter and the promotion of its learner. Two of four voters are no quorum, and the learner's replica counts for none,
+so the status asked for a salvage. Promoting first has the same gap, with three of six. The leader now plans every 20 ms instead of 250 ms while a learner is connected. That shortens the gap and does not close it.

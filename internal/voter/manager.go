@@ -45,10 +45,12 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 		if !isReady || occupant.ID != running.etcd.MemberID() {
 			isReady = m.confirmReady(ctx, running)
 		}
-		if !isReady {
+		current := m.service.adoptMemberState(running)
+		// Until its promotion, the replica of a learner counts for no quorum.
+		learner, _ := current.findMember(func(m member) bool { return m.IsLearner })
+		if !isReady || running.isLeader() && slices.Contains(running.streams.listConnectedMembers(), learner.ID) {
 			interval = minPollInterval
 		}
-		current := m.service.adoptMemberState(running)
 		// A cold start reads the members from the database, and only a commit updates its size in use.
 		if !slices.EqualFunc(current.Members, committedMembers, hasSameRole) || running.isOverQuota() {
 			running.commitDatabase()
