@@ -24,7 +24,7 @@ func isFreezingQueue(s *Set) bool {
 			content, _ := os.ReadFile(filepath.Join(thread, name))
 			return bytes.Contains(content, []byte(text))
 		}
-		return containsText("wchan", "blk_mq_freeze_queue") && containsText("cmdline", s.getLabelPrefix())
+		return containsText("wchan", "blk_mq_freeze_queue") && containsText("cmdline", s.ownerID)
 	})
 }
 
@@ -43,9 +43,15 @@ func startAttach(t *testing.T, s *Set, backend *testBackend) (waitForResult func
 }
 
 func TestDeviceResumesAfterBackendStopsDuringResize(t *testing.T) {
-	for name, hasLateWrite := range map[string]bool{"write before the resize": false, "write during the resize": true} {
+	for name, test := range map[string]struct{ hasLateWrite, isFormat1 bool }{
+		"write before the resize":             {},
+		"write during the resize":             {hasLateWrite: true},
+		"write before the resize in format 1": {isFormat1: true},
+		"write during the resize in format 1": {hasLateWrite: true, isFormat1: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
+			s.config.CanUseFormat2 = func() bool { return !test.isFormat1 }
 			received, results := make(chan struct{}, 2), make(chan error)
 			defer close(results)
 			backend.intercept = func() error {
@@ -63,7 +69,7 @@ func TestDeviceResumesAfterBackendStopsDuringResize(t *testing.T) {
 
 			backend.addedBytes.Store(block.Size)
 			waitForResize := startAttach(t, s, backend)
-			if hasLateWrite {
+			if test.hasLateWrite {
 				startTransfers(&writes, file.WriteAt, data, testOffset)
 				results <- nil
 				require.Eventually(t, func() bool { return len(received) > 0 && (hasGrown() || isFreezingQueue(s)) }, testTimeout, 10*time.Millisecond)
@@ -74,7 +80,7 @@ func TestDeviceResumesAfterBackendStopsDuringResize(t *testing.T) {
 			successor.addedBytes.Store(block.Size)
 			require.NoError(t, startAttach(t, s, successor)())
 			require.True(t, hasGrown())
-			if err := writes.Wait(); !hasLateWrite || !strings.Contains(file.Name(), "nbd") { // See session.stop.
+			if err := writes.Wait(); !test.hasLateWrite || !test.isFormat1 || !strings.Contains(file.Name(), "nbd") { // See session.stop.
 				require.NoError(t, err)
 			}
 			require.NoError(t, getError(file.WriteAt(data, testSize)))
@@ -111,8 +117,9 @@ func requireKernelNBD(t *testing.T, device *os.File) {
 	}
 }
 
-func TestNBDDeviceResumesAfterCrashDuringResize(t *testing.T) {
+func TestUnpartitionedNBDDeviceResumesAfterCrashDuringResize(t *testing.T) {
 	s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
+	s.config.CanUseFormat2 = func() bool { return false }
 	received, results := make(chan struct{}, 2), make(chan error)
 	defer close(results)
 	backend.intercept = func() error {

@@ -3,6 +3,7 @@ package device
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,11 +17,38 @@ import (
 // keyFormat follows the prefix in a device's label.
 const keyFormat = "%016x-%016x"
 
-// getLabelPrefix includes the version of the label's format.
-func (s *Set) getLabelPrefix() string { return "varve1-" + s.ownerID + "-" }
+// layout is the version in a device's label. A release leaves alone a device whose layout it does not know.
+type layout int
 
-func (s *Set) formatLabel(key Key) string {
-	return s.getLabelPrefix() + fmt.Sprintf(keyFormat, uint64(key.Volume), uint64(key.Attachment))
+const (
+	layoutWholeDisk   layout = 1
+	layoutPartitioned layout = 2
+)
+
+func (s *Set) getLabelPrefix(l layout) string { return fmt.Sprintf("varve%d-%s-", l, s.ownerID) }
+
+func (s *Set) formatLabel(l layout, key Key) string {
+	return s.getLabelPrefix(l) + fmt.Sprintf(keyFormat, uint64(key.Volume), uint64(key.Attachment))
+}
+
+// listDevices returns the kernel's devices of this owner, each with its key.
+func (s *Set) listDevices() (map[kernel.Device]Key, error) {
+	keys := map[kernel.Device]Key{}
+	for _, l := range []layout{layoutWholeDisk, layoutPartitioned} {
+		devices, err := kernel.ListDevices(s.getLabelPrefix(l))
+		if err != nil {
+			return nil, err
+		}
+		for _, device := range devices {
+			device.IsPartitioned = l == layoutPartitioned
+			var key Key
+			if _, err := fmt.Sscanf(device.Label, s.getLabelPrefix(l)+keyFormat, (*uint64)(&key.Volume), (*uint64)(&key.Attachment)); err != nil {
+				return nil, fmt.Errorf("parse label %q of %s: %w", device.Label, device.GetPath(), err)
+			}
+			keys[device] = key
+		}
+	}
+	return keys, nil
 }
 
 func (e *entry) hasDevice() bool { return e.device != kernel.Device{} }
@@ -39,7 +67,8 @@ func (e *entry) stopSession() {
 // loadEntries matches the kernel's devices with the holder's FUSE connections, and removes
 // those that lack their counterpart. It requires s.mutex.
 func (s *Set) loadEntries() error {
-	devices, err := kernel.ListDevices(s.getLabelPrefix())
+	keys, err := s.listDevices()
+	devices := slices.Collect(maps.Keys(keys))
 	if err == nil && s.connections == nil {
 		err = retry.UntilSuccess(s.ctx, func() (err error) {
 			if s.connections, err = holder.Open(s.ctx, s.getHolderConfig()); err != nil {
@@ -60,11 +89,7 @@ func (s *Set) loadEntries() error {
 		}
 	}
 	entries := map[Key]*entry{}
-	for _, device := range devices {
-		var key Key
-		if _, err := fmt.Sscanf(device.Label, s.getLabelPrefix()+keyFormat, (*uint64)(&key.Volume), (*uint64)(&key.Attachment)); err != nil {
-			return fmt.Errorf("parse label %q of %s: %w", device.Label, device.GetPath(), err)
-		}
+	for device, key := range keys {
 		e := &entry{device: device}
 		if _, isConnected := s.connections.Get(device.GetName()); isConnected || device.Driver == kernel.DriverNBD {
 			entries[key] = e
@@ -83,8 +108,13 @@ func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
 	if err := s.replayJournal(key, backend); err != nil {
 		return err
 	}
-	label := s.formatLabel(key)
-	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.SelectDriver(s.ctx), label)
+	driver, l := kernel.SelectDriver(s.ctx), layoutWholeDisk
+	if driver == kernel.DriverNBD && !backend.IsReadOnly() && s.config.canUseFormat2() { // A read-only backend has a constant size.
+		l = layoutPartitioned
+	}
+	label := s.formatLabel(l, key)
+	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), driver, label)
+	device.IsPartitioned = l == layoutPartitioned
 	if err == nil {
 		backend, err = e.applyOverlay(label, backend)
 	}

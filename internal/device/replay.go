@@ -48,7 +48,7 @@ func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
 // replayJournal writes the overlay file of a new read-only device, if its file system has an unreplayed journal.
 // Without one, a mount would fail, or skip the journal and hide synced files.
 func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
-	if !backend.IsReadOnly() || s.config.CanStoreOverlays != nil && !s.config.CanStoreOverlays() {
+	if !backend.IsReadOnly() || !s.config.canUseFormat2() {
 		return nil
 	}
 	var firstBlock [block.Size]byte
@@ -59,7 +59,7 @@ func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
 	if fileSystem == "" {
 		return nil
 	}
-	path := getOverlayPath(s.formatLabel(key))
+	path := getOverlayPath(s.formatLabel(layoutWholeDisk, key))
 	writable, err := createOverlay(path, backend)
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (e *entry) applyOverlay(label string, backend nbd.Backend) (nbd.Backend, er
 
 // removeUnusedOverlays deletes the files that a crash has left without a device.
 func (s *Set) removeUnusedOverlays(devices []kernel.Device) error {
-	paths, err := filepath.Glob(getOverlayPath(s.getLabelPrefix() + "*"))
+	paths, err := filepath.Glob(getOverlayPath(s.getLabelPrefix(layoutWholeDisk) + "*"))
 	for _, path := range paths {
 		if !slices.ContainsFunc(devices, func(device kernel.Device) bool { return getOverlayPath(device.Label) == path }) {
 			err = errors.Join(err, os.Remove(path))

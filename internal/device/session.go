@@ -34,7 +34,7 @@ type session struct {
 	ctx    context.Context // canceled by stop
 	cancel context.CancelFunc
 
-	// resizeMutex is held for writing during the resize of an NBD device. It precedes mutex.
+	// resizeMutex is held for writing during the resize of an unpartitioned NBD device. It precedes mutex.
 	resizeMutex  sync.RWMutex
 	deferredStop sync.Once
 
@@ -49,8 +49,8 @@ func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
 	}
 }
 
-// stop leaves the requests in flight unanswered, unless the resize of an NBD device waits for them. The kernel accepts
-// no new socket until they end, so the server then stays open, and they receive the results of the present backend.
+// stop leaves the requests in flight unanswered, unless the resize of an unpartitioned NBD device waits for them. The kernel
+// accepts no new socket until they end, so the server then stays open, and they receive the results of the present backend.
 func (s *session) stop() {
 	s.cancel()
 	closeServer := func() {
@@ -81,7 +81,7 @@ func (s *session) resizeDevice() error {
 	if s.device.HasSize(sizeBytes) {
 		return nil
 	}
-	if s.device.Driver != kernel.DriverNBD {
+	if !s.device.CanResizeBlockReconnect() {
 		return s.device.Resize(s.ctx, sizeBytes)
 	}
 	if err := s.device.DrainRequests(s.ctx); err != nil {
@@ -193,7 +193,11 @@ func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) er
 	if err != nil {
 		return err
 	}
-	server := nbd.NewServer(s, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, Memory: s.config.Memory, SkipHandshake: true})
+	var backend nbd.Backend = s
+	if s.device.IsPartitioned {
+		backend = &partitionedDisk{Backend: s, label: s.device.Label}
+	}
+	server := nbd.NewServer(backend, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, Memory: s.config.Memory, SkipHandshake: true})
 	s.replaceServer(server)
 	var serving sync.WaitGroup
 	serving.Go(func() { server.ServeConnection(serverSocket) })

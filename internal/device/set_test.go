@@ -111,7 +111,7 @@ func newTestSet(t *testing.T) *Set {
 		s.Close()
 		require.NoError(t, RemoveAll(s.config))
 		require.Eventually(t, func() bool {
-			devices, err := kernel.ListDevices(s.getLabelPrefix())
+			devices, err := s.listDevices()
 			_, socketErr := os.Stat(s.getHolderConfig().SocketPath)
 			return err == nil && len(devices) == 0 && os.IsNotExist(socketErr)
 		}, testTimeout, 10*time.Millisecond)
@@ -254,5 +254,6 @@ func TestFindUserNamesProcess(t *testing.T) {
 func TestLabelFormatIsUnchanged(t *testing.T) {
 	set := NewSet(Config{Owner: "issuer/node"})
 	defer set.cancel()
-	require.Equal(t, "varve1-14bad0a29d923333-0000000000000001-00000000000000ff", set.getLabelPrefix()+fmt.Sprintf(keyFormat, 1, 255))
+	require.Equal(t, "varve1-14bad0a29d923333-0000000000000001-00000000000000ff", set.formatLabel(layoutWholeDisk, Key{1, 255}))
+	require.Equal(t, "varve2-14bad0a29d923333-0000000000000001-00000000000000ff", set.formatLabel(layoutPartitioned, Key{1, 255}))
 }

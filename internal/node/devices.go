@@ -61,7 +61,7 @@ func newSystemDeviceSet(config device.Config) DeviceSet {
 
 func (p *process) newDeviceSet(metrics *nbd.Metrics) DeviceSet {
 	return p.environment.NewDeviceSet(device.Config{
-		CanStoreOverlays: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
+		CanUseFormat2: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
 
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Memory: p.memory, Logger: p.logger,

@@ -18,7 +18,7 @@ import (
 
 const volumeSize = 512 << 20
 
-var isFullSize = flag.Bool("full-size", false, "run 500 attach cycles, and partitions of up to two minutes")
+var isFullSize = flag.Bool("full-size", false, "run 500 attach cycles, 12 crashes during resizes, and partitions of up to two minutes")
 
 // The private mount namespace of testbed keeps other processes from inheriting the tests' mounts.
 func TestMain(m *testing.M) { testbed.RunTests(m) }
@@ -32,7 +32,7 @@ func startCluster(t *testing.T, upArguments ...string) *harness.Cluster {
 func attachDevice(t testing.TB, cluster *harness.Cluster, volume, node string, flags ...string) string {
 	t.Helper()
 	device := cluster.AttachVolume(t, volume, append([]string{"--device", "--node", node}, flags...)...).Device
-	require.Regexp(t, `^/dev/(nbd|loop)\d{4,}$`, device)
+	require.Regexp(t, `^/dev/(nbd\d{4,}(p1)?|loop\d{4,})$`, device)
 	return device
 }
 

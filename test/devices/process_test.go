@@ -59,11 +59,18 @@ func (p process) waitForExit(t testing.TB) {
 	}
 }
 
-func (p process) requireRunning(t testing.TB) {
-	t.Helper()
+func (p process) hasExited() bool {
 	select {
 	case <-p.exited:
-		t.Fatalf("%s has exited with %s", p.command, p.command.ProcessState)
+		return true
 	default:
+		return false
+	}
+}
+
+func (p process) requireRunning(t testing.TB) {
+	t.Helper()
+	if p.hasExited() {
+		t.Fatalf("%s has exited with %s", p.command, p.command.ProcessState)
 	}
 }

@@ -2,7 +2,6 @@ package devices
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -21,9 +20,7 @@ func getOverlayPath(t *testing.T, device string) string {
 	if strings.HasPrefix(device, "/dev/nbd") {
 		attribute = "backend"
 	}
-	label, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(device), attribute))
-	require.NoError(t, err)
-	return filepath.Join("/run/varve-devices", strings.TrimSpace(string(label))+".overlay")
+	return filepath.Join("/run/varve-devices", readDeviceAttribute(t, device, attribute)+".overlay")
 }
 
 func TestViewOfAMountedFileSystemHasAllSyncedFiles(t *testing.T) {

@@ -110,7 +110,13 @@ func (w *fileWorkload) stopAndVerify(t *testing.T, f mountedFileSystem) {
 	t.Helper()
 	w.stopWorkers(t)
 	f.unmountAndCheck(t)
-	f = mountDevice(t, f.device, "ro")
+	w.verifyFiles(t, f.device)
+}
+
+// verifyFiles mounts device, and requires every write of the stopped workers.
+func (w *fileWorkload) verifyFiles(t *testing.T, device string) {
+	t.Helper()
+	f := mountDevice(t, device, "ro")
 	for index, expected := range w.contents {
 		requireFileContent(t, getWorkerPath(f, index), expected)
 	}

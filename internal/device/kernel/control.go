@@ -65,9 +65,8 @@ func (d Device) DrainRequests(ctx context.Context) error {
 	return err
 }
 
-// Resize sets the size of the device, which may be in use. The server of an NBD device must answer its requests until
-// the call returns, also after ctx ends: from Linux 6.9, the driver waits for them with the lock of generic netlink held.
-// Requests that it does not answer fail after twice resizeTimeoutSeconds.
+// Resize sets the size of the device, which may be in use. If CanResizeBlockReconnect, the server must answer requests
+// until the call returns, also after ctx ends. Those that it does not answer fail after twice resizeTimeoutSeconds.
 func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationResize, SizeBytes: sizeBytes})
 	return err
@@ -128,7 +127,7 @@ func runChild(ctx context.Context, request controlRequest, files ...*os.File) (s
 		exited <- command.Wait()
 	}()
 	err := <-started
-	if err == nil && request.Driver == DriverNBD && request.Operation == operationResize {
+	if err == nil && request.Operation == operationResize && request.CanResizeBlockReconnect() {
 		err = <-exited
 	} else if err == nil {
 		select {
@@ -170,6 +169,8 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 		return err
 	case request.Operation == operationDrain: // Setting a queue limit freezes the queue.
 		return request.tuneQueue("max_sectors_kb", request.readAttribute("queue/max_sectors_kb"))
+	case request.Operation == operationResize && request.IsPartitioned:
+		return request.resizePartition()
 	case request.Driver == DriverNBD:
 		return controlNBD(request)
 	default:

@@ -46,20 +46,37 @@ type Device struct {
 	Index  uint32
 	// Label is the backend identifier of an NBD device, or the name of a loop device's file.
 	Label string
+	// IsPartitioned means an NBD disk of DiskSizeBytes, of which programs use the only partition.
+	IsPartitioned bool
 }
 
-// GetName returns a name such as "nbd1000".
+// GetName returns the name of the whole disk, such as "nbd1000".
 func (d Device) GetName() string { return fmt.Sprintf("%s%d", d.Driver, d.Index) }
 
-// GetPath returns the path of the device node.
-func (d Device) GetPath() string { return "/dev/" + d.GetName() }
+func (d Device) getPartitionName() string { return fmt.Sprintf("%sp%d", d.GetName(), partitionNumber) }
+
+// GetPath returns the path of the device node that programs use.
+func (d Device) GetPath() string {
+	if d.IsPartitioned {
+		return "/dev/" + d.getPartitionName()
+	}
+	return "/dev/" + d.GetName()
+}
+
+// CanResizeBlockReconnect reports whether Resize waits for the requests in flight with locks held that Reconnect needs.
+// The NBD driver does so from Linux 6.9, and one of the locks is that of generic netlink.
+func (d Device) CanResizeBlockReconnect() bool { return d.Driver == DriverNBD && !d.IsPartitioned }
 
 // Exists reports whether the kernel has a device with this name and label.
 func (d Device) Exists() bool { return d.readLabel() == d.Label }
 
 // HasSize reports whether the kernel has applied sizeBytes.
 func (d Device) HasSize(sizeBytes uint64) bool {
-	return d.readAttribute("size") == strconv.FormatUint(sizeBytes/sectorSize, 10)
+	attribute := "size"
+	if d.IsPartitioned {
+		attribute = filepath.Join(d.getPartitionName(), attribute)
+	}
+	return d.readAttribute(attribute) == strconv.FormatUint(sizeBytes/sectorSize, 10)
 }
 
 func (d Device) readLabel() string {
@@ -81,7 +98,7 @@ func (d Device) tuneQueue(name, value string) error {
 	return err
 }
 
-// ListDevices returns the devices whose label starts with labelPrefix, which must not be empty.
+// ListDevices returns the devices whose label starts with labelPrefix, which must not be empty. The caller sets IsPartitioned.
 func ListDevices(labelPrefix string) ([]Device, error) {
 	entries, err := os.ReadDir(sysfsDirectory)
 	if errors.Is(err, os.ErrNotExist) {

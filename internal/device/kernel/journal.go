@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +51,7 @@ func (r controlRequest) probeMount(isDeviceReadOnly bool) error {
 	if isDeviceReadOnly {
 		flag = 1
 	}
-	if err := useDescriptor(r.GetPath(), func(device int) error { return unix.IoctlSetPointerInt(device, unix.BLKROSET, flag) }); err != nil {
+	if err := useDescriptor(r.GetPath(), os.O_RDWR, func(device int) error { return unix.IoctlSetPointerInt(device, unix.BLKROSET, flag) }); err != nil {
 		return fmt.Errorf("BLKROSET: %s", err.Error()) // The code must not count as the result of a mount.
 	}
 	configuration, err := unix.Fsopen(string(r.FileSystem), unix.FSOPEN_CLOEXEC)

@@ -32,7 +32,7 @@ func (d Device) deleteLoopNodeWhenClosed(ctx context.Context) error {
 }
 
 func (d Device) callLoopControl(command uint) error {
-	return useDescriptor(loopControlPath, func(control int) error { return unix.IoctlSetInt(control, command, int(d.Index)) })
+	return useDescriptor(loopControlPath, os.O_RDWR, func(control int) error { return unix.IoctlSetInt(control, command, int(d.Index)) })
 }
 
 func controlLoop(request controlRequest) error {
@@ -41,7 +41,7 @@ func controlLoop(request controlRequest) error {
 			return fmt.Errorf("LOOP_CTL_ADD: %w", err)
 		}
 	}
-	return useDescriptor(request.GetPath(), func(loop int) error {
+	return useDescriptor(request.GetPath(), os.O_RDWR, func(loop int) error {
 		switch request.Operation {
 		case operationCreate:
 			return configureLoop(loop, request)
@@ -77,8 +77,8 @@ func configureLoop(loop int, request controlRequest) error {
 	return request.tuneQueue("write_cache", "write through")
 }
 
-func useDescriptor(path string, use func(descriptor int) error) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
+func useDescriptor(path string, flags int, use func(descriptor int) error) error {
+	file, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ const (
 	// resendIntervalMilliseconds is the block layer's request timer, 30 s by default. Because the
 	// driver's own timeout is 0, its expiry fails nothing: it only resends the requests of a replaced socket.
 	resendIntervalMilliseconds = "2000"
-	// resizeTimeoutSeconds is both the request timeout and the dead connection timeout during a resize.
+	// resizeTimeoutSeconds is both the request timeout and the dead connection timeout during the resize of an unpartitioned device.
 	resizeTimeoutSeconds = 20
 )
 
@@ -88,17 +88,7 @@ func controlNBD(request controlRequest) error {
 	attributes := newNBDAttributes(request.Device)
 	switch request.Operation {
 	case operationCreate:
-		// Every acknowledged write is durable, so the kernel is not asked for flush or FUA.
-		flags := uint64(nbdFlagHasFlags | nbdFlagSendTrim | nbdFlagSendWriteZeroes)
-		if request.ReadOnly {
-			flags = nbdFlagHasFlags | nbdFlagReadOnly
-		}
-		attributes.Uint64(nbdAttributeServerFlags, flags)
-		attributes.Uint64(nbdAttributeClientFlags, nbdClientFlagDestroyOnDisconnect)
-		attributes.Uint64(nbdAttributeSizeBytes, request.SizeBytes)
-		attributes.Uint64(nbdAttributeBlockSizeBytes, block.Size)
-		addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
-		return passSocket(request.Device, nbdCommandConnect, attributes)
+		return createNBDDevice(request)
 	case operationReconnect:
 		if request.readAttribute("queue/io_timeout") != resendIntervalMilliseconds { // A resize may have been interrupted.
 			addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
@@ -122,6 +112,27 @@ func controlNBD(request controlRequest) error {
 	default:
 		return fmt.Errorf("an NBD device has no operation %q", request.Operation)
 	}
+}
+
+func createNBDDevice(request controlRequest) error {
+	attributes, diskSizeBytes := newNBDAttributes(request.Device), request.SizeBytes
+	if request.IsPartitioned {
+		diskSizeBytes = DiskSizeBytes
+	}
+	// Every acknowledged write is durable, so the kernel is not asked for flush or FUA.
+	flags := uint64(nbdFlagHasFlags | nbdFlagSendTrim | nbdFlagSendWriteZeroes)
+	if request.ReadOnly {
+		flags = nbdFlagHasFlags | nbdFlagReadOnly
+	}
+	attributes.Uint64(nbdAttributeServerFlags, flags)
+	attributes.Uint64(nbdAttributeClientFlags, nbdClientFlagDestroyOnDisconnect)
+	attributes.Uint64(nbdAttributeSizeBytes, diskSizeBytes)
+	attributes.Uint64(nbdAttributeBlockSizeBytes, block.Size)
+	addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
+	if err := passSocket(request.Device, nbdCommandConnect, attributes); err != nil || !request.IsPartitioned {
+		return err
+	}
+	return request.resizePartition()
 }
 
 func passSocket(device Device, command uint8, attributes *netlink.AttributeEncoder) error {

@@ -4,6 +4,7 @@ package kernelnbd
 import (
 	"flag"
 	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -18,11 +19,11 @@ import (
 const guestScript = `
 modprobe -a nbd ext4 xfs
 dmesg --console-off
-cp /shared/* /tmp
+cp -r /shared/* /tmp
 /tmp/device.test -test.v -test.timeout 5m
 export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
-VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 20m -test.parallel 1 \
-  -test.run 'FileSystem|MountSurvivesRestarts|FencedDevice|LostDevice'
+XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 -full-size \
+  -test.run 'FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice'
 `
 
 var useGuest = flag.Bool("guest", false, "run the test, which downloads a kernel from Debian")
@@ -35,6 +36,10 @@ func TestKernelNBDInGuest(t *testing.T) {
 	}
 	directory := t.TempDir()
 	harness.RunProgram(t, "cp", harness.GetBinary(t), filepath.Join(directory, "varve"))
+	cacheDirectory, err := os.UserCacheDir()
+	require.NoError(t, err)
+	previousBinary := harness.GetPreviousReleaseBinary(t)
+	harness.RunProgram(t, "install", "-D", previousBinary, filepath.Join(directory, strings.TrimPrefix(previousBinary, cacheDirectory)))
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", directory, "..", "../../../internal/device").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	var console strings.Builder

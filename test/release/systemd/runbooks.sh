@@ -43,6 +43,8 @@ mount_new_volume() {
   device=$(attach_device "$1")
   [[ $device == /dev/$driver* ]]
   mkfs.ext4 -q "$device"
+  [[ $driver != nbd ]] || : >"${device%p1}" # udev rescans the partitions of a disk that was open for writing.
+  udevadm settle
   mount --mkdir -o "$2" "$device" "/mnt/$1"
 }
 
@@ -79,11 +81,22 @@ run_under_load() {
   wait $!
 }
 
+# Usage: resize_mounted_volume NAME SIZE. Also requires that udev finds the file system on the mounted device only.
+resize_mounted_volume() {
+  local device
+  device=$(attach_device "$1")
+  varve volume resize "$1" --size "$2"
+  udevadm trigger --settle --subsystem-match=block
+  resize2fs "$device"
+  [[ $(realpath "/dev/disk/by-uuid/$(blkid --output value --match-tag UUID "$device")") == "$device" ]]
+}
+
 run_first_boot() {
   local pid
   prepare_machine
   install_node 1.0.0
   mount_new_volume orders _netdev
+  run_under_load resize_mounted_volume orders 2Gi
   run_under_load systemctl restart varve
   run_under_load systemctl kill --kill-who=main --signal=KILL varve
   [[ $(get_property NRestarts) == 1 ]]
