@@ -86,10 +86,19 @@ a new socket, which needs those locks.
 
 | Option | Result |
 | --- | --- |
-| A constant, large device with a partition, or with a loop device on top | No request would fail. But the device's name changes, udev sees two devices, and devices of 0.1.0 keep the deadlock. Not built. |
-| **Request and dead connection timeouts of 20 s during the resize only** | In the guest the wait ended 24 s after the socket closed, the one write in flight failed, and the next server resumed the device. |
+| Request and dead connection timeouts of 20 s during the resize only | The first choice, and wrong as the only one: in the guest the wait ended 24 s after the socket closed, but the write in flight failed. It remains for devices from before cluster version 2, which cannot gain a partition while mounted. |
+| A timeout that requeues | In the source of 6.12, a requeued request keeps its reference to the queue, so the freeze still waits for it. |
+| A queue that is already frozen when the resize starts | A write to sysfs freezes it without those locks, but only until it has drained. |
+| A loop device on a constant disk | Its resize holds only its own mutex, so it would be correct. But each request passes through a worker thread, and the resize flushes and freezes the device. Not built. |
+| dm-linear on a constant disk | No thread, but another module, udev rules, and a second kernel object to find and remove after a crash. Not built. |
+| **A partition of a constant disk** | `BLKPG` changes its size without a freeze. A request costs an addition in the kernel, and a range check and a subtraction in the node. The partition ends with the disk. |
 
-The driver applies a message's timeouts after its size, so the resize message itself restores them, even if its sender was killed. Setting a timeout also
+A rescan deletes a partition that no table names, and udev rescans whenever a program closes the disk after opening it for writing. The node therefore generates a GPT with the present size.
+`partx --update` reads that table through the page cache, which lasts while the partition is open, so a resize drops the cache first.
+The price is the suffix `p1`, and that the kernel no longer presents a table inside the volume, which it never did on loop devices.
+The label has a new version, because 0.1.0 would serve such a disk at the wrong offset.
+
+For a whole disk, the driver applies a message's timeouts after its size, so the resize message itself restores them, even if its sender was killed. Setting a timeout also
 resets the block layer's timer, which is how a reconnect recognizes a crash between the two messages.
 
 ## What failed
