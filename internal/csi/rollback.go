@@ -11,6 +11,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 // runRollbacks executes the rollback annotations of claims until ctx ends.
 func (d *driver) runRollbacks(ctx context.Context) {
 	var workers errgroup.Group
-	workers.SetLimit(maxConcurrentRollbacks)
+	slots := make(scheduling.ExpiringSlots, maxConcurrentRollbacks)
 	d.Kubernetes.WatchClaims(ctx, func(claim *kubernetes.Claim) {
 		handle := d.handleRollback
 		if _, isRequested := claim.Annotations[rollbackAnnotation]; !isRequested {
@@ -34,7 +35,7 @@ func (d *driver) runRollbacks(ctx context.Context) {
 			}
 			handle = d.failOverdueRollback
 		}
-		workers.Go(func() error {
+		slots.StartOperation(&workers, func() error {
 			if err := handle(ctx, claim); err != nil {
 				d.Logger.Warn("cannot update claim", "namespace", claim.Namespace, "claim", claim.Name, "error", err)
 			}
