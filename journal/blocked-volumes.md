@@ -12,7 +12,7 @@ The cost is that concurrency, and so memory, grows by one set of slots per timeo
 
 | Resource | Decision |
 | --- | --- |
-| Tail slots, commands on many volumes, the CLI's group restore | Expire after 5 s |
+| Tail slots, commands on many volumes, the CLI's group restore, CSI rollbacks | Expire after 5 s |
 | Index merges | Expire after 20 s |
 | Recoveries, trims, a gateway's serving and restamping | Expire after 30 s |
 | GC's wait for holds before an erasure | Ends after a minute; the hold then limits the sweep |
@@ -20,7 +20,8 @@ The cost is that concurrency, and so memory, grows by one set of slots per timeo
 | Steps of moves | Unchanged: one goroutine per move |
 | GC's marking | Unchanged: a sweep without the marks of one root would delete live blocks. Its age is reported. |
 | Retention before `cluster gc` | Each volume gets 5 minutes; the cycle then runs |
-| Open | A scrub, the CSI driver's rollbacks and the pool's put budget have fixed limits. |
+| A scrub's walks | Slots unchanged, because a healthy walk may take hours. An unreachable source cost 30 s for each root: 32 timeouts for a volume with 30 snapshots. After one, that volume's later walks in the same scrub skip the source. Each volume of a move still waits once. |
+| The pool's put budget | Unchanged: a put waits only while a partition has fewer than three reachable targets, which depends on hashes and so affects all volumes alike |
 
 An idle cluster skipped collections, so their age proved nothing. One now runs at least daily.
 

@@ -38,6 +38,7 @@ type fixture struct {
 	// source is the pool of the cluster that all imports come from.
 	source                       *pooltest.Memory
 	isLinkDown, isPublishFailing atomic.Bool
+	sourceTimeoutCount           atomic.Int64
 	// unpublished is the volume record that publishDirectWrites restores the root of.
 	unpublished atomic.Pointer[catalog.Volume]
 }
@@ -73,6 +74,7 @@ func newSinglePartitionFixture(t *testing.T) (*fixture, []id.Node) {
 
 func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []block.Hash) ([]block.Hash, error) {
 	if f.isLinkDown.Load() {
+		f.sourceTimeoutCount.Add(1)
 		return nil, context.DeadlineExceeded
 	}
 	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {

@@ -22,7 +22,7 @@ import (
 var errDropsPaused = errors.New("handed-off copies are kept until every node is upgraded and the copies are recounted")
 
 const (
-	// firstSourceTimeout is how long an unreachable source of a move keeps the pool unhealthy, for each root.
+	// firstSourceTimeout is how long an unreachable source of a move keeps the pool unhealthy, for each volume.
 	firstSourceTimeout = 2 * time.Second
 	// sourceRetryDelay separates the later walks.
 	sourceRetryDelay = time.Minute

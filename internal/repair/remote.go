@@ -62,8 +62,11 @@ func (c *rootChecker) pullRemoteBlocks(ctx context.Context, hashes []block.Hash,
 	}
 }
 
-// callSources repeats its first error, so a link that is down costs one sourceTimeout for each root.
+// callSources repeats its first error, so a link that is down costs at most one SourceTimeout for each root.
 func (c *rootChecker) callSources(ctx context.Context, call func(context.Context) error) error {
+	if c.options.SkipsSources {
+		return errUnavailableBlock
+	}
 	if failure := c.sourceFailure.Load(); failure != nil {
 		return *failure
 	}
@@ -71,6 +74,9 @@ func (c *rootChecker) callSources(ctx context.Context, call func(context.Context
 	defer cancel()
 	err := call(ctx)
 	if err != nil {
+		if errors.Is(cmp.Or(ctx.Err(), err), context.DeadlineExceeded) {
+			err = fmt.Errorf("%w: %w", errSourceTimeout, err)
+		}
 		err = fmt.Errorf("%w: %w", errUnavailableBlock, err)
 		c.sourceFailure.Store(&err)
 	}

@@ -33,6 +33,7 @@ const (
 var (
 	errRemoteBlock      = errors.New("block is not hydrated")
 	errUnavailableBlock = errors.New("block has no copy on a node that is up")
+	errSourceTimeout    = errors.New("the source of a move has timed out")
 )
 
 // rootChecker counts and restores the copies of the blocks of one root or series.
@@ -75,6 +76,9 @@ func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []
 	c.checkBatch(ctx)
 	if err != nil {
 		c.result.Failure = "the walk is incomplete: " + err.Error()
+	}
+	if failure := c.sourceFailure.Load(); failure != nil {
+		c.result.HasSourceTimedOut = errors.Is(*failure, errSourceTimeout)
 	}
 	return c.result
 }

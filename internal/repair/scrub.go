@@ -60,9 +60,12 @@ type clusterScrub struct {
 	*Service
 	options  walkOptions
 	walkSlot scheduling.StaggerSlot
-	mutex    sync.Mutex
-	report   ScrubReport
-	lost     map[block.Hash]bool
+	// timedOutVolumes has each id.Volume whose source has timed out, so that its other roots do not wait again.
+	timedOutVolumes sync.Map
+
+	mutex  sync.Mutex
+	report ScrubReport
+	lost   map[block.Hash]bool
 }
 
 func (s *Service) newClusterScrub(options walkOptions) *clusterScrub {
@@ -156,6 +159,7 @@ func runConcurrently(ctx context.Context, taskCount, concurrency int, runTask fu
 
 func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootReference) (result rootScrubResult, err error) {
 	root.walkOptions = c.options
+	_, root.SkipsSources = c.timedOutVolumes.Load(root.Volume)
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := c.config.Members.GetSnapshot()
 		worker := cmp.Or(members.SelectOwner(shard), c.self)
@@ -168,6 +172,9 @@ func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootR
 		}
 		return retry.Permanent(fmt.Errorf("%s on node %s: %w", root.Description, worker, err))
 	})
+	if result.HasSourceTimedOut {
+		c.timedOutVolumes.Store(root.Volume, true)
+	}
 	return result, err
 }
 

@@ -34,6 +34,8 @@ type walkOptions struct {
 	PullsData bool
 	// SourceTimeout replaces defaultSourceTimeout, unless it is zero.
 	SourceTimeout time.Duration `cbor:",omitempty"`
+	// SkipsSources makes every call to a source fail at once.
+	SkipsSources bool `cbor:",omitempty"`
 }
 
 type rootScrubResult struct {
@@ -41,6 +43,8 @@ type rootScrubResult struct {
 	Lost                                                       []block.Hash
 	// Failure says why the walk or a repair did not complete.
 	Failure string
+	// HasSourceTimedOut reports that a source did not answer within the SourceTimeout.
+	HasSourceTimedOut bool `cbor:",omitempty"`
 }
 
 func listRootReferences(roots catalog.Roots) []rootReference {

@@ -163,6 +163,24 @@ func TestScrubReportsLostLocalBlockOfRootWithImports(t *testing.T) {
 	require.Zero(t, report.UnavailableBlockCount+report.RemoteBlockCount)
 }
 
+func TestScrubWaitsOncePerVolumeForUnreachableSource(t *testing.T) {
+	const snapshotCount = 30
+	f := newFixture(t, pooltest.ClusterOptions{})
+	volume, blocks := f.createVolume(7)
+	for index := range snapshotCount {
+		snapshot := catalog.Snapshot{Volume: volume.ID, Name: fmt.Sprint("s", index), Root: volume.Root, Imports: volume.Imports}
+		require.NoError(t, f.Catalog.CreateSnapshot(f.ctx, snapshot))
+	}
+	f.deleteAllCopies(blocks[0].Hash)
+	f.deleteCopy(f.listOwners(blocks[1].Hash)[0], blocks[1].Hash)
+	f.isLinkDown.Store(true)
+	report := f.scrubCluster()
+	require.EqualValues(t, 1, f.sourceTimeoutCount.Load())
+	require.EqualValues(t, 1+snapshotCount, report.UnavailableBlockCount)
+	require.Zero(t, report.LostBlockCount)
+	f.requireThreeCopies(blocks[1:])
+}
+
 func TestWalkAfterThreeDiskLossesPullsHydratedBlocksAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
