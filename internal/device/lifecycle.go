@@ -109,7 +109,7 @@ func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
 		return err
 	}
 	driver, l := kernel.SelectDriver(s.ctx), layoutWholeDisk
-	if driver == kernel.DriverNBD && !backend.IsReadOnly() && s.config.canUseFormat2() { // A read-only backend has a constant size.
+	if driver.SupportsPartitions() && !backend.IsReadOnly() && s.config.canUseFormat2() { // A read-only backend has a constant size.
 		l = layoutPartitioned
 	}
 	label := s.formatLabel(l, key)

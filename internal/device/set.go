@@ -6,7 +6,7 @@
 //   - While a device has no backend, its requests wait. The next backend receives all
 //     that were not answered. Only the removal of the device fails them, or the exception in session.stop.
 //   - A writable NBD device is the partition of a disk of constant size, so its resize waits for no request.
-//     The exception is a device that was created before Config.CanUseFormat2.
+//     The exception is a device that was created before Config.CanUseFormat2, or by a driver without partitions.
 //   - The path of a device is reported only after the kernel confirmed its label.
 //   - A read-only device presents its file system with the journal replayed. The blocks that this
 //     changes are in an overlay file, which is complete before the device exists and ends with it.

@@ -95,12 +95,19 @@ func (w *fileWorkload) waitForProgress(t *testing.T) (longestStall time.Duration
 	w.mutex.Lock()
 	clear(w.writeCounts[:])
 	w.mutex.Unlock()
+	var writeCounts [workerCount]int
+	defer func() {
+		if t.Failed() {
+			t.Logf("completed writes of each worker: %d", writeCounts)
+		}
+	}()
 	harness.WaitUntil(t, "all workers make progress", func() bool {
 		require.NoError(t, context.Cause(w.ctx))
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		longestStall, w.longestStall = max(longestStall, w.longestStall), 0
-		return slices.Min(w.writeCounts[:]) >= 20
+		writeCounts = w.writeCounts
+		return slices.Min(writeCounts[:]) >= 20
 	})
 	return longestStall.Round(time.Millisecond)
 }

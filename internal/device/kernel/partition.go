@@ -19,6 +19,13 @@ const (
 	partitionNumber = 1
 )
 
+// SupportsPartitions reports whether the driver reserves device numbers for partitions. Otherwise the kernel
+// reuses the lowest free one, and a stale device file, as in a container, would open another volume.
+func (d Driver) SupportsPartitions() bool {
+	maxPartitionCount, _ := os.ReadFile("/sys/module/nbd/parameters/max_part")
+	return d == DriverNBD && string(maxPartitionCount) != "0\n"
+}
+
 // resizePartition also adds a missing partition. It freezes no queue and takes no lock that Reconnect needs.
 func (r controlRequest) resizePartition() error {
 	// udev rescans a disk that was open for writing, which removes the partition for a moment.
