@@ -98,6 +98,10 @@ A rescan deletes a partition that no table names, and udev rescans whenever a pr
 The price is the suffix `p1`, and that the kernel no longer presents a table inside the volume, which it never did on loop devices.
 The label has a new version, because 0.1.0 would serve such a disk at the wrong offset.
 
+With one node in the guest and five outside, the node was killed in 14 resizes of a mounted ext4 under a verifying fio: 10 times while its resize process ran, 4 times before the size had changed,
+and once for 50 s. No request failed. With all five nodes in the guest, the first run timed out while the host's load average was about 200 and single log commits took up to 7 s. A second run sampled the device's counters:
+it fell below one request per second while the host's load rose to 650, and returned to over 100 when that fell.
+
 For a whole disk, the driver applies a message's timeouts after its size, so the resize message itself restores them, even if its sender was killed. Setting a timeout also
 resets the block layer's timer, which is how a reconnect recognizes a crash between the two messages.
 

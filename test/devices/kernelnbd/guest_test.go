@@ -22,7 +22,7 @@ dmesg --console-off
 cp -r /shared/* /tmp
 /tmp/device.test -test.v -test.timeout 5m
 export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
-XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 -full-size \
+XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 \
   -test.run 'FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice'
 `
 
