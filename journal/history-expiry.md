@@ -28,3 +28,8 @@ marked set with the exact one after random expiries. Dropping the left edge beca
 - **A repeated command reuses its instants.** With `--to "10m ago"`, a second run would otherwise drop more than the first.
 - **An expiry requests an erasure**, as a purge does, so that `cluster gc` first advances the GC holds of direct writes.
 - **Backups keep the range.** Editing a backup's roots would make its file unrestorable, so the runbook replaces the backups instead.
+
+## Result
+
+In one run of the runbook on 1,000 volumes and five full disks in memory, on an overloaded machine, the restore took 4.2 s, the expiry 2.0 s and the
+collection 2.2 s. The pool files shrank from 3,709 MiB to 411 MiB; the retained data alone has 375 MiB in three copies.
