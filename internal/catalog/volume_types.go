@@ -84,6 +84,8 @@ type WriteRate struct {
 	UsualBytesPerSecond, RecentBytesPerSecond float64
 	// ExcessBytes is what the volume has recently written beyond its usual rate.
 	ExcessBytes float64
+	// Refused is set while writes are refused. It has the rate at the first refusal, and the Time of the last.
+	Refused *WriteRate `cbor:",omitempty"`
 }
 
 // WriteLimits are the highest write rates of a volume. Zero means no limit.

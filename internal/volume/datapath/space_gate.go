@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// refusalDuration is how long a refusal extends to later writes, which the client may have sent before it saw the error.
+	// refusalDuration is how long a refusal extends to the data writes of all connections, which clients may have queued before it.
 	refusalDuration = 500 * time.Millisecond
 	// refusalExpiry is the time without a refused write after which a volume no longer counts as refused.
 	refusalExpiry = time.Minute
@@ -115,15 +115,20 @@ func (g *spaceGate) updateRate(minElapsed time.Duration) {
 	}
 }
 
-// loadRate continues the rate of an earlier writer. A restore has undone that writer's excess.
+// loadRate continues the rate and the refusal of an earlier writer. A restore has undone that writer's excess.
 func (g *spaceGate) loadRate(volume catalog.Volume) {
 	if g.rateTime = time.Now(); volume.WriteRate == nil {
 		return
 	}
-	g.rate = space.DecayRate(*volume.WriteRate, g.config.Clock.ReadInterval().Earliest.Sub(volume.WriteRate.Time))
-	if volume.LastRestore.UndoTime >= g.rate.Time {
+	saved := *volume.WriteRate
+	elapsed := max(0, g.config.Clock.ReadInterval().Earliest.Sub(saved.Time))
+	g.rate = space.DecayRate(saved, elapsed)
+	if volume.LastRestore.UndoTime >= saved.Time {
 		g.rate.RecentBytesPerSecond, g.rate.ExcessBytes = 0, 0
+	} else if saved.Refused != nil {
+		g.refusal, g.refusedRate, g.lastRefusal = space.ErrRateExceeded, *saved.Refused, g.rateTime.Add(-elapsed-saved.Time.Sub(saved.Refused.Time))
 	}
+	g.rate.Refused = nil
 }
 
 // saveRate runs in the transaction of a publish, without the mutex.
@@ -136,6 +141,10 @@ func (g *spaceGate) saveRate(volume *catalog.Volume) {
 	g.updateRate(0)
 	g.rate.Time = g.config.Clock.ReadInterval().Earliest
 	volume.WriteRate = new(g.rate)
+	if g.hasRecentRefusal() {
+		g.refusedRate.Time = g.rate.Time.Add(-time.Since(g.lastRefusal))
+		volume.WriteRate.Refused = new(g.refusedRate)
+	}
 }
 
 // holdUntilPublished takes over the reservation of a sequenced request. memoryTail counts its log space from now on.
