@@ -17,6 +17,8 @@ import (
 const (
 	minReportInterval = 5 * time.Millisecond
 	reportTimeout     = 2 * time.Second
+	// lateAnswerDelay is how long a node with ample space waits for the ledger before it uses its local limit.
+	lateAnswerDelay = 50 * time.Millisecond
 	// ledgerTimeout is how long a node with little space keeps its limits without a ledger. It exceeds the time to replace a dead one.
 	ledgerTimeout = 5 * time.Second
 	// A local limit is 1/localLimitDivisor of the node's own free space, which suffices if all nodes fill evenly.
@@ -99,9 +101,17 @@ func (s *Service) renewLimits(ctx context.Context, measured *Measurement) time.D
 		account.applyGrant(computeLocalGrant(measured, Level{IsKnown: measured != nil && account.hasPoolRefused.Load()}), true)
 		return fastInterval
 	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	granted, err := transport.CallTyped[report, grant](ctx, s.config.Endpoint, selectLedgerNode(members), reportMethod, sent)
+	level := account.GetLevel()
+	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.isNearlyFull()
+	local := computeLocalGrant(measured, level)
+	if hasAmpleSpace { // A lower limit would stop a busy node until it has destaged.
+		local.Limit.LogBytes = max(local.Limit.LogBytes, min(sent.Limit.LogBytes, measured.Free.LogBytes))
+	}
+	granted, err := s.sendReport(ctx, selectLedgerNode(members), sent, func() {
+		if hasAmpleSpace {
+			account.applyGrant(grant{Level: level, Limit: local.Limit.raiseTo(sent.Limit)}, true)
+		}
+	})
 	if err == nil {
 		s.firstFailure = time.Time{}
 		account.applyGrant(granted, false)
@@ -111,12 +121,28 @@ func (s *Service) renewLimits(ctx context.Context, measured *Measurement) time.D
 	if s.firstFailure.IsZero() {
 		s.firstFailure = start
 	}
-	level := account.GetLevel()
-	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.isNearlyFull()
 	if hasAmpleSpace || time.Since(s.firstFailure) >= ledgerTimeout {
-		account.applyGrant(computeLocalGrant(measured, level), true)
+		account.applyGrant(local, true)
 	}
 	return fastInterval
+}
+
+// sendReport calls onLate if there is no answer after lateAnswerDelay, and continues to wait.
+func (s *Service) sendReport(ctx context.Context, ledgerNode id.Node, sent report, onLate func()) (granted grant, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		granted, err = transport.CallTyped[report, grant](ctx, s.config.Endpoint, ledgerNode, reportMethod, sent)
+	}()
+	select {
+	case <-done:
+	case <-time.After(lateAnswerDelay):
+		onLate()
+		<-done
+	}
+	return granted, err
 }
 
 func computeLocalGrant(measured *Measurement, level Level) grant {
