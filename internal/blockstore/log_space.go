@@ -24,6 +24,10 @@ func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
 		return SharedSpace{}, err
 	}
 	defer e.release()
+	for _, d := range e.disks { // A spare pack that is being created or removed would count as neither free nor spare.
+		d.spares.resizeMutex.Lock()
+		defer d.spares.resizeMutex.Unlock()
+	}
 	tailKeepFreeBytes, diskCount := e.limits.getKeepFreeBytes(TailReserve), uint64(len(e.disks))
 	diskReserveBytes := e.limits.reserveBytes / diskCount
 	floorBytes := min(max(diskReserveBytes/3, minLogFloorBytes), maxLogFloorBytes)

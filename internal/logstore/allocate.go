@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/notify"
 )
@@ -20,6 +22,7 @@ const (
 	// zeroChunkSize bounds the data that a commit can find ahead of it in the device's queue.
 	zeroChunkSize           = 256 << 10
 	allocationRetryInterval = time.Second
+	failureLogInterval      = time.Minute
 	// freeBytesPerPreallocatedByte limits Config.PreallocatedBytes on a small disk.
 	freeBytesPerPreallocatedByte = 100
 	// minFilesPerTarget keeps the files small on a small disk, because the active and the spare ones are never deleted.
@@ -65,7 +68,8 @@ func (s *Store) retireActiveFileLocked() {
 
 // runAllocator keeps spare files ready, so that commits change no file system metadata.
 func (s *Store) runAllocator() {
-	lastLow := time.Now()
+	// Near its size limit, the log fails to grow once for every file that it recycles.
+	lastLow, failureLog := time.Now(), rate.Sometimes{Interval: failureLogInterval}
 	for {
 		s.restoreHistory()
 		var timeout <-chan time.Time
@@ -81,6 +85,7 @@ func (s *Store) runAllocator() {
 		case spareCount < minSpareFiles || excessBytes < 0:
 			if err := s.addFile(); err != nil {
 				s.reportAllocationFailure(err)
+				failureLog.Do(func() { s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err) })
 				timeout = time.After(allocationRetryInterval)
 			} else {
 				notify.Send(s.wakeAllocator)
@@ -142,13 +147,9 @@ func (s *Store) addSpareFile(file *logFile, addedBytes int64) {
 
 func (s *Store) reportAllocationFailure(err error) {
 	s.mutex.Lock()
-	isRepeated := s.allocationErr != nil
 	s.allocationErr = err
 	s.mutex.Unlock()
 	s.fileAllocated.Broadcast()
-	if !isRepeated {
-		s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err)
-	}
 }
 
 // addFile creates a spare file of about a quarter of the store's present size.

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/varve-storage/varve/internal/notify"
 )
 
@@ -28,6 +30,7 @@ const (
 // runRelocator copies the live batches of sparse files to the active file, so that a
 // volume that is not destaged does not retain the files of all others.
 func (s *Store) runRelocator() {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for {
 		select {
 		case <-s.wakeRelocator:
@@ -41,7 +44,7 @@ func (s *Store) runRelocator() {
 		if err := s.relocateFile(victim); err == nil {
 			notify.Send(s.wakeRelocator)
 		} else if !errors.Is(err, ErrClosed) {
-			s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err)
+			failureLog.Do(func() { s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err) })
 		}
 	}
 }
