@@ -1,15 +1,19 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/block"
@@ -24,16 +28,21 @@ const smallDiskBytes = 300 << 20
 type volumeGroup struct {
 	t           *testing.T
 	cluster     *testbed.Cluster
-	names       []string
+	names, uris []string
 	connections []*nbd.Client
 }
 
 func createVolumeGroup(t *testing.T, diskBytes, volumeCount int) *volumeGroup {
-	g := &volumeGroup{t: t, cluster: testbed.StartCluster(t, testbed.Options{DiskBytes: diskBytes})}
+	return createVolumeGroupWithOptions(t, testbed.Options{DiskBytes: diskBytes}, volumeCount)
+}
+
+func createVolumeGroupWithOptions(t *testing.T, options testbed.Options, volumeCount int) *volumeGroup {
+	options.DiskType = cmp.Or(*diskType, options.DiskType)
+	g := &volumeGroup{t: t, cluster: testbed.StartCluster(t, options)}
 	for index := range volumeCount {
 		g.names = append(g.names, fmt.Sprintf("volume-%d", index))
 		_, err := g.cluster.Client.CreateVolume(harness.NewContext(t),
-			&varvev1.CreateVolumeRequest{Name: g.names[index], SizeBytes: 64 << 20, Labels: map[string]string{"group": "all"}})
+			&varvev1.CreateVolumeRequest{Name: g.names[index], SizeBytes: 256 << 20, Labels: map[string]string{"group": "all"}})
 		require.NoError(t, err)
 	}
 	g.attachVolumes()
@@ -41,11 +50,12 @@ func createVolumeGroup(t *testing.T, diskBytes, volumeCount int) *volumeGroup {
 }
 
 func (g *volumeGroup) attachVolumes() {
-	g.connections = nil
+	g.connections, g.uris = nil, nil
 	for index, name := range g.names {
 		node := g.cluster.Nodes[index%len(g.cluster.Nodes)]
 		attachment, err := g.cluster.Client.AttachVolume(harness.NewContext(g.t), &varvev1.AttachVolumeRequest{Name: name, Node: node.Name})
 		require.NoError(g.t, err)
+		g.uris = append(g.uris, attachment.NbdUri)
 		g.connections = append(g.connections, harness.Attachment{URI: attachment.NbdUri}.Dial(g.t))
 	}
 }
@@ -91,12 +101,20 @@ func (g *volumeGroup) requireRecovery(instant string, expected [][]byte) {
 }
 
 func (g *volumeGroup) purgeVolumes(names ...string) {
+	start := time.Now()
+	var purges errgroup.Group
+	purges.SetLimit(32)
 	for _, name := range names {
-		_, err := g.cluster.Client.DeleteVolume(harness.NewContext(g.t), &varvev1.DeleteVolumeRequest{Name: name, Force: true})
-		require.NoError(g.t, err)
-		_, err = g.cluster.Client.PurgeVolume(harness.NewContext(g.t), &varvev1.PurgeVolumeRequest{Name: name})
-		require.NoError(g.t, err)
+		purges.Go(func() error {
+			_, err := g.cluster.Client.DeleteVolume(harness.NewContext(g.t), &varvev1.DeleteVolumeRequest{Name: name, Force: true})
+			if err == nil {
+				_, err = g.cluster.Client.PurgeVolume(harness.NewContext(g.t), &varvev1.PurgeVolumeRequest{Name: name})
+			}
+			return err
+		})
 	}
+	require.NoError(g.t, purges.Wait())
+	g.t.Logf("result: purged %d volumes in %s", len(names), time.Since(start))
 	g.cluster.CLI.Run(g.t, "cluster", "gc")
 }
 
@@ -153,7 +171,7 @@ func TestRestoreWorksAfterOverwritesFillTheDisks(t *testing.T) {
 
 func TestRestoreWorksAfterAnotherProgramFillsTheDisks(t *testing.T) {
 	t.Parallel()
-	group := createVolumeGroup(t, smallDiskBytes, 20)
+	group := createVolumeGroupWithOptions(t, testbed.Options{DiskBytes: smallDiskBytes, DiskType: "xfs"}, 20)
 	nodes := group.cluster.Nodes
 	group.cluster.FillDisks(nodes[:2]...)
 	group.writeContents(256 << 10) // Three nodes have space.
@@ -214,4 +232,50 @@ func TestRefusalLeavesNoGapAndEndsOnTheSameConnection(t *testing.T) {
 	overwriteUntilRefused(t, group.connections, block.Size, 1)
 	group.cluster.FreeDisks(group.cluster.Nodes...)
 	group.waitUntilWritable(0)
+}
+
+func TestSteadyVolumeKeepsWritingWhileAnotherNodeRefusesRewrites(t *testing.T) {
+	t.Parallel()
+	const writeLength = 16 << 10
+	group := createVolumeGroup(t, selectSize(smallDiskBytes, 1000<<20), 2)
+	ticker := time.NewTicker(selectSize(64*time.Millisecond, 16*time.Millisecond))
+	var acknowledged []byte
+	var isStopped atomic.Bool
+	var database errgroup.Group
+	database.Go(func() (err error) {
+		for ; err == nil && !isStopped.Load(); <-ticker.C {
+			data := harness.GenerateBytes(writeLength)
+			err = group.connections[0].Write(t.Context(), block.Offset(len(acknowledged)), data)
+			acknowledged = append(acknowledged, data...)
+		}
+		return err
+	})
+	time.Sleep(selectSize(0, 30*time.Second)) // The higher rate is an excess until it has become the usual one.
+	overwriteUntilRefused(t, group.connections[1:], 1<<20, 4)
+	for range selectSize(20, 50) {
+		time.Sleep(100 * time.Millisecond)
+		overwriteUntilRefused(t, group.connections[1:], 1<<20, 4)
+	}
+	isStopped.Store(true)
+	require.NoError(t, database.Wait())
+	harness.Attachment{URI: group.uris[0]}.RequireContent(t, 0, acknowledged)
+}
+
+func TestNoWriteWaitsForAmpleSpaceWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	const waitMetric = `varve_volume_admission_wait_seconds_total{reason="pool_space"}`
+	group := createVolumeGroup(t, 8<<30, 1)
+	cluster, writerNode := group.cluster, group.cluster.Nodes[0]
+	group.writeContents(block.Size)
+	expectedWaitSeconds := cluster.ReadMetric(writerNode, waitMetric)
+	writeFor := func(duration time.Duration) {
+		for start := time.Now(); time.Since(start) < duration; time.Sleep(50 * time.Millisecond) {
+			group.writeContents(256 << 10)
+		}
+	}
+	cluster.SignalNodes(syscall.SIGSTOP, cluster.Nodes[4]) // The last voter that is up keeps the ledger.
+	writeFor(3 * time.Second)
+	cluster.KillNodes(cluster.Nodes[3])
+	writeFor(3 * time.Second)
+	require.Zero(t, cluster.ReadMetric(writerNode, waitMetric)-expectedWaitSeconds)
 }

@@ -17,6 +17,7 @@ var (
 	minDuration      = flag.Duration("duration", 0, "least time from the start of the tests to the last round of faults in each campaign")
 	clusterCount     = flag.Int("clusters", 1, "number of clusters that share a campaign")
 	firstSeed        = flag.Uint64("seed", 1, "seed of the first cluster of a campaign; the others count up from it")
+	diskType         = flag.String("disk-type", "", "file system of all scenarios with full disks: tmpfs, ext4 or xfs")
 	isFullSize       = flag.Bool("full-size", false, "run the scenarios at full size")
 )
 

@@ -31,8 +31,10 @@ type Options struct {
 	NodeArguments []string
 	// DataMode, if set, gives each node a file system of its own, which CutPower needs.
 	DataMode DataMode
-	// DiskBytes, if set, gives each node a tmpfs of that size instead.
+	// DiskBytes, if set, gives each node a file system of that size instead.
 	DiskBytes int
+	// DiskType is the type of that file system: "ext4", "xfs" or, by default, "tmpfs".
+	DiskType string
 	// HasClockOffsets selects a binary whose clocks Cluster.Clock can change.
 	HasClockOffsets bool
 }
