@@ -75,6 +75,7 @@ const (
 type segmentReader struct {
 	client  *Client
 	segment id.Segment
+	members []catalog.Member
 	nodes   []id.Node
 
 	mutex    sync.Mutex
@@ -82,11 +83,17 @@ type segmentReader struct {
 }
 
 func (c *Client) newSegmentReader(segment catalog.Segment) *segmentReader {
-	reader := &segmentReader{client: c, segment: segment.ID, outcomes: make(map[id.Node]readOutcome)}
-	for _, member := range segment.Members {
-		reader.nodes = append(reader.nodes, member.Node)
-	}
+	reader := &segmentReader{client: c, segment: segment.ID, members: segment.Members, outcomes: make(map[id.Node]readOutcome)}
+	reader.addNodes(segment.Members)
 	return reader
+}
+
+func (r *segmentReader) addNodes(members []catalog.Member) {
+	for _, member := range members {
+		if !slices.Contains(r.nodes, member.Node) {
+			r.nodes = append(r.nodes, member.Node)
+		}
+	}
 }
 
 // waitForBatches repeats fetchBatches until it succeeds or every remaining member lacks from.
@@ -123,6 +130,15 @@ func (r *segmentReader) waitForBatches(
 		}
 		if isPublished(latest) {
 			return retry.Permanent(ErrPublished)
+		}
+		holders, err := r.client.resolveMembers(ctx, r.members)
+		if err != nil {
+			return err
+		}
+		r.addNodes(holders)
+		if slices.ContainsFunc(r.nodes, mayHold) {
+			waits.setNodes(wait, slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) }))
+			return errNotHeld
 		}
 		return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))
 	})

@@ -38,7 +38,7 @@ func (c *Client) recoverLog(ctx context.Context, volume catalog.Volume, recordLo
 	wait := c.waits.addWait(volume)
 	defer c.waits.removeWait(wait)
 	err := retry.UntilSuccess(ctx, func() error {
-		recovered, attemptErr := c.recoverRevision(ctx, volume, wait, recordLoss)
+		recovered, attemptErr := c.recoverFromHolders(ctx, volume, wait, recordLoss)
 		if attemptErr == nil {
 			volume = recovered
 			return nil
@@ -68,7 +68,10 @@ func (c *Client) recoverLog(ctx context.Context, volume catalog.Volume, recordLo
 func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wait *Wait, recordLoss func(*catalog.Volume)) (catalog.Volume, error) {
 	var segments []*sealedSegment
 	for _, segment := range listOpenSegments(volume) {
-		segments = append(segments, &sealedSegment{Segment: segment, replies: make(map[id.Node]logstore.SealState), acceptsLoss: recordLoss != nil})
+		segments = append(segments, &sealedSegment{
+			Segment: segment, acceptsLoss: recordLoss != nil,
+			replies: map[id.Node]logstore.SealState{}, integrities: map[catalog.Member]logstore.Integrity{},
+		})
 	}
 	if len(segments) == 0 {
 		return volume, nil
@@ -144,7 +147,7 @@ func (c *Client) sealSegments(ctx context.Context, segments []*sealedSegment, wa
 		}
 		select {
 		case reply := <-replies:
-			reply.segment.replies[reply.member.Node] = reply.state
+			reply.segment.addReply(reply.member, reply.state)
 			if reply.state.Integrity != logstore.IntegrityComplete {
 				incomplete = append(incomplete, reply)
 			}
@@ -162,7 +165,7 @@ func (c *Client) repeatOutdatedSeals(ctx context.Context, incomplete []sealReply
 		if c.getRegisteredMember(reply.member.Node) == reply.process {
 			current = append(current, reply)
 		} else {
-			delete(reply.segment.replies, reply.member.Node)
+			reply.segment.withdrawReply(reply.member)
 			go c.sealMember(ctx, reply.segment, reply.member, replies)
 		}
 	}

@@ -15,8 +15,29 @@ import (
 type sealedSegment struct {
 	catalog.Segment
 	replies map[id.Node]logstore.SealState
+	// integrities is by member, because a node can have two entries after renameMisdirectedMembers.
+	integrities map[catalog.Member]logstore.Integrity
 	// acceptsLoss allows an end before acknowledged records that no remaining member has.
 	acceptsLoss bool
+}
+
+// withdrawReply keeps the records of the node while the reply for another of its entries counts.
+func (s *sealedSegment) withdrawReply(member catalog.Member) {
+	delete(s.integrities, member)
+	for other := range s.integrities {
+		if other.Node == member.Node {
+			return
+		}
+	}
+	delete(s.replies, member.Node)
+}
+
+// addReply never replaces the records of a complete reply, which prove what is absent.
+func (s *sealedSegment) addReply(member catalog.Member, state logstore.SealState) {
+	s.integrities[member] = state.Integrity
+	if s.replies[member.Node].Integrity != logstore.IntegrityComplete {
+		s.replies[member.Node] = state
+	}
 }
 
 // listAwaitedMembers returns the members that have not replied, or none if the
@@ -25,13 +46,13 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 	var awaited, lost []id.Node
 	completeCount := 0
 	for _, member := range s.Members {
-		reply, hasReplied := s.replies[member.Node]
+		integrity, hasReplied := s.integrities[member]
 		switch {
 		case !hasReplied && !isDestroyed(member.Node):
 			awaited = append(awaited, member.Node)
-		case !hasReplied || reply.Integrity == logstore.IntegrityLost:
+		case !hasReplied || integrity == logstore.IntegrityLost:
 			lost = append(lost, member.Node)
-		case reply.Integrity == logstore.IntegrityComplete:
+		case integrity == logstore.IntegrityComplete:
 			completeCount++
 		}
 	}
