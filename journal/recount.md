@@ -13,7 +13,8 @@ after the rise, counts it as degraded, and then walks the roots.
 
 Unpublished log records needed no new step. Every segment from before the rise with a 0.1.0 member has a member that has restarted, so the
 status already waits until it is published. Up to two misdirected members of a segment act as lost disks, which a recovery tolerates. With three and
-a dead writer, the log counts as lost: no recovery asks nodes that are no members.
+a dead writer, the log at first counted as lost. But the segment has the boot ID of each real holder, and a seal tells whether a directory has seen a boot ID.
+So a recovery, a read or a salvage searches all nodes for it before it reports or accepts a loss. It misses only a holder that has restarted and is down again.
 
 ## Pausing nodes that cannot be told to pause
 
@@ -63,9 +64,15 @@ For puts, I considered sending the boot IDs of all targets with each put, which 
 successor wait for all nodes would keep the pool unhealthy while any node is down. Instead, a node that learns of a restart sends the successor
 the age of its last counted put under that name, and the successor compares again if it is younger than the process.
 
-A client that crashes never sends that message, which left two copies under a healthy status for up to 6 hours. The successor now compares again
-if a process that it has not seen up since 40 s after its own start is replaced or delisted. That can cost a node of a rolling restart one more comparison
-per restart in those 40 s. An acknowledgement from every node would need no timeout, but a message between all pairs of nodes after a cold start.
+A client that crashes never sends that message, which left two copies under a healthy status for up to 6 hours. The successor therefore tracks every
+process that ran at its start, and compares again if one of them is replaced or delisted.
 
-Two gaps remain. A client whose view lags by over 40 s while its heartbeats arrive, and that then crashes, is left to the periodic comparison. And the reports
-of a status are not one snapshot, so a loss on a spare that reaches the owners during the query can be missed by that one status.
+| End of that tracking | Verdict |
+| --- | --- |
+| The client is up 40 s after the start | Built first. Wrong for a client whose view lags for longer while its heartbeats arrive. |
+| None, with a check of boot IDs in each publish | Not built. Direct writes are acknowledged before any publish, and a put can count every node. |
+| Never | Not built. Each restart of a rolling upgrade would make all nodes compare. |
+| The client confirms that it knows the successor and has sent its age | Chosen. One message per pair of nodes after a cold start, at ten per second and node. |
+
+The reports of a status are not one snapshot. An owner could report before a spare passed it a loss, and the spare afterwards. A second round would double
+the cost of every status, so a report has the age of the node's last such transfer, and the query is repeated if that falls within it.

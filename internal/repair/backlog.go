@@ -45,6 +45,8 @@ type backlog struct {
 	// unnotified has the restarted nodes that are yet to receive the age of this node's last put.
 	unnotified   map[id.Node]id.Boot
 	staleClients staleClients
+	// lastLossTransfer is when this node last stopped reporting a possible loss because other nodes had taken it over.
+	lastLossTransfer time.Time
 }
 
 type workItem struct {
@@ -204,11 +206,16 @@ type progress struct {
 	IsRecountPending bool `cbor:",omitempty"`
 	// HasRecount means that Degraded includes the partitions that this node has yet to recount.
 	HasRecount bool `cbor:",omitempty"`
+	// LossTransferAge is the time since backlog.lastLossTransfer, if there was one.
+	LossTransferAge *time.Duration `cbor:",omitempty"`
+
+	// hasConcurrentTransfer is set by the requester: the receiver of a loss may have reported before it had it.
+	hasConcurrentTransfer bool
 }
 
 // hasApplied reports whether all work that current calls for is in some node's backlog.
 func (p progress) hasApplied(current *view) bool {
-	return p.ViewDigest == current.digest && !p.HasUnnotified
+	return p.ViewDigest == current.digest && !p.HasUnnotified && !p.hasConcurrentTransfer
 }
 
 func (b *backlog) getProgress() (current progress) {
@@ -219,6 +226,9 @@ func (b *backlog) getProgress() (current progress) {
 		current.IsRecountPending = b.recount.isPending(b.view.members)
 	}
 	current.HasUnnotified = len(b.unnotified) > 0
+	if !b.lastLossTransfer.IsZero() {
+		current.LossTransferAge = new(time.Since(b.lastLossTransfer))
+	}
 	current.Pending = slices.Sorted(maps.Keys(b.items))
 	self, _ := b.members.GetSnapshot().GetNode(b.self)
 	areOffersConfirmed := self.MaxClusterVersion != version.Cluster1 // See legacyOfferGate.

@@ -39,6 +39,7 @@ func (b *backlog) markNotified(name id.Node, boot id.Boot) {
 	defer b.mutex.Unlock()
 	if b.unnotified[name] == boot {
 		delete(b.unnotified, name)
+		b.lastLossTransfer = time.Now()
 	}
 }
 

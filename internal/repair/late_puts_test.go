@@ -78,6 +78,7 @@ func TestCopiesThatAReplacedProcessConfirmedAreRepairedAfterTheClientCrashes(t *
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f, _, blocks := putToReplacedProcess(t, 10)
+				time.Sleep(5 * time.Minute) // No timeout may end the tracking of n0, whose heartbeats still arrive.
 				f.Members.SetUp("n0", false)
 				endClient(f)
 				f.waitUntilHealthy()

@@ -19,6 +19,7 @@ var (
 	scrubRootMethod = transport.Method{Code: 0x0305, Lane: transport.LaneBulk, Name: "repair.scrub_root"}
 	lookupMethod    = transport.Method{Code: 0x0306, Lane: transport.LaneBulk, Name: "repair.lookup"}
 	lastPutMethod   = transport.Method{Code: 0x0310, Lane: transport.LaneRead, Name: "repair.last_put"}
+	checkViewMethod = transport.Method{Code: 0x0311, Lane: transport.LaneRead, Name: "repair.check_view"}
 )
 
 // errPinExpired reports a walk whose pin was removed because its node seemed to be down.

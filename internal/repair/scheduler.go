@@ -155,6 +155,9 @@ func (b *backlog) finishTask(finished task, err error) {
 	hasKeptCopies := errors.Is(err, errCopiesKept)
 	if err == nil || hasKeptCopies {
 		item.isUncounted, item.mayHaveStrays = item.isUncounted && !finished.isRecount, false
+		if finished.isDegraded && findHolder(finished.holders, b.self).role != roleOwner {
+			b.lastLossTransfer = time.Now()
+		}
 	}
 	switch {
 	case hasKeptCopies:

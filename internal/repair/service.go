@@ -142,6 +142,7 @@ func NewService(config Config) *Service {
 	transport.HandleTyped(config.Endpoint, scrubRootMethod, s.handleScrubRoot)
 	transport.HandleTyped(config.Endpoint, lookupMethod, s.handleLookup)
 	transport.HandleTyped(config.Endpoint, lastPutMethod, s.handleLastPut)
+	transport.HandleTyped(config.Endpoint, checkViewMethod, s.handleCheckView)
 	return s
 }
 
@@ -153,7 +154,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
 		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
-		s.watchRecount, s.driveRecount, s.notifySuccessors,
+		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
 	} {
 		group.Go(func() error { return run(groupContext) })
 	}

@@ -20,6 +20,8 @@ const (
 	// A change takes a moment to reach all nodes, so differing views are asked again.
 	maxReportAttempts = 3
 	reportRetryDelay  = 30 * time.Millisecond
+	// maxClockRateRatio bounds how much faster the monotonic clock of another node runs.
+	maxClockRateRatio = 2
 )
 
 // ClusterStatus is the state of the pool.
@@ -86,7 +88,7 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 func (s *Service) collectReports(ctx context.Context, current *view) []*nodeReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	reports := make([]*nodeReport, len(current.nodes))
+	reports, startTime := make([]*nodeReport, len(current.nodes)), time.Now()
 	var calls sync.WaitGroup
 	for index, node := range current.nodes {
 		if node.isDown() {
@@ -94,6 +96,8 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 		}
 		calls.Go(func() {
 			if report, err := callPeer[nodeReport](ctx, s, node.name, reportMethod, struct{}{}); err == nil {
+				age := report.Progress.LossTransferAge
+				report.Progress.hasConcurrentTransfer = age != nil && *age <= maxClockRateRatio*time.Since(startTime)
 				reports[index] = &report
 			}
 		})
