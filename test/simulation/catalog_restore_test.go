@@ -2,18 +2,16 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/test/paired"
 )
 
 // runCatalogRestores moves volumes back and forth while both clusters are restored from their newest
@@ -24,7 +22,11 @@ func (s *simulation) runCatalogRestores() {
 	finish := kept.startRun()
 	time.Sleep(5 * time.Second)
 	finish()
-	homes := s.findOwners()
+	pair := paired.Clusters{RetryUntilSuccess: s.retryUntilSuccess}
+	for index, c := range s.clusters {
+		pair.Names[index], pair.Clients[index] = c.name, c.client
+	}
+	initialOwners := pair.FindOwners(nil)
 
 	var background sync.WaitGroup
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -35,8 +37,14 @@ func (s *simulation) runCatalogRestores() {
 		schedules[c] = schedule
 		background.Go(func() { schedule.runUntilCanceled(ctx) })
 	}
-	for name := range homes {
-		background.Go(func() { s.moveUntilCanceled(ctx, name) })
+	for name := range initialOwners {
+		seed := s.random.Uint64()
+		background.Go(func() {
+			pair.MoveUntilCanceled(ctx, name, seed, func(source string) {
+				s.logEvent("volume %s has left cluster %s", name, source)
+				s.addCount("moves between catalog restores", 1)
+			})
+		})
 	}
 	s.runOnClusters(func(c *cluster) {
 		restore := fault{name: "catalog-restore", affectsAll: true, inject: schedules[c].restoreCatalog}
@@ -45,82 +53,9 @@ func (s *simulation) runCatalogRestores() {
 	cancel()
 	background.Wait()
 
-	s.runOnClusters((*cluster).waitUntilMovesEnd)
-	owners := s.findOwners()
-	for name, home := range homes {
-		if owners[name] == nil {
-			s.failRun("volume %s is in neither cluster; they have %v", name, owners)
-		}
-		if owners[name] != home {
-			s.retryUntilSuccess("return volume "+name, func(ctx context.Context) error { return owners[name].moveVolume(ctx, name) })
-		}
-	}
+	pair.ReturnVolumes(initialOwners)
 	kept.config.KeepVolumes = false
 	s.countChecks(kept.startRun()())
-}
-
-// findOwners fails the run if both clusters list a volume, once both attach theirs.
-func (s *simulation) findOwners() (owners map[string]*cluster) {
-	s.retryUntilSuccess("attach all volumes", func(ctx context.Context) error {
-		owners = map[string]*cluster{}
-		for _, c := range s.clusters {
-			listed, err := c.client.ListVolumes(ctx, &varvev1.ListVolumesRequest{})
-			if err != nil {
-				return err
-			}
-			for _, volume := range listed.Volumes {
-				if err := c.attachAndDetach(ctx, volume.Name); err != nil {
-					return err
-				}
-				if owners[volume.Name] != nil {
-					s.failRun("both clusters attach volume %s", volume.Name)
-				}
-				owners[volume.Name] = c
-			}
-		}
-		return nil
-	})
-	return owners
-}
-
-func (c *cluster) attachAndDetach(ctx context.Context, name string) error {
-	_, err := c.client.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: name, Force: true})
-	if err == nil {
-		_, err = c.client.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: name})
-	}
-	return err
-}
-
-// moveUntilCanceled does not know where the volume is, and interrupts some of its commands.
-func (s *simulation) moveUntilCanceled(ctx context.Context, name string) {
-	for retry.Sleep(ctx, rand.N(time.Second)) == nil {
-		source := s.clusters[rand.N(len(s.clusters))]
-		attemptContext, cancel := context.WithTimeout(ctx, rand.N(2*time.Second))
-		if source.moveVolume(attemptContext, name) == nil {
-			s.logEvent("volume %s has left cluster %s", name, source)
-			s.addCount("moves between catalog restores", 1)
-		}
-		cancel()
-	}
-}
-
-func (c *cluster) moveVolume(ctx context.Context, name string) error {
-	_, err := c.client.MoveVolumes(ctx, &varvev1.PrepareMoveRequest{Names: []string{name}, Peer: c.getPeer().name, WarmTime: durationpb.New(0)}, nil)
-	return err
-}
-
-// waitUntilMovesEnd aborts those that wait for their interrupted command. All others must end by themselves.
-func (c *cluster) waitUntilMovesEnd() {
-	c.retryUntilSuccess("wait until the moves of cluster "+c.name+" end", func(ctx context.Context) error {
-		listed, err := c.client.ListMoves(ctx, &varvev1.ListMovesRequest{})
-		for _, move := range listed.GetMoves() {
-			if move.State == "warming" && move.Direction == "outgoing" {
-				_, _ = c.client.AbortMove(ctx, &varvev1.AbortMoveRequest{Name: move.Volume}) // The next attempt lists the result.
-			}
-			err = fmt.Errorf("open moves: %v", listed.Moves)
-		}
-		return err
-	})
 }
 
 // backupSchedule backs up one cluster and collects its garbage.

@@ -3,6 +3,7 @@ package testbed
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,6 +19,7 @@ import (
 type Workload struct {
 	cluster    *Cluster
 	recordPath string
+	resumed    []verify.Record
 	stop, done chan struct{}
 	err        error
 }
@@ -38,7 +40,7 @@ func (c *Cluster) NewWorkloadConfig(writerNodes ...*Node) verify.Config {
 func (c *Cluster) StartWorkload(config verify.Config) *Workload {
 	record, err := os.CreateTemp(c.directory, "record-*.jsonl")
 	require.NoError(c.t, err)
-	w := &Workload{cluster: c, recordPath: record.Name(), stop: make(chan struct{}), done: make(chan struct{})}
+	w := &Workload{cluster: c, recordPath: record.Name(), resumed: config.Resume, stop: make(chan struct{}), done: make(chan struct{})}
 	go func() {
 		w.err = errors.Join(verify.RecordWorkload(c.t.Context(), config, record, w.stop), record.Close())
 		close(w.done)
@@ -48,14 +50,27 @@ func (c *Cluster) StartWorkload(config verify.Config) *Workload {
 		info, err := os.Stat(w.recordPath)
 		return err == nil && info.Size() > 0
 	})
-	w.waitForSuccessCount(verify.KindScan, config.VolumeCount)
+	scanCount := config.VolumeCount
+	if len(w.resumed) > 0 {
+		scanCount += w.checkRecords(w.resumed).Requests[verify.KindScan].SuccessCount
+	}
+	w.waitForSuccessCount(verify.KindScan, scanCount)
 	return w
 }
 
-// CheckRecord checks what has been recorded so far.
-func (w *Workload) CheckRecord() *verify.Report {
+// LoadRecords returns what this run has recorded so far.
+func (w *Workload) LoadRecords() []verify.Record {
 	records, err := verify.LoadRecords(w.recordPath)
 	require.NoError(w.cluster.t, err)
+	return records
+}
+
+// CheckRecord checks what has been recorded so far, together with the runs that this one resumes.
+func (w *Workload) CheckRecord() *verify.Report {
+	return w.checkRecords(slices.Concat(w.resumed, w.LoadRecords()))
+}
+
+func (w *Workload) checkRecords(records []verify.Record) *verify.Report {
 	report, err := verify.CheckRecords(records, 0)
 	require.NoError(w.cluster.t, err)
 	return report
