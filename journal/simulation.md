@@ -50,7 +50,8 @@ These changes were not timed separately. No other function exceeded 4% of the pr
 
 ## Wrong expectations of the simulation
 
-- A clone that takes a node's name fences its writers, so their I/O errors are correct.
+- A clone that takes a node's name fences its writers, so their I/O errors were at first exempt. That was wrong: no operator had ended
+  the attachment, and the exemption also covered clones that took nothing. A stopped writer now closes its connections instead.
 - A catalog restore can return a drained node's record.
 - A scrub read no log files. Bits flipped there stayed unnoticed through a healthy status and a clean scrub, and a later restart made the node the third
   with a lost log (2 of 2,000 seeds). The recovery reported the loss. That was a fault of the product after all: a scrub now reads the log files, and rewrites the corrupt ones as an erasure does.

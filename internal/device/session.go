@@ -112,6 +112,7 @@ func (s *session) replaceServer(next io.Closer) {
 func (s *session) checkResult(err error) error {
 	if err != nil && s.config.IsBackendStopped(err) {
 		s.stop()
+		return errors.New(err.Error()) // ESHUTDOWN would close a connection that stop has kept open.
 	}
 	return err
 }

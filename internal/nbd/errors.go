@@ -57,8 +57,6 @@ func getErrorCode(err error) ErrorCode {
 	switch {
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
 		return ErrNoSpace
-	case errors.Is(err, syscall.ESHUTDOWN):
-		return ErrShutdown
 	default:
 		return ErrIO
 	}

@@ -2,6 +2,7 @@ package nbd
 
 import (
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -179,7 +180,7 @@ func (r *request) sendSuccess(header, payload []byte, inline bool) {
 }
 
 func (r *request) sendError(err error) {
-	if errors.Is(err, scheduling.ErrClientClosed) {
+	if errors.Is(err, scheduling.ErrClientClosed) || errors.Is(err, syscall.ESHUTDOWN) {
 		_ = r.connection.Close() // The sender then discards the reply.
 	}
 	r.releasePayload(false)

@@ -29,8 +29,8 @@ const (
 )
 
 // Backend is the storage behind an export. The server passes it only non-empty ranges inside
-// the export. An error that wraps syscall.ENOSPC or syscall.ESHUTDOWN keeps that code on
-// the wire; others become EIO.
+// the export. An error that wraps syscall.ENOSPC keeps that code on the wire. syscall.ESHUTDOWN
+// closes the connection, so that the client can repeat the request on another. Others become EIO.
 type Backend interface {
 	// GetSize returns the size in bytes. It may grow. It is called for each request.
 	GetSize() uint64

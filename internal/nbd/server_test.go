@@ -121,7 +121,6 @@ func TestBackendErrorReachesClient(t *testing.T) {
 	for failure, expected := range map[error]ErrorCode{
 		errors.New("writer is fenced"):                     ErrIO,
 		fmt.Errorf("pool is full: %w", syscall.ENOSPC):     ErrNoSpace,
-		fmt.Errorf("detached: %w", syscall.ESHUTDOWN):      ErrShutdown,
 		fmt.Errorf("peer socket error: %w", syscall.EPERM): ErrIO,
 	} {
 		client := dialClient(t, startScriptedServer(t, scriptedBackend{
@@ -132,6 +131,18 @@ func TestBackendErrorReachesClient(t *testing.T) {
 			require.ErrorIs(t, err, expected)
 			require.ErrorContains(t, err, failure.Error())
 		}
+	}
+}
+
+func TestStoppedBackendClosesTheConnectionWithoutAnErrorReply(t *testing.T) {
+	failure := fmt.Errorf("detached: %w", syscall.ESHUTDOWN)
+	server := startScriptedServer(t, scriptedBackend{
+		onWrite: func(_ block.Offset, done func(error)) { done(failure) },
+		onRead:  func(context.Context) error { return failure },
+	})
+	for _, err := range []error{dialClient(t, server).Write(t.Context(), 0, []byte{1}), dialClient(t, server).Read(t.Context(), 0, []byte{0})} {
+		require.Error(t, err)
+		require.NotErrorAs(t, err, new(ErrorCode))
 	}
 }
 

@@ -87,3 +87,23 @@ func TestCopiesThatAReplacedProcessConfirmedAreRepairedAfterTheClientCrashes(t *
 		})
 	}
 }
+
+func TestStatusSeesALossThatASpareTransfersDuringTheQuery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		spare, requester := f.getService(holders[3]), f.getService(holders[4])
+		time.Sleep(time.Minute)
+		current := requester.backlog.getView()
+		isHealthy := func() bool {
+			return combineReports(current, requester.collectReports(f.ctx, current), damageRecord{}).Healthy
+		}
+		require.True(t, isHealthy())
+		f.Network.SetDelay(holders[4], holders[3], 300*time.Millisecond)
+		require.True(t, isHealthy())
+		time.AfterFunc(100*time.Millisecond, func() { spare.backlog.addLoss(blockstore.AllHashes) })
+		require.False(t, isHealthy(), "the owners reported before the transfer, and the spare after it")
+		require.Empty(t, spare.backlog.getProgress().Pending)
+		time.Sleep(time.Second)
+		require.True(t, isHealthy())
+	})
+}

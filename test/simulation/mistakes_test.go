@@ -104,14 +104,12 @@ func (i *injector) cloneMachine(original *machine) (heal func()) {
 	both := []*machine{original, clone}
 	applySteps(both, (*machine).allowExit)
 	clone.startNode()
-	endPeriod := i.clonePeriods.startPeriod(original.name)
 	if i.random.IntN(3) == 0 { // The clone of a silent node can take its name.
 		defer original.process.stack.Pause()()
 		i.sleepUpTo(8 * time.Second)
 	}
 	return func() {
 		applySteps(both, (*machine).killNode, (*machine).forbidExit)
-		endPeriod()
 		i.freeAddresses = append(i.freeAddresses, clone.address)
 		original.startNode()
 	}

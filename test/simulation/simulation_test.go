@@ -55,9 +55,8 @@ type simulation struct {
 	random  *rand.Rand
 	network *simnet.Network
 	// operator holds the sockets of all API and NBD clients.
-	operator     *simnet.Stack
-	clusters     [2]*cluster
-	clonePeriods clonePeriods
+	operator *simnet.Stack
+	clusters [2]*cluster
 }
 
 func newSimulation(ctx context.Context, selected options, directory string) *simulation {

@@ -75,7 +75,6 @@ func (w *workload) loadRecords() []verify.Record {
 
 func (w *workload) checkRecords() *verify.Report {
 	records := w.loadRecords()
-	w.clonePeriods.excuseIOErrors(records)
 	report, err := verify.CheckRecords(records, 0)
 	w.requireNoError(err, "merge the records")
 	w.requireNoError(report.Err(), "check the records")

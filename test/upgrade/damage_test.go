@@ -122,7 +122,7 @@ func (c *damagedCluster) startExtraNodes(t *testing.T, addresses []string) {
 	c.waitForPool(t)
 }
 
-// waitForPool ignores the problem of a log with a misdirected member, which lasts as long as its writer.
+// waitForPool is for the status of release 0.1.0, in which a log with a misdirected member is a problem for as long as its writer runs.
 func (c *damagedCluster) waitForPool(t *testing.T) {
 	c.waitForStatus(t, func(status clusterStatus) bool {
 		status.Healthy = !slices.ContainsFunc(status.Problems, func(problem string) bool { return !strings.HasPrefix(problem, "volume data:") })
@@ -189,9 +189,8 @@ func TestUpgradeRepairsTheCopiesThatSwappedAddressesCost(t *testing.T) {
 
 func TestUpgradeReportsTheBlocksThatSwappedAddressesLost(t *testing.T) {
 	c := startDamagedCluster(t)
-	c.previous.Run(t, "volume", "detach", "data")
 	c.replaceOnlyHolders(t, c.previous)
-	c.waitForStatus(t, clusterStatus.isSettled)
+	c.waitForPool(t)
 	require.Empty(t, c.findFewestHolders(t))
 
 	for _, node := range c.extraNodes {

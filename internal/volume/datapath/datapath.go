@@ -19,7 +19,6 @@
 package datapath
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"syscall"
@@ -39,8 +38,8 @@ import (
 const MaxRequestSize = 32 << 20
 
 var (
-	// ErrFenced reports that the volume has a newer epoch than its writer.
-	ErrFenced = errors.New("writer is fenced")
+	// ErrFenced reports that the volume has a newer epoch than its writer. The attachment may continue in another process.
+	ErrFenced = fmt.Errorf("writer is fenced: %w", syscall.ESHUTDOWN)
 	// ErrClosed reports a request after Close or Abort.
 	ErrClosed = fmt.Errorf("volume is no longer attached: %w", syscall.ESHUTDOWN)
 	// ErrInvalidRange reports a request that is outside the volume or longer than MaxRequestSize.
