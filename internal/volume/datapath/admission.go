@@ -168,6 +168,9 @@ func (q *admissionQueue) wakeFirstTicket() {
 // connection's last one. The mutex is held from this check to the admission, so the write cannot
 // follow one that was issued after the close, even if it was unread in the socket until now.
 func (q *admissionQueue) passGates(t *ticket, end gate) (time.Duration, error) {
+	if q.ctx.Err() != nil { // An earlier write may already have failed for this reason.
+		return 0, context.Cause(q.ctx)
+	}
 	if q.refusal != nil {
 		return 0, q.refusal
 	}

@@ -201,7 +201,7 @@ func (w *Writer) releaseResources() {
 		}
 	}
 	w.space.releaseThrough(w.sequencer.sequenced) // The spare packs have room for a tail without a writer.
-	w.admission.refusal, w.sequencer.pending, w.stager.groups = cause, nil, nil
+	w.sequencer.pending, w.stager.groups = nil, nil
 	w.tail.stopBatchTimer()
 	w.tail.removeUsage(w.tail.usedBytes)
 	w.mutex.Unlock()
