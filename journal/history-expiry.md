@@ -26,6 +26,10 @@ marked set with the exact one after random expiries. Dropping the left edge beca
   can still bring earlier stamps, which the index would then refuse forever.
 - **A bound inside an expired range extends to that range's bound.** Otherwise the new checkpoint would retain a state that nobody can read.
 - **A repeated command reuses its instants.** With `--to "10m ago"`, a second run would otherwise drop more than the first.
+  At first, one volume with the same ages sufficed, so a later command for more volumes dropped from all of them a range up to an hour older than requested.
+  The record now has a hash of the names or selector. An expiry without ages leaves that record alone.
+- **A view has its own root**, as a snapshot does. It used to pin the volume's root, so an open view of the good instant kept all ciphertext:
+  `cluster gc` freed 26 KiB with the view, and 148 MiB after its detach.
 - **An expiry requests an erasure**, as a purge does, so that `cluster gc` first advances the GC holds of direct writes.
 - **Backups keep the range.** Editing a backup's roots would make its file unrestorable, so the runbook replaces the backups instead.
 

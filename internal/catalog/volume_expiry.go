@@ -13,6 +13,8 @@ type VolumeExpiry struct {
 	Times clock.OpenInterval
 	// FromAge and ToAge are positive if a client computed that bound from them.
 	FromAge, ToAge time.Duration `cbor:",omitempty"`
+	// SelectionHash identifies the names or the selector of the client's command.
+	SelectionHash uint32 `cbor:",omitempty"`
 }
 
 // FindExpiredTimes returns the element of v.ExpiredTimes that contains instant, or the zero value.

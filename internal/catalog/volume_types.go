@@ -56,7 +56,7 @@ type Volume struct {
 	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
 	// Usage is nil until Root is measured at cluster version 2.
 	Usage *VolumeUsage `cbor:",omitempty"`
-	// LastExpiry is nil if no range was ever expired.
+	// LastExpiry is the last expiry that had an age as a bound, or nil.
 	LastExpiry *VolumeExpiry `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"slices"
 
@@ -77,8 +79,9 @@ func (app *application) expireVolumes(ctx context.Context, cluster *client.Clien
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(volumes, func(v *varvev1.Volume) bool { return isRepeatedRange(times, v.LastExpiry) }); index >= 0 {
-		times = volumes[index].LastExpiry
+	times.SelectionHash = new(crc32.ChecksumIEEE([]byte(cmp.Or(options.selector, fmt.Sprint(sortedNames)))))
+	if earlier := findRepeatedRange(times, volumes); earlier != nil {
+		times = earlier
 		fmt.Fprintln(app.stderr, "This repeats an earlier command, so it has that command's range; give other times for another range")
 	}
 	fmt.Fprintln(app.stderr, "Using the instants", describeTimeRange(times))
@@ -89,6 +92,9 @@ func (app *application) expireVolumes(ctx context.Context, cluster *client.Clien
 		} else {
 			selected = append(selected, candidate)
 		}
+	}
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("no selected volume existed at %s; choose a later --from", formatTime(times.From.GetTime()))
 	}
 	runPass := func(verb string, dryRun bool) error {
 		return app.runForVolumes(verb, len(selected), func(index int) (err error) {
@@ -123,6 +129,25 @@ func resolveTimeRange(ctx context.Context, cluster *client.Client, names []strin
 		}
 	}
 	return &varvev1.TimeRange{From: bounds[0], To: bounds[1]}, nil
+}
+
+// findRepeatedRange returns the range of the earlier command that requested repeats, or nil.
+// The range of a command with another selection is returned only if all of volumes have dropped it already.
+func findRepeatedRange(requested *varvev1.TimeRange, volumes []*varvev1.Volume) *varvev1.TimeRange {
+	isCommonRange := true
+	var earlier *varvev1.TimeRange
+	for _, candidate := range volumes {
+		earlier = candidate.LastExpiry
+		isRepeated := isRepeatedRange(requested, earlier)
+		if isRepeated && earlier.GetSelectionHash() == requested.GetSelectionHash() {
+			return earlier
+		}
+		isCommonRange = isCommonRange && isRepeated && proto.Equal(earlier, volumes[0].LastExpiry)
+	}
+	if !isCommonRange {
+		return nil
+	}
+	return earlier
 }
 
 // isRepeatedRange reports whether the arguments that gave requested have recently given earlier.

@@ -43,7 +43,7 @@ func (m *Manager) Expire(ctx context.Context, request ExpireRequest) (info Info,
 	if err := clock.WaitUntilPast(ctx, m.config.Clock, request.Expiry.Times.To); err != nil {
 		return Info{}, err
 	}
-	if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, Expiry: &request.Expiry}); err != nil {
+	if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, Expiry: &request.Expiry, VolumeName: volume.Name}); err != nil {
 		return Info{}, err
 	}
 	return m.Get(ctx, request.Name)
@@ -90,13 +90,15 @@ func checkExpiredVolume(volume catalog.Volume) error {
 	return cmp.Or(checkMutable(volume, Precondition{}), checkNotHeld(volume))
 }
 
-func (m *Manager) newExpiryChange(volumeID id.Volume, expiry catalog.VolumeExpiry) destage.Change {
+func (m *Manager) newExpiryChange(volumeID id.Volume, volumeName string, expiry catalog.VolumeExpiry) destage.Change {
 	detail := fmt.Sprintf("after %s and before %s", expiry.Times.From, expiry.Times.To)
 	return destage.Change{
 		Index:   timeindex.Change{Expire: expiry.Times, Events: m.newEvents(timeindex.EventExpire, detail)},
-		Options: []catalog.Option{m.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volumeID)},
+		Options: []catalog.Option{m.retention.RequireNoHold(errClusterHeld), m.RequireNoRestorePlan(m.ctx, volumeName), catalog.RequestErasure(volumeID)},
 		Mutate: func(volume *catalog.Volume) error {
-			volume.LastExpiry = &expiry
+			if expiry.FromAge > 0 || expiry.ToAge > 0 {
+				volume.LastExpiry = &expiry
+			}
 			return checkExpiredVolume(*volume)
 		},
 	}

@@ -156,3 +156,42 @@ func TestExpireWorksWhileAFullPoolRefusesTheLog(t *testing.T) {
 	f.requireFirstBlock("db", volume.Instant{Time: to}, 3)
 	f.requireExpired("db", to-1)
 }
+
+func TestRestorePlanThatBeginsDuringAnExpiryRefusesIt(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createStableDisk("db")
+	instants := target.writeVersions(3)
+	f.interceptPuts(generateBlock(3), func(ctx context.Context) error {
+		_, _, err := f.manager.BeginRestorePlan(ctx, volume.RestorePlan{Names: []string{"db"}, To: instants[1]})
+		return err
+	})
+	target.writeData(0, generateBlock(3)) // The barrier of the expiry puts it.
+	require.ErrorContains(t, f.tryExpire("db", instants[0], instants[2]), volume.ErrRestoreUnfinished.Error())
+	f.requireFirstBlock("db", volume.Instant{Time: instants[1]}, 1)
+}
+
+func TestSnapshotOfAnExpiredInstantCanBeRepeated(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	instants := f.createDisk("db").writeVersions(3)
+	for range 2 {
+		snapshot, err := f.manager.CreateSnapshot(f.ctx, "db", "kept", volume.Instant{Time: instants[1]})
+		require.NoError(t, err)
+		require.Equal(t, instants[1], snapshot.Time)
+		require.NoError(t, f.tryExpire("db", instants[0], instants[2]))
+	}
+	_, err := f.manager.CreateSnapshot(f.ctx, "db", "kept", volume.Instant{Time: instants[1] + 1})
+	require.ErrorIs(t, err, volume.ErrTimeOutOfRange)
+}
+
+func TestViewKeepsOnlyItsOwnStateOfAnExpiredRange(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	instants := f.createDisk("db").writeVersions(4)
+	for _, instant := range instants[:2] {
+		_, err := f.manager.AttachAt(f.ctx, volume.AttachAtRequest{Name: "db", At: volume.Instant{Time: instant}})
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.tryExpire("db", instants[0], instants[3]))
+	f.collectGarbage()
+	require.False(t, f.hasBlock(generateBlock(2)))
+	require.True(t, f.hasBlock(generateBlock(1)))
+}

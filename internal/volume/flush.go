@@ -26,6 +26,8 @@ type flushRequest struct {
 	TrimBefore clock.Timestamp
 	Retention  time.Duration
 	Expiry     *catalog.VolumeExpiry `cbor:",omitempty"`
+	// VolumeName is set with Expiry.
+	VolumeName string `cbor:",omitempty"`
 }
 
 // flushVolume publishes every write that was acknowledged before the call, and then the
@@ -117,7 +119,7 @@ func (m *Manager) newChange(request flushRequest) destage.Change {
 		change.Index.Events = m.newEvents(timeindex.EventResize, fmt.Sprintf("%d bytes", request.SizeBytes))
 		change.Mutate = func(volume *catalog.Volume) error { return checkMutable(*volume, Precondition{}) }
 	case request.Expiry != nil:
-		change = m.newExpiryChange(request.Volume, *request.Expiry)
+		change = m.newExpiryChange(request.Volume, request.VolumeName, *request.Expiry)
 	case request.TrimBefore != 0:
 		change.Index.TrimBefore = request.TrimBefore
 		change.Options = []catalog.Option{m.retention.RequireNoHold(errClusterHeld)}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
@@ -101,6 +102,26 @@ func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant cl
 	m.closeLoss(&volume)
 	volume.AmbiguousTimes = append(clockState.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
 	return state, checkInstant(volume, instant, now)
+}
+
+// pinWithoutHistory pins a new root that retains no instant but that of source. releasePin must follow.
+func (m *Manager) pinWithoutHistory(ctx context.Context, source pinnedState) (pinnedState, error) {
+	view, err := m.openView(ctx, source)
+	if err != nil {
+		return pinnedState{}, err
+	}
+	state := source
+	state.pin.ID, state.isNewest = id.NewRandom[id.Pin](), true
+	change := timeindex.Change{Time: source.time, RestoreTo: view}
+	err = m.destage.CreateRoot(ctx, source.pin.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+		state.pin.Root = root
+		_, err := m.config.Catalog.CreatePin(ctx, state.pin, requireFloor, catalog.RequirePin(source.pin.ID))
+		return err
+	})
+	if err != nil {
+		m.releasePin(state.pin)
+	}
+	return state, err
 }
 
 // checkInstant accepts a restorable instant, or zero for the present.

@@ -41,6 +41,15 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 		result = newSnapshot(volumeName, snapshot)
 		return err
 	})
+	// The instant of a repeated request may have expired since.
+	if errors.Is(err, ErrTimeOutOfRange) {
+		snapshots, _ := m.ListSnapshots(ctx, volumeName) // err is reported instead.
+		for _, existing := range snapshots {
+			if existing.Name == name && existing.Time == at.Time && existing.DeletedAt == 0 {
+				return existing, nil
+			}
+		}
+	}
 	return result, err
 }
 

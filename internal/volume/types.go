@@ -73,7 +73,7 @@ type Info struct {
 	EarliestTime clock.Timestamp
 	// ExpiredTimes are the ranges that Manager.Expire has dropped, in order.
 	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
-	// LastExpiry is nil if no range was ever expired.
+	// LastExpiry is the last expiry that had an age as a bound, or nil.
 	LastExpiry *catalog.VolumeExpiry `cbor:",omitempty"`
 	// DeletedAt is zero unless the volume is deleted and still recoverable.
 	DeletedAt clock.Timestamp

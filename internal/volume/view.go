@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // viewSyncTimeout bounds the wait for a node to end the export of a removed view.
@@ -55,6 +56,16 @@ func (m *Manager) attachViewLocally(ctx context.Context, request AttachAtRequest
 		return Attachment{}, err
 	}
 	defer m.releasePin(state.pin)
+	if request.At.Snapshot == "" {
+		// A view must also open on a full pool, so it then keeps the root with the history.
+		isolated, err := m.pinWithoutHistory(ctx, state)
+		if err == nil {
+			defer m.releasePin(isolated.pin)
+			state = isolated
+		} else if !errors.Is(err, pool.ErrFull) {
+			return Attachment{}, err
+		}
+	}
 	record := viewRecord{
 		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Time: state.time},
 		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: id.NewRandom[id.Pin](), IsNewest: state.isNewest,

@@ -53,7 +53,7 @@ type Volume struct {
 	SourceInstant *Instant `protobuf:"bytes,16,opt,name=source_instant,json=sourceInstant,proto3,oneof" json:"source_instant,omitempty"`
 	// The ranges whose instants ExpireHistory has dropped, in order.
 	ExpiredRanges []*TimeRange `protobuf:"bytes,20,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
-	// The range of the last ExpireHistory, with its ages, so that a repeated command can recognize it.
+	// The range of the last ExpireHistory that had an age, so that a repeated command can recognize it.
 	LastExpiry *TimeRange `protobuf:"bytes,21,opt,name=last_expiry,json=lastExpiry,proto3,oneof" json:"last_expiry,omitempty"`
 	// Estimates as of the last publish, before compression, deduplication and replication. Zero below cluster version 2.
 	// The data of the present state.
@@ -244,9 +244,11 @@ func (x *Volume) GetWrittenBytesPerSecond() uint64 {
 
 // TimeRange is the instants strictly between two times. Neither is a snapshot.
 type TimeRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Instant               `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            *Instant               `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Instant               `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    *Instant               `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Identifies the names or the selector of the command that computed the times from their ages.
+	SelectionHash *uint32 `protobuf:"varint,3,opt,name=selection_hash,json=selectionHash,proto3,oneof" json:"selection_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *TimeRange) GetTo() *Instant {
 		return x.To
 	}
 	return nil
+}
+
+func (x *TimeRange) GetSelectionHash() uint32 {
+	if x != nil && x.SelectionHash != nil {
+		return *x.SelectionHash
+	}
+	return 0
 }
 
 type ExpireHistoryRequest struct {
@@ -2844,10 +2853,12 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
 	"\x0f_source_instantB\x0e\n" +
-	"\f_last_expiry\"U\n" +
+	"\f_last_expiry\"\x94\x01\n" +
 	"\tTimeRange\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.varve.v1.InstantR\x04from\x12!\n" +
-	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\"n\n" +
+	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12*\n" +
+	"\x0eselection_hash\x18\x03 \x01(\rH\x00R\rselectionHash\x88\x01\x01B\x11\n" +
+	"\x0f_selection_hash\"n\n" +
 	"\x14ExpireHistoryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.varve.v1.TimeRangeR\x05range\x12\x17\n" +
@@ -3249,6 +3260,7 @@ func file_varve_v1_volume_proto_init() {
 		return
 	}
 	file_varve_v1_volume_proto_msgTypes[0].OneofWrappers = []any{}
+	file_varve_v1_volume_proto_msgTypes[1].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[3].OneofWrappers = []any{
 		(*Instant_Time)(nil),
 		(*Instant_Snapshot)(nil),
