@@ -32,8 +32,26 @@ could be refused and then accepted again after its publish. The bounds now use m
 Single runs of five nodes on tmpfs, on a loaded machine. Overwrites filled 1,000 MiB disks with 3,560 to 3,760 MiB of pool files in all. Then 50 volumes were restored in 0.7 s,
 and 1,000 in 6.7 s. Writes resumed on the same connection 0.4 s after another program's files were deleted. The cost per write was not measured.
 
+## Faults found in review
+
+**A discard could follow a refused write**, and so could any write once 500 ms had passed. The NBD server now fences by stream position: after it has written the reply, it adds `SIOCINQ` to the bytes read,
+and refuses every change that starts below that sum. Those refusals do not move the fence, or a full queue would never resume. The reply is withheld for 20 ms, so that a client that sends before it reads is covered too.
+The write and the count are two system calls, so one error is unavoidable. Counting first can miss a request, which leaves a gap. Counting second can refuse a request that answers the reply:
+64 of 300 immediate discards, with a load of about 100 on 32 cores. The second error loses nothing, so it was chosen.
+
+**On a full XFS, all five catalog members stopped**, and the restore hung. XFS fails `fallocate` without free space even for an allocated range, whereas ext4 and tmpfs succeed.
+The member now checks the file's allocated size after that error. The spare packs needed no change on either file system.
+
+**A reattach could end a refusal.** The catalog held the decayed rate, not the rate at the refusal. A volume is refused exactly at its bound, so a second of decay suffices after a slow fill. Both are now stored.
+
+**A paused ledger froze the limits for the 2 s timeout**, and the local log limit that followed could be below the node's usage. With ample space, a node now applies its local limit after 50 ms, and never lowers its log limit.
+This was found by reading; no delay was measured.
+
+**Log noise.** At its size limit the log fails to grow once per recycled file, which is backpressure: 320 messages in one run with 1,000 volumes. Each kind is now logged once a minute.
+The pool also became full for 100 ms at intervals of 1 s, the period of the spare pack resize, during which a pack counts as neither free nor spare. The measurement now excludes a resize.
+
 ## Limits
 
 - Without a ledger, a node falls back to a sixth of its own free space, so that a partial partition does not stop it. Only the reserve and the spare packs protect the tails then.
-- A client's pipeline is unknown to the server. A refusal extends to later data writes for 500 ms; a discard that is still in the socket can follow it.
+- Only the 500 ms of a refusal cover other connections, FUSE devices and a client's own queue, and only their data writes.
 - A tail on disk needs no change of the protocol: `Measurement.Free.LogBytes` is already disk space. Only the usage that the writer reports is a memory estimate.

@@ -42,6 +42,8 @@ type connection struct {
 	// pendingWrites has the bit receiveEnded set once no further write can start. settled is closed when only that bit is left.
 	pendingWrites atomic.Int32
 	settled       chan struct{}
+	refusals      refusalFence
+	receivedBytes atomic.Int64 // read from socket
 
 	// Only the receiving goroutine uses these fields.
 	reader        *bufio.Reader
@@ -116,7 +118,9 @@ func (c *connection) addPendingWrites(delta int32) int32 {
 // all writes that arrived together are dispatched together.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.dispatchWrites()
-	return c.socket.Read(buffer)
+	length, err := c.socket.Read(buffer)
+	c.receivedBytes.Add(int64(length))
+	return length, err
 }
 
 // Close ends the connection without waiting for the requests in flight.
@@ -230,8 +234,8 @@ func (c *connection) waitForReplies() {
 // startRequest returns an error only if the connection cannot continue.
 func (c *connection) startRequest(r *request, isSerial bool) error {
 	if invalid := c.validateRequest(r.requestHeader); invalid != nil {
-		if r.command == commandWrite {
-			return c.refuseWrite(r, int(r.length), invalid)
+		if err := c.skipPayload(r, 0); err != nil {
+			return err
 		}
 		r.sendError(invalid)
 		return nil
@@ -239,6 +243,11 @@ func (c *connection) startRequest(r *request, isSerial bool) error {
 	switch {
 	case r.length == 0: // This includes every flush: acknowledged writes are already durable.
 		r.sendEmptyReply(true)
+	case c.isFenced(r):
+		if err := c.skipPayload(r, 0); err != nil {
+			return err
+		}
+		c.refusals.refuseFencedChange(r)
 	case r.command == commandWrite:
 		return c.receiveWrite(r)
 	case r.command == commandTrim || r.command == commandWriteZeroes:
@@ -252,13 +261,12 @@ func (c *connection) startRequest(r *request, isSerial bool) error {
 	return nil
 }
 
-// refuseWrite skips the unread part of the payload, and replies with cause.
-func (c *connection) refuseWrite(r *request, unreadLength int, cause error) error {
-	if _, err := c.reader.Discard(unreadLength); err != nil {
-		return err
+// skipPayload discards the payload of r, if it has one, of which receivedLength bytes were already consumed.
+func (c *connection) skipPayload(r *request, receivedLength int) (err error) {
+	if r.command == commandWrite {
+		_, err = c.reader.Discard(int(r.length) - receivedLength)
 	}
-	r.sendError(cause)
-	return nil
+	return err
 }
 
 func (c *connection) receiveWrite(r *request) error {

@@ -34,7 +34,11 @@ func (c *connection) receiveLargeWrite(r *request) error {
 		}
 		release, err := c.backend.ReserveWrite(c.client, int(r.length))
 		if err != nil {
-			return c.refuseWrite(r, int(r.length)-len(write.retained), err)
+			if err := c.skipPayload(r, len(write.retained)); err != nil {
+				return err
+			}
+			c.refusals.refuseChange(r, err)
+			return nil
 		}
 		isStarted, err := write.receivePayload()
 		release()

@@ -72,7 +72,7 @@ func (r *request) releaseResources() {
 func (r *request) completeWrite(err error) {
 	remainingWrites := r.connection.addPendingWrites(-1)
 	if err != nil {
-		r.sendError(err)
+		r.connection.refusals.refuseChange(r, err)
 		return
 	}
 	r.sendEmptyReply(remainingWrites < maxInlineDepth)

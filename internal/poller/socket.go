@@ -2,7 +2,6 @@ package poller
 
 import (
 	"errors"
-	"io"
 	"iter"
 	"net"
 	"os"
@@ -25,6 +24,10 @@ type Socket struct {
 	// vectors is reused, whereas unix.Writev allocates.
 	vectors                     []unix.Iovec
 	readDeadline, writeDeadline time.Time
+
+	// readMutex makes a read and its addition to readBytes atomic. It follows mutex.
+	readMutex sync.Mutex
+	readBytes int64
 
 	// mutex is held for reading during each system call on descriptor. None of them blocks.
 	mutex      sync.RWMutex
@@ -130,10 +133,10 @@ func (s *Socket) UseDescriptor(use func(descriptor int) (int, error)) (int, erro
 
 func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.suspend == nil {
-		return s.Conn.Read(buffer)
+		return s.readWithGoPoller(buffer)
 	}
 	for {
-		length, err := s.UseDescriptor(func(descriptor int) (int, error) { return unix.Read(descriptor, buffer) })
+		length, err := s.UseDescriptor(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
 		if errors.Is(err, unix.EAGAIN) {
 			if err := s.waitForInput(); err != nil {
 				return 0, err
@@ -141,9 +144,6 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 			continue
 		}
 		s.source.RunDetached(nil)
-		if err == nil && length == 0 && len(buffer) > 0 {
-			err = io.EOF
-		}
 		return length, err
 	}
 }

@@ -1,0 +1,44 @@
+package poller
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"golang.org/x/sys/unix"
+)
+
+// CountArrivedBytes returns how many bytes have arrived so far, read or not. Any goroutine may call it.
+func (s *Socket) CountArrivedBytes() (byteCount int64, err error) {
+	unreadBytes, err := s.UseDescriptor(func(descriptor int) (int, error) {
+		s.readMutex.Lock()
+		defer s.readMutex.Unlock()
+		byteCount = s.readBytes
+		return unix.IoctlGetInt(descriptor, unix.SIOCINQ)
+	})
+	return byteCount + int64(unreadBytes), err
+}
+
+// readDescriptor is one read that does not block.
+func (s *Socket) readDescriptor(descriptor int, buffer []byte) (int, error) {
+	s.readMutex.Lock()
+	defer s.readMutex.Unlock()
+	length, err := unix.Read(descriptor, buffer)
+	if err != nil {
+		return 0, err
+	}
+	if length == 0 && len(buffer) > 0 {
+		return 0, io.EOF
+	}
+	s.readBytes += int64(length)
+	return length, nil
+}
+
+// readWithGoPoller is Read for a socket that has not moved.
+func (s *Socket) readWithGoPoller(buffer []byte) (length int, err error) {
+	waitErr := s.raw.Read(func(descriptor uintptr) bool {
+		length, err = s.readDescriptor(int(descriptor), buffer)
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return length, cmp.Or(waitErr, err)
+}
