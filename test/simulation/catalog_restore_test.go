@@ -92,5 +92,6 @@ func (b *backupSchedule) restoreCatalog(i *injector, targets []*machine) (heal f
 	backup := b.newest.Load()
 	b.logEvent("  restoring the backup of %s", backup.CreatedAt)
 	b.requireNoError(b.catalog.store.RestoreBackup(*backup, clock.FromTime(time.Now())), "restore the backup")
+	b.hasRestoredCatalog = true
 	return heal
 }

@@ -47,6 +47,8 @@ type cluster struct {
 	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
 	addressCount  int
 	freeAddresses []string
+	// hasRestoredCatalog means that a backup may have returned a node to the state of draining.
+	hasRestoredCatalog bool
 }
 
 func (s *simulation) newCluster(name string) *cluster {
@@ -110,14 +112,15 @@ func (c *cluster) stopCluster() {
 }
 
 // waitUntilHealthy returns at the first status that is healthy and shows all nodes as up.
-// A catalog restore can return a node to the state of draining.
 func (c *cluster) waitUntilHealthy() {
 	err := c.retryUntilTimeout(func(ctx context.Context) error {
 		status, err := c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		if slices.ContainsFunc(status.GetProblems(), lossPattern.MatchString) {
 			c.failRun("cluster %s has lost data: %q", c.name, status.Problems)
 		}
-		isNotUp := func(node *varvev1.NodeStatus) bool { return node.State != "up" && node.State != "draining" }
+		isNotUp := func(node *varvev1.NodeStatus) bool {
+			return node.State != "up" && (node.State != "draining" || !c.hasRestoredCatalog)
+		}
 		if err == nil && (!status.Healthy || len(status.Nodes) != len(c.machines) || slices.ContainsFunc(status.Nodes, isNotUp)) {
 			return fmt.Errorf("%d nodes, problems %q, warnings %q", len(status.Nodes), status.Problems, status.Warnings)
 		}
