@@ -85,9 +85,20 @@ Differing voter sets were a wrong guess for these failures. Reading etcd's repla
 | Fault | Choice | Rejected |
 | --- | --- | --- |
 | Raft does not sync its commit index. If all voters fail just after a change, one state file can have the new configuration while every starter uses the old one. Three starters are no quorum of six. | A configuration carries a term. A log that ends in that term is a prefix of that leader's log, so its starter commits through the configuration's index. | Starting a quorum of both configurations, which lets three incomplete logs elect. Trusting the most complete log, because running members report outdated positions. |
-| etcd replays address updates into memory without validation, including refused ones. A voter then releases the wrong member, or none, and never gets its address. | The transport wrapper reverts each replayed update to the database's value. | Reading the members from the database while the member runs, which races with its replacement by a snapshot. |
+| etcd replays address updates into memory without validation, including refused ones. A voter then releases the wrong member, or none, and never gets its address. | The transport wrapper reverts each replayed update to the database's value. | Reading the members from the database on another goroutine, which races with its replacement by a snapshot. |
 
 With all three fixes, 512 of 512 rounds on new seeds passed. The commit index remains unknown for a log that ends in a later term. That takes a new leader that has not learned of the commit, and a failure of all voters before its own first commit.
+
+## An address update that one member ignored
+
+In one campaign a leader left two moved voters unreplaced for 3 minutes, and logged nothing. A stale membership watch was a wrong guess: the watch was idle because no node changed.
+
+The wrapper above took an update for a replayed one while etcd's applied index was below the database's. etcd sets that index only after it has applied an entry, not when it starts from a copy or installs a snapshot.
+The first entry after a copy was thus reverted in memory, and the moved member's next start saved the old address to the database. This leader had copied its replica just as a third voter committed a new address.
+With the old address it counts that voter as down, and then no removal leaves a running quorum. The replicas were not kept, so that link is inferred from the logs.
+
+The wrapper now compares no indexes. After each update it reads the address from the database, on etcd's apply goroutine. `TestAddressUpdateAppliesAsFirstEntryAfterCopy` failed 6 of 6 runs before that.
+etcd does not call the transport for a member's own address, so a replayed update of that one is not reverted.
 
 ## Refusing a clone on a slow catalog
 

@@ -45,10 +45,9 @@ func (s *Service) connectPeers(running *server) error {
 	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
 	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
 	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
-	wrapper := memberTransport{Transport: peers, etcd: running.etcd, storedMembers: running.etcd.Cluster().Members()}
-	wrapper.storedIndex, _ = schema.ReadConsistentIndex(running.etcd.Backend().ReadTx())
+	wrapper := memberTransport{Transport: peers, etcd: running.etcd}
 	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = wrapper
-	for _, m := range wrapper.storedMembers {
+	for _, m := range running.etcd.Cluster().Members() {
 		if m.ID != running.etcd.MemberID() {
 			wrapper.AddPeer(m.ID, m.PeerURLs)
 		}
@@ -61,25 +60,21 @@ func (s *Service) connectPeers(running *server) error {
 type memberTransport struct {
 	*rafthttp.Transport
 	etcd *etcdserver.EtcdServer
-	// storedMembers is the configuration of the database at the start, which includes the log through storedIndex.
-	storedMembers []*etcdmembership.Member
-	storedIndex   uint64
 }
 
 func (t memberTransport) AddPeer(memberID types.ID, peerURLs []string) {
 	t.Transport.AddPeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
 }
 
-// UpdatePeer reverts an update that the database already includes. etcd replays those
-// into its configuration in memory without validation, also the ones that it has refused.
-func (t memberTransport) UpdatePeer(memberID types.ID, peerURLs []string) {
-	for _, stored := range t.storedMembers {
-		if stored.ID == memberID && t.etcd.AppliedIndex() < t.storedIndex {
-			t.etcd.Cluster().(*etcdmembership.RaftCluster).UpdateRaftAttributes(memberID, stored.RaftAttributes, etcdmembership.ApplyV2storeOnly)
-			return
-		}
+// UpdatePeer gives the transport and etcd's configuration in memory the address that the database has, because
+// etcd replays old updates into both without validation, also the ones that it has refused. etcd calls
+// it after it has stored a new update, on the goroutine that also replaces the database with a snapshot.
+func (t memberTransport) UpdatePeer(memberID types.ID, _ []string) {
+	storedMembers, _ := schema.NewMembershipBackend(t.etcd.Logger(), t.etcd.Backend()).MustReadMembersFromBackend()
+	if stored, exists := storedMembers[memberID]; exists {
+		t.etcd.Cluster().(*etcdmembership.RaftCluster).UpdateRaftAttributes(memberID, stored.RaftAttributes, etcdmembership.ApplyV2storeOnly)
+		t.Transport.UpdatePeer(memberID, []string{formatMemberURL(memberID, stored.PeerURLs[0])})
 	}
-	t.Transport.UpdatePeer(memberID, []string{formatMemberURL(memberID, peerURLs[0])})
 }
 
 func formatMemberURL(memberID types.ID, peerURL string) string {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -65,6 +67,14 @@ func (c *testCluster) appendConfigurationChange(change *raftpb.ConfChange) *raft
 	return entry
 }
 
+func (c *testCluster) appendAddressUpdate(memberID types.ID, address string) {
+	update, err := json.Marshal(etcdmembership.Member{
+		ID: memberID, RaftAttributes: etcdmembership.RaftAttributes{PeerURLs: buildPeerURLs(address).StringSlice()},
+	})
+	require.NoError(c.t, err)
+	c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(memberID)), Context: update})
+}
+
 // All voters fail just after the removal of the sixth is committed. Three starters are no quorum of six.
 func TestColdStartAfterRemovalThatOnlyOneStateFileRecordsAsCommitted(t *testing.T) {
 	t.Parallel()
@@ -95,11 +105,7 @@ func TestColdStartIgnoresARefusedAddressUpdateInTheLog(t *testing.T) {
 	c.waitUntilRedundant()
 	updated, _ := c.service.getState().Configuration.findMemberAt(c.settings[1].Address)
 	c.killNodes(c.listIndexes()...)
-	update, err := json.Marshal(etcdmembership.Member{
-		ID: updated.ID, RaftAttributes: etcdmembership.RaftAttributes{PeerURLs: buildPeerURLs(c.settings[2].Address).StringSlice()},
-	})
-	require.NoError(t, err)
-	c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(uint64(updated.ID)), Context: update})
+	c.appendAddressUpdate(updated.ID, c.settings[2].Address)
 	c.eraseDisks(1, 2) // The others start on their own logs, and thus keep the entry.
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(c.listIndexes()...)
@@ -113,4 +119,49 @@ func TestColdStartIgnoresARefusedAddressUpdateInTheLog(t *testing.T) {
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(c.listIndexes()...)
 	c.waitForVoters(c.listIndexes()...)
+}
+
+// replaceWithCopiedReplica leaves the stopped node at index with its database and an empty log, as a copy from the leader does.
+func (c *testCluster) replaceWithCopiedReplica(index int) {
+	source := filepath.Join(c.settings[index].Directory, replicaDirectoryName)
+	summary, err := inspectReplica(source, slog.Default())
+	require.NoError(c.t, err)
+	require.NoError(c.t, replaceReplica(c.settings[index].Directory, summary.configuration.Incarnation, func(directory string) error {
+		return errors.Join(
+			os.Rename(datadir.ToBackendFileName(source), datadir.ToBackendFileName(directory)),
+			createLog(datadir.ToWALDir(directory), summary.log.ClusterID, summary.log.MemberID, summary.database))
+	}))
+}
+
+// etcd reports applied index 0 while it applies the first entry after a copy, so that entry can be mistaken for a replayed one.
+func TestAddressUpdateAppliesAsFirstEntryAfterCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	moved, _ := c.service.getState().Configuration.findMemberAt(c.settings[0].Address)
+	c.killNodes(1, 2)
+	c.createVolume("committed")
+	starters := c.listIndexes(1, 2)
+	c.signalNodes(syscall.SIGTERM, starters...) // A graceful stop commits the database.
+	for _, index := range starters {
+		require.Zero(t, c.waitForExit(index))
+		c.replaceWithCopiedReplica(index)
+	}
+	c.changeAddresses(newAddress)
+	c.appendAddressUpdate(moved.ID, c.settings[0].Address)
+
+	c.eraseDisks(1, 2)
+	c.startNodes(c.listIndexes()...)
+	c.waitUntilUp(c.listIndexes()...)
+	c.waitUntilRedundant()
+	c.createVolume("later") // Each member's own configuration is then newer than any that it has adopted from another.
+	for _, index := range starters {
+		var reply *report
+		c.waitUntil("the starter answers", func() bool {
+			reply = c.service.fetchReport(c.ctx, c.settings[index].Address)
+			return reply != nil
+		})
+		occupant, _ := reply.State.Configuration.findMemberAt(c.settings[0].Address)
+		require.Equal(t, moved.ID, occupant.ID, "node %d has ignored the address update", index)
+	}
 }
