@@ -109,3 +109,10 @@ A rejection needs no such care: the process now exits when a claim that it wrote
 
 Two of 16 campaigns with operator mistakes lost two voters' disks between the removal of a moved voter and the promotion of its learner. Two of four voters are no quorum, and the learner's replica counts for none,
 so the status asked for a salvage. Promoting first has the same gap, with three of six. The leader now plans every 20 ms instead of 250 ms while a learner is connected. That shortens the gap and does not close it.
+
+The limit is stated in the assumptions of `docs/guarantees.md`. Two ways to close it were considered, and neither was built.
+
+| Option | Obstacle |
+| --- | --- |
+| A moved voter keeps its member ID | The check against a superseded process applies only once the successor's name is committed, and not to open streams. Until then a partitioned original and its clone could both vote. The gap would also remain for a voter that is replaced by another node. |
+| A cold start of four voters starts one lost voter with an empty log, so that both survivors must vote | Once the promotion is committed, the learner and the two lost voters are a quorum. The learner's log must therefore be compared too, and running members report outdated positions. |
