@@ -23,7 +23,10 @@ type Buffer struct {
 	Bytes []byte
 }
 
-var pools [bits.UintSize][1 << fineClassBits]sync.Pool
+var (
+	coarsePools [bits.UintSize]sync.Pool
+	finePools   [bits.UintSize][1 << fineClassBits]sharedPool
+)
 
 // ComputeCapacity returns the bytes that Get allocates for length.
 func ComputeCapacity(length int) int {
@@ -35,20 +38,29 @@ func ComputeCapacity(length int) int {
 	return (length + step - 1) / step * step
 }
 
-// getPool takes a result of ComputeCapacity.
-func getPool(capacity int) *sync.Pool {
+// getCoarsePool takes a result of ComputeCapacity up to maxCoarseCapacity.
+func getCoarsePool(capacity int) *sync.Pool { return &coarsePools[bits.Len(uint(capacity))-1] }
+
+// getFinePool takes a result of ComputeCapacity above maxCoarseCapacity.
+func getFinePool(capacity int) *sharedPool {
 	exponent := bits.Len(uint(capacity)) - 1
-	return &pools[exponent][capacity>>(exponent-fineClassBits)-1<<fineClassBits]
+	return &finePools[exponent][capacity>>(exponent-fineClassBits)-1<<fineClassBits]
 }
 
 // Get returns a buffer of the given length.
 func Get(length int) *Buffer {
 	capacity := ComputeCapacity(length)
-	if buffer, ok := getPool(capacity).Get().(*Buffer); ok {
-		buffer.Bytes = buffer.Bytes[:length]
-		return buffer
+	var buffer *Buffer
+	if capacity <= maxCoarseCapacity {
+		buffer, _ = getCoarsePool(capacity).Get().(*Buffer)
+	} else {
+		buffer = getFinePool(capacity).takeBuffer()
 	}
-	return &Buffer{Bytes: make([]byte, length, capacity)}
+	if buffer == nil {
+		return &Buffer{Bytes: make([]byte, length, capacity)}
+	}
+	buffer.Bytes = buffer.Bytes[:length]
+	return buffer
 }
 
 // Join returns a buffer with the concatenation of parts.
@@ -71,7 +83,13 @@ func (b *Buffer) Append(parts ...[]byte) {
 }
 
 // Release returns the buffer to its pool.
-func (b *Buffer) Release() { getPool(cap(b.Bytes)).Put(b) }
+func (b *Buffer) Release() {
+	if capacity := cap(b.Bytes); capacity <= maxCoarseCapacity {
+		getCoarsePool(capacity).Put(b)
+	} else {
+		getFinePool(capacity).addBuffer(b)
+	}
+}
 
 // SumLengths returns the total length of parts.
 func SumLengths(parts [][]byte) int {

@@ -2,7 +2,10 @@ package bufferpool_test
 
 import (
 	"bytes"
+	"runtime"
+	"runtime/debug"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -34,4 +37,19 @@ func TestCapacityIsPredictedAndCloseToLargeLengths(t *testing.T) {
 		require.Equal(t, bufferpool.ComputeCapacity(length), cap(buffer.Bytes))
 		require.LessOrEqual(t, cap(buffer.Bytes), max(256<<10, length+length/4))
 	})
+}
+
+func TestLargeBufferIsReusedUntilACollectionFreesIt(t *testing.T) {
+	const length = 9 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	buffer := bufferpool.Get(length)
+	buffer.Release()
+	require.Same(t, buffer, bufferpool.Get(length))
+	require.NotSame(t, buffer, bufferpool.Get(length))
+
+	pointer := weak.Make(buffer)
+	buffer.Release()
+	runtime.GC()
+	require.Nil(t, pointer.Value())
+	require.Len(t, bufferpool.Get(length).Bytes, length)
 }
