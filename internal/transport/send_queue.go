@@ -6,8 +6,8 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 )
 
-// maxSharedBufferSize bounds a buffer of several frames.
-const maxSharedBufferSize = 256 << 10
+// maxSharedBufferSize bounds a buffer of several frames, so that it is sent with one system call.
+const maxSharedBufferSize = writeChunkSize
 
 // sendQueue holds encoded frames in a list of buffers, so that its memory follows its length.
 type sendQueue struct {
