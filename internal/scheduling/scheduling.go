@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/varve-storage/varve/internal/poller"
 )
 
@@ -26,7 +28,7 @@ const (
 
 var (
 	coreCount = runtime.GOMAXPROCS(0)
-	// ballast is never accessed, so it is never resident.
+	// ballast is never accessed. The allocator zeroes all of it if it overlaps a freed page, so its pages are released once.
 	ballast       []byte
 	configureOnce sync.Once
 )
@@ -35,7 +37,7 @@ var (
 func ConfigureProcess(busyPollDuration time.Duration) {
 	configureOnce.Do(func() {
 		ballast = make([]byte, ballastBytes)
-		runtime.KeepAlive(ballast)
+		_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // A failure costs only memory.
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
 		shortenTimeSlices()
 		poller.EnableBusyPolling(busyPollDuration, coreCount)
