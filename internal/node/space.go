@@ -35,7 +35,7 @@ func (p *process) openSpace() error {
 func (p *process) startSpace() {
 	p.startTask("space reports", p.space.Run)
 	p.startTask("spare packs", func(ctx context.Context) (err error) {
-		for ; err == nil; err = retry.Sleep(ctx, sparePackInterval) {
+		for ; err == nil; err = retry.SleepAligned(ctx, sparePackInterval) {
 			p.resizeSparePacks(p.logStore.GetUsage().FileBytes)
 		}
 		return err

@@ -16,7 +16,7 @@ const stallSampleInterval = time.Second
 
 // sampleStalls lets the first status after the start of a stall report it.
 func (m *Manager) sampleStalls(ctx context.Context) error {
-	for retry.Sleep(ctx, stallSampleInterval) == nil {
+	for retry.SleepAligned(ctx, stallSampleInterval) == nil {
 		m.DetectStalls()
 	}
 	return nil

@@ -136,7 +136,7 @@ func (s *Service) postponeCreation() { s.earliestCreation.Store(new(time.Now().A
 func (s *Service) announceCatalog(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for retry.Sleep(ctx, announcementInterval) == nil {
+	for retry.SleepAligned(ctx, announcementInterval) == nil {
 		state := s.getState()
 		for _, address := range state.FirstVoters {
 			if _, isMember := state.Configuration.findMemberAt(address); !isMember {
@@ -149,7 +149,7 @@ func (s *Service) announceCatalog(ctx context.Context) {
 // followPeers keeps a running member's routes current. It returns when ctx ends,
 // another process has taken over the member, or a restore has replaced its group.
 func (s *Service) followPeers(ctx context.Context, running *server) {
-	for retry.Sleep(ctx, electionTimeout) == nil {
+	for retry.SleepAligned(ctx, electionTimeout) == nil {
 		hasFailedRequest := running.hasFailedRequest.Swap(false)
 		if hasFailedRequest || running.etcd.Lead() == 0 || s.addresses.hasRoutes() {
 			s.pollVoters(ctx, false)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
@@ -62,7 +63,7 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 			m.service.config.Logger.Warn("cannot update the voters; retrying", "error", err)
 		}
 		select {
-		case <-time.After(interval):
+		case <-time.After(retry.ComputeAlignedDelay(interval)):
 		case <-membersChanged:
 		case <-ctx.Done():
 			return

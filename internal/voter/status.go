@@ -75,7 +75,7 @@ func (s *survey) listRedundancyProblems() []string {
 // detectStalls maintains isStalled until ctx ends. Raft still learns of commits while the disk hangs.
 func (s *server) detectStalls(ctx context.Context) {
 	var awaitedIndex uint64
-	for waitStart := time.Now(); retry.Sleep(ctx, electionTimeout) == nil; {
+	for waitStart := time.Now(); retry.SleepAligned(ctx, electionTimeout) == nil; {
 		if s.etcd.AppliedIndex() >= awaitedIndex {
 			status := s.raftNode.Status()
 			awaitedIndex, waitStart = status.GetCommit(), time.Now()
