@@ -138,8 +138,9 @@ func findSnapshotIndex(directory string) (newestIndex uint64) {
 // maintainReserve returns when ctx ends or the member must stop for lack of space.
 func (s *Service) maintainReserve(ctx context.Context, running *server) {
 	directory := s.getPath(replicaDirectoryName)
-	for lastSpareTime := time.Now(); retry.Sleep(ctx, manageInterval) == nil; {
-		err := reserveSpace(directory, running.etcd.Backend().Size())
+	renewer := reserveRenewer{directory: directory}
+	for lastSpareTime := time.Now(); retry.SleepAligned(ctx, manageInterval) == nil; {
+		err := renewer.renewReserve(running.etcd.Backend().Size())
 		if _, hasSpare := findSpareSegment(directory); hasSpare {
 			lastSpareTime = time.Now()
 		} else if time.Since(lastSpareTime) > logPreallocationTimeout { // etcd does not retry.
