@@ -54,8 +54,12 @@ func TestIntactDisksReturnOneByOneAfterBootWithoutThem(t *testing.T) {
 		c.killNodes(index)
 		mountDisk()
 		c.startNodes(index)
-		c.waitUntil("the node has read its own replica", func() bool { return c.fetchNodeReport(index).Log != nil })
-		require.Equal(t, originalID, c.fetchNodeReport(index).State.CatalogID)
+		var reply report // A poll that times out gives an empty one.
+		c.waitUntil("the node has read its own replica", func() bool {
+			reply = c.fetchNodeReport(index)
+			return reply.Log != nil
+		})
+		require.Equal(t, originalID, reply.State.CatalogID)
 		require.Len(t, c.service.GetStatus(c.ctx).Warnings, index+1)
 	}
 	volumes, err := catalog.New(client).ListVolumes(c.ctx)
