@@ -100,6 +100,11 @@ With the old address it counts that voter as down, and then no removal leaves a 
 The wrapper now compares no indexes. After each update it reads the address from the database, on etcd's apply goroutine. `TestAddressUpdateAppliesAsFirstEntryAfterCopy` failed 6 of 6 runs before that.
 etcd does not call the transport for a member's own address, so a replayed update of that one is not reverted.
 
+## An original that took its member back
+
+In one of 12 campaigns a clone started the member of its paused original in a cold start. The original resumed, stopped its member as superseded, and at once got a copy from the leader, because it was still the registered process.
+The clone had acknowledged nine entries beyond that copy, so Raft panicked in the original. A process now states that it was superseded, and the leader then refuses the copy while the member has open streams.
+
 ## Refusing a clone on a slow catalog
 
 A new process made 36 claims to its name before it exited, so that an outage could not count as its predecessor's silence. With commits of 1 s that took 47 s.
@@ -110,6 +115,7 @@ A rejection needs no such care: the process now exits when a claim that it wrote
 Two of 16 campaigns with operator mistakes lost two voters' disks between the removal of a moved voter and the promotion of its learner. Two of four voters are no quorum, and the learner's replica counts for none,
 so the status asked for a salvage. Promoting first has the same gap, with three of six. The leader now plans every 20 ms instead of 250 ms while a learner is connected. That shortens the gap and does not close it.
 
+With that interval, 2 of 12 further campaigns still ended so. One showed that the gap opens before the removal, when the moved node overwrites its old replica with the learner's.
 The limit is stated in the assumptions of `docs/guarantees.md`. Two ways to close it were considered, and neither was built.
 
 | Option | Obstacle |

@@ -155,7 +155,8 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 			s.pollVoters(ctx, false)
 		}
 		newest := s.getState().Configuration
-		if s.getIdentity().isSupersededIn(newest) || newest.Incarnation > running.incarnation {
+		s.isSuperseded.Store(s.getIdentity().isSupersededIn(newest))
+		if s.isSuperseded.Load() || newest.Incarnation > running.incarnation {
 			s.config.Logger.Warn("stopping the catalog member, because another process of this node or a restore has replaced it")
 			return
 		}

@@ -37,10 +37,12 @@ type peerIdentity struct {
 	MemberID types.ID
 	// ConfirmedIndex is a log index at which the configuration names this process for MemberID, or zero.
 	ConfirmedIndex uint64
+	// IsSuperseded means that another process has taken over the member since this one last ran it.
+	IsSuperseded bool `json:",omitempty"`
 }
 
 func (s *Service) getIdentity() peerIdentity {
-	identity := peerIdentity{CatalogID: s.GetCatalogID(), Process: s.getProcess(), Address: s.config.Self.Address}
+	identity := peerIdentity{CatalogID: s.GetCatalogID(), Process: s.getProcess(), Address: s.config.Self.Address, IsSuperseded: s.isSuperseded.Load()}
 	if running := s.running.Load(); running != nil {
 		identity.ConfirmedIndex = running.confirmedIndex.Load()
 	}

@@ -50,6 +50,7 @@ func TestIntactDisksReturnOneByOneAfterBootWithoutThem(t *testing.T) {
 	_, err = catalog.New(client).ListVolumes(ctx)
 	require.ErrorIs(t, err, catalog.ErrUnavailable, "a client must not reconnect to another catalog")
 
+	c.service.pollVoters(c.ctx, false) // The observer may have last polled before the accidental catalog had an ID.
 	for index, mountDisk := range mountDisks {
 		c.killNodes(index)
 		mountDisk()
@@ -126,5 +127,30 @@ func FuzzIdentityHeaderRoundTrip(f *testing.F) {
 		actual, isPresent := parseIdentity(header)
 		require.True(t, isPresent)
 		require.Equal(t, expected, actual)
+	})
+}
+
+// A clone can take over the member of a paused original in a cold start, before it has registered under the node's name.
+func TestLeaderRefusesACopyToASupersededProcessWhileItsSuccessorRuns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.waitUntil("the leader refuses the copy", func() bool {
+		leader := c.findLeader()
+		follower := c.fetchNodeReport((leader + 1) % 3)
+		if node, _ := c.agent.GetSnapshot().GetNode(follower.Process.Node); !node.Up {
+			return false
+		}
+		requestCopy := func(isSuperseded bool) (statusCode int) {
+			request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+c.settings[leader].Address+databasePath, nil)
+			require.NoError(t, err)
+			peerIdentity{Process: follower.Process, MemberID: follower.MemberID, IsSuperseded: isSuperseded}.writeHeader(request.Header)
+			response, err := c.service.peerClient.Load().Do(request)
+			if err != nil {
+				return 0
+			}
+			_ = response.Body.Close()
+			return response.StatusCode
+		}
+		return requestCopy(false) == http.StatusOK && requestCopy(true) == http.StatusConflict
 	})
 }

@@ -126,8 +126,9 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 		return
 	}
 	// A process that has registered under the node's name replaces a predecessor that is only paused.
+	// A superseded one can still be registered, but its successor runs and acknowledges entries after the barrier.
 	node, _ := s.getNodes().GetNode(caller.Process.Node)
-	if slices.Contains(running.streams.listConnectedMembers(), caller.MemberID) && node.Boot != caller.Process.Boot {
+	if slices.Contains(running.streams.listConnectedMembers(), caller.MemberID) && (node.Boot != caller.Process.Boot || caller.IsSuperseded) {
 		http.Error(writer, fmt.Sprintf("another process still runs the member of node %s", caller.Process.Node), http.StatusConflict)
 		return
 	}

@@ -83,7 +83,9 @@ type Service struct {
 
 	addresses addressBook
 	// isSearching means that the last poll found no leader and missed members.
-	isSearching      atomic.Bool
+	isSearching atomic.Bool
+	// isSuperseded is peerIdentity.IsSuperseded.
+	isSuperseded     atomic.Bool
 	earliestCreation atomic.Pointer[time.Time]
 	supervisorState
 
