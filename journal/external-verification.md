@@ -113,7 +113,7 @@ Garbage reached 6.5 of 8.3 GiB, and fell to 0.4 GiB within three minutes of the 
 
 ## Separate machines at the release
 
-[That run](../docs/guarantees.md#on-separate-machines) used commit `ca0e518` and seeds from 13110 to 13213. The same faults on `78750fc`
+The run for 0.1.0 (15 minutes of power losses, partitions, pauses, clock steps and two destroyed voters; 1.5 million writes, no violation) used commit `ca0e518` and seeds from 13110 to 13213. The same faults on `78750fc`
 (seeds from 12110 to 12206, 1.7 million writes) also gave no violation, at a drift of 34 ms. The last two notes are from that run.
 
 - A first attempt on `6cb15b1` had almost no load: after each power loss the recorders started before their nodes, lacked `--node`, and exited. Its records have no violation.
@@ -193,6 +193,29 @@ Each run had all campaigns at once, with `-full-size`, on 28 cores at load avera
 | `block get` returned `NOT_FOUND` for a snapshot's block, 2 s after a move. The checker counts that as a violation of `durability`; all later scrubs were clean. | Move seed 11035, once in 447 lookups | A node that had been ready for 10 ms took the hydrating moves from its cache, and so did not ask the source. |
 
 The last two causes follow from the code and the logs' timing. Each of the three needs a window of milliseconds to seconds, so a clean run does not exclude others of that kind.
+
+## Separate machines for release 0.2.0
+
+Three runs of 350 s had [one schedule of faults](../docs/guarantees.md#on-separate-machines). Three of the seven recorders used a retention of 20 s and 2,000 shared contents.
+The same two machines had all losses of data, because repair did not finish between faults. No clock was stepped.
+
+| Commit | Seeds from | Acknowledged writes | Moves | Restores | Violations at 15 ms | Healthy after the last start | Scrubbed blocks, none repaired |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `8c18c27`, without clones | 14100 | 573,973 | 429 | 281 | 0 | About 108 s | 554,257 |
+| `37e3123` | 14200 | 603,660 | 440 | 319 | 0 | 94 s | 573,259 |
+| `e25220f` | 14300 | 587,277 | 382 | 241 | 0 | 115 s | 563,111 |
+
+- The first run started no clone, because copying 1.5 GB under load took up to a minute. The others copy the running nodes 24 s after the start.
+- With two erased disks, the status said that three nodes had lost their copies. A power loss had torn the last record of a pack on a third, and the store
+  reports that as a loss. The cost is that message and one walk of the retained blocks. Unchanged.
+- A repair warning keeps its error until the partition is tried again. The status thus named wrong addresses for 40 s after their correction. Unchanged.
+- Nearly half of the attempts to move exceeded their timeout, which starts at 5 s. That suggested a regression, so both releases ran the workload once for 40 s without faults.
+  Commands took about as long. The last two columns are worse and unexplained; only the newer workload has `expire`.
+
+| Binary | Writes | Move, p50 | Forced attach, p50 | Write, p50 and p99 | Completed collections |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 96,828 | 2.6 s | 411 ms | 6.0 and 40 ms | 17 |
+| `aebe467` | 97,627 | 2.9 s | 339 ms | 9.2 and 42 ms | 7 |
 
 ## Mistakes in the fixture
 
