@@ -40,7 +40,7 @@ These changes were not timed separately. No other function exceeded 4% of the pr
 | Bug | Seeds |
 | --- | --- |
 | A gateway joined a failed fetch recursively until its stack overflowed. | 7 of 60 |
-| A fence failed a write that waited for space. The next request of its connection was admitted before the queue was closed, which left a gap. The cause is inferred from the record. | 1 of 512 |
+| A fence failed a write that waited for space. The next request of its connection was admitted before the queue was closed, which left a gap. | 1 of 512. With mostly full disks, 2 of about 300 before the fix and 0 of 320 after. |
 | A repeated attach exported the old size after a resize that had missed the writer. | 2 of 470 |
 | A node limited to cluster version 1 waited for confirmations that owners withhold from such nodes. | 5 of 450 |
 | A stopping node waited for a gateway handler that only a later cleanup ended. | 3 of 1,400 |
