@@ -63,28 +63,32 @@ func getConstantPrefix(info *types.Info, expression ast.Expr) string {
 	return getConstantPrefix(info, expression.(*ast.BinaryExpr).X)
 }
 
-// appendFields appends one line for each basic type inside valueType.
-func appendFields(fields []string, path string, valueType types.Type) []string {
+// appendFields appends one line for each basic type inside valueType. It does not expand a type inside itself.
+func appendFields(fields []string, path string, valueType types.Type, outerTypes ...types.Type) []string {
+	if slices.Contains(outerTypes, valueType) {
+		return append(fields, path+" recursive")
+	}
+	outerTypes = append(outerTypes, valueType)
 	if method, _, _ := types.LookupFieldOrMethod(valueType, true, nil, "MarshalBinary"); method != nil {
 		return append(fields, path+" with its own encoding")
 	}
 	switch underlying := valueType.Underlying().(type) {
 	case *types.Pointer:
-		return appendFields(fields, path, underlying.Elem())
+		return appendFields(fields, path, underlying.Elem(), outerTypes...)
 	case *types.Slice:
-		return appendFields(fields, path+"[]", underlying.Elem())
+		return appendFields(fields, path+"[]", underlying.Elem(), outerTypes...)
 	case *types.Array:
-		return appendFields(fields, fmt.Sprintf("%s[%d]", path, underlying.Len()), underlying.Elem())
+		return appendFields(fields, fmt.Sprintf("%s[%d]", path, underlying.Len()), underlying.Elem(), outerTypes...)
 	case *types.Map:
-		return appendFields(fields, fmt.Sprintf("%s[%s]", path, underlying.Key().Underlying()), underlying.Elem())
+		return appendFields(fields, fmt.Sprintf("%s[%s]", path, underlying.Key().Underlying()), underlying.Elem(), outerTypes...)
 	case *types.Struct:
 		for index := range underlying.NumFields() {
 			field := underlying.Field(index)
 			switch name, _, _ := strings.Cut(reflect.StructTag(underlying.Tag(index)).Get("cbor"), ","); {
 			case field.Embedded() && name == "":
-				fields = appendFields(fields, path, field.Type())
+				fields = appendFields(fields, path, field.Type(), outerTypes...)
 			case field.Exported() && name != "-":
-				fields = appendFields(fields, path+"."+cmp.Or(name, field.Name()), field.Type())
+				fields = appendFields(fields, path+"."+cmp.Or(name, field.Name()), field.Type(), outerTypes...)
 			}
 		}
 		return fields
