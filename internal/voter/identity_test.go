@@ -63,6 +63,7 @@ func TestIntactDisksReturnOneByOneAfterBootWithoutThem(t *testing.T) {
 		require.Equal(t, originalID, reply.State.CatalogID)
 		require.Len(t, c.service.GetStatus(c.ctx).Warnings, index+1)
 	}
+	c.stopObserver() // Unlike a node, it has no identity file that keeps it from following the original catalog.
 	volumes, err := catalog.New(client).ListVolumes(c.ctx)
 	require.NoError(t, err)
 	require.Len(t, volumes, 1)
