@@ -56,3 +56,8 @@ in the default budget. Spread over many volumes, each takes its turn first: 640 
 
 In samples every 30 s, the writer's cgroup had at most 23 MiB of page cache and 2 MiB of TCP buffers. Emulation made the 30 writes take about five minutes, so the test's
 last load, 300 such writes, was not run. A faster machine may also hold more dirty pages.
+
+## Under a kernel cap
+
+On an 8-core machine with each node in a cgroup of 1.5 GiB, the writers' node peaked at 633 MiB resident after 30 writes of 32 MiB, at 634 MiB after 640 stalled readers,
+and at 922 MiB after 300 such writes (one run, all writes with the same content). No node was killed.

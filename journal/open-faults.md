@@ -10,6 +10,12 @@ Both copies were still on the stopped nodes' disks, so the answer should have be
 Not built yet: a partition stays marked as possibly incomplete while a delisted holder is neither back nor destroyed and another of its holders has reported a loss.
 An absence in such a partition is then unknown.
 
+## An older disk brings back flipped bits
+
+One of another 1,200 seeds (622035) lost a block when two disks were erased at `healthy`. A third node had returned on an older image, which was saved after a bit flip and
+before the scrub that repaired it. That is three damaged machines, which the simulation's injector does not know. A node could scrub when it finds that it lacks
+copies which it once had, but it does not yet, and `healthy` does not wait for a scrub.
+
 ## Two lost disks while a moved voter is replaced
 
 See [voter-identity.md](voter-identity.md). It ended 3 of 24 clusters of `TestOperatorMistakes`, with seeds 9370 and 10372. The catalog then needs a salvage.
