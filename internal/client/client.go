@@ -117,7 +117,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 			if err := c.credential.Load().CheckExpiry(); err != nil {
 				return status.Error(codes.Unauthenticated, err.Error())
 			}
-			lastFailure = err
+			if lastFailure == nil || ctx.Err() == nil { // An interrupted attempt has heard only some endpoints.
+				lastFailure = err
+			}
 			c.lastReady.Store(nil)
 			if c.OnRetry != nil && ctx.Err() == nil {
 				c.OnRetry(err)
