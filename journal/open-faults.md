@@ -26,3 +26,8 @@ With seed 7372, `TestOperatorMistakes` left the catalog without a leader for 3 m
 both an old voter and a running learner. The cause is not known.
 
 These campaigns ran without root, which selects other faults for a seed than a run with root does. A seed repeats the faults but not their timing.
+
+## A restore exhausts the reserve of a full XFS
+
+On a loaded machine, `TestRestoreWorksAfterAnotherProgramFillsTheDisks` once refused the restore of one of 20 volumes, because the pool was full including its reserve.
+The cause is not known.

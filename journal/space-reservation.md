@@ -55,3 +55,8 @@ The pool also became full for 100 ms at intervals of 1 s, the period of the spar
 - Without a ledger, a node falls back to a sixth of its own free space, so that a partial partition does not stop it. Only the reserve and the spare packs protect the tails then.
 - Only the 500 ms of a refusal cover other connections, FUSE devices and a client's own queue, and only their data writes.
 - A tail on disk needs no change of the protocol: `Measurement.Free.LogBytes` is already disk space. Only the usage that the writer reports is a memory estimate.
+
+## Hysteresis
+
+A volume is refused as soon as it crosses its limit, so any small gain of free space ended the refusal. A test twice saw it write again after a detach, which releases
+its reservations (inferred from the code). A refused volume now needs a quarter of the protected space more.

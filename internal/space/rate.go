@@ -63,3 +63,10 @@ func (l Level) CheckRate(rate catalog.WriteRate) error {
 	}
 	return nil
 }
+
+// CheckRefusedRate is CheckRate for a volume that it has refused. The margin keeps the release of a few
+// reservations, as at a detach, from ending the refusal.
+func (l Level) CheckRefusedRate(rate catalog.WriteRate) error {
+	l.FreeBytes -= l.getProtectedBytes() / 4
+	return l.CheckRate(rate)
+}

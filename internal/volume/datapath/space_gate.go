@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -79,6 +80,9 @@ func (g *spaceGate) checkLevel(byteCount int64) error {
 	level, rate := g.account.GetLevel(), g.rate
 	if g.hasRecentRefusal() {
 		rate = g.refusedRate
+	}
+	if g.hasRecentRefusal() && errors.Is(g.refusal, space.ErrRateExceeded) {
+		return cmp.Or(level.CheckSize(byteCount), level.CheckRefusedRate(rate))
 	}
 	return cmp.Or(level.CheckSize(byteCount), level.CheckRate(rate))
 }
