@@ -29,5 +29,6 @@ These campaigns ran without root, which selects other faults for a seed than a r
 
 ## A restore exhausts the reserve of a full XFS
 
-On a loaded machine, `TestRestoreWorksAfterAnotherProgramFillsTheDisks` once refused the restore of one of 20 volumes, because the pool was full including its reserve.
-The cause is not known.
+`TestRestoreWorksAfterAnotherProgramFillsTheDisks` failed in two consecutive runs of all of `test/faults`, and passed in a run of the full-disk tests alone.
+A restore, and then a snapshot, found the pool full including its reserve. The cause is not known. One guess, untested: on a full XFS, the rename of a spare pack
+or an append to it fails with `ENOSPC`, and each such failure drops one spare pack from the list.
