@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -21,6 +22,8 @@ import (
 	"github.com/varve-storage/varve/internal/config"
 )
 
+func init() { runtime.LockOSThread() } // TestMain runs on the main thread.
+
 // TestMain makes the test binary act as a node when it is started as one.
 func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != "node" {
@@ -28,6 +31,10 @@ func TestMain(m *testing.M) {
 	}
 	if slices.Contains(os.Args, "--ignore-sigterm") {
 		signal.Ignore(syscall.SIGTERM)
+	}
+	if slices.Contains(os.Args, "--exit-main-thread") {
+		go time.Sleep(time.Hour)
+		_, _, _ = syscall.Syscall(syscall.SYS_EXIT, 0, 0, 0) // It does not return.
 	}
 	address := os.Args[slices.Index(os.Args, "--metrics-address")+1]
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -120,6 +127,20 @@ func TestTerminationEscalatesToSIGKILL(t *testing.T) {
 	started, err := environment.ensureResponding(t.Context(), environment.manifest.Nodes[0], launcher, livenessPath)
 	require.NoError(t, err)
 	require.NoError(t, started.terminateAndWait(t.Context(), 50*time.Millisecond))
+	require.Empty(t, listRunningPIDs(t, environment))
+}
+
+// After SIGKILL, the main thread can exit before the thread that closes the files.
+func TestNodeIsRunningUntilItsLastThreadExits(t *testing.T) {
+	environment, launcher := prepareEnvironment(t, Options{})
+	started, err := startProcess(environment.getNodeDirectory(environment.manifest.Nodes[0]), launcher, []string{"node", "--exit-main-thread"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return started.getState() == stateExiting }, time.Minute, pollInterval)
+	pids := listRunningPIDs(t, environment)
+
+	require.NoError(t, syscall.Kill(started.PID, syscall.SIGKILL))
+	require.NoError(t, started.waitForExit(t.Context()))
+	require.Equal(t, []int{started.PID}, pids)
 	require.Empty(t, listRunningPIDs(t, environment))
 }
 

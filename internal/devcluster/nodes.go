@@ -46,7 +46,8 @@ type Launcher struct {
 type NodeStatus struct {
 	Node
 	// PID belongs to the most recent process. It is 0 if the node never started.
-	PID           int    `json:"pid"`
+	PID int `json:"pid"`
+	// Running stays true until the process has released its data directory and its ports.
 	Running       bool   `json:"running"`
 	DataDirectory string `json:"data_dir"`
 	LogFile       string `json:"log_file"`
@@ -76,7 +77,7 @@ func (e *Environment) GetStatus() (Status, error) {
 		*list = append(*list, NodeStatus{
 			Node:          node,
 			PID:           p.PID,
-			Running:       p.getState() == stateRunning,
+			Running:       p.getState() != stateExited,
 			DataDirectory: e.getDataDirectory(node),
 			LogFile:       filepath.Join(e.getNodeDirectory(node), logFileName),
 			MetricsURL:    "http://" + node.MetricsAddress + "/metrics",

@@ -37,6 +37,7 @@ func startNodeProcess(t *testing.T, cluster *harness.Cluster, name, directoryNam
 	process := &nodeProcess{Cmd: command, logPath: log.Name()}
 	t.Cleanup(func() {
 		process.killAndWait()
+		harness.LogTailOnFailure(t, "node process "+name, process.logPath)
 		require.NoError(t, os.RemoveAll(runtimeDirectory))
 	})
 	return process

@@ -147,11 +147,13 @@ func (c *Cluster) SignalNodes(t testing.TB, signal syscall.Signal, names ...stri
 	}
 }
 
-// KillNodes sends SIGKILL to running nodes and waits until they no longer run.
+// KillNodes sends SIGKILL to running nodes and waits until they have released their directories and ports.
 func (c *Cluster) KillNodes(t testing.TB, names ...string) {
 	t.Helper()
 	c.SignalNodes(t, syscall.SIGKILL, names...)
-	WaitUntil(t, "the killed nodes have exited", func() bool { return len(c.selectRunningNodes(t, names)) == 0 })
+	current := *c
+	current.Binary = "" // Release 0.1.0 reports a node as stopped while it still holds its data directory.
+	WaitUntil(t, "the killed nodes have exited", func() bool { return len(current.selectRunningNodes(t, names)) == 0 })
 }
 
 // GetStatus runs `varve cluster status`.

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,9 +24,14 @@ func StartDaemon(t testing.TB, program string, arguments ...string) {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		exitErr := command.Wait()
-		if log, _ := os.ReadFile(logFile.Name()); t.Failed() {
-			t.Logf("end of the log of %s (%v):\n%s", program, exitErr, log[max(len(log)-logExcerptSize, 0):])
-		}
+		LogTailOnFailure(t, fmt.Sprintf("%s (%v)", program, exitErr), logFile.Name())
 		require.NoError(t, logFile.Close())
 	})
+}
+
+// LogTailOnFailure logs the end of the file at logPath if the test has failed.
+func LogTailOnFailure(t testing.TB, processName, logPath string) {
+	if log, _ := os.ReadFile(logPath); t.Failed() {
+		t.Logf("end of the log of %s:\n%s", processName, log[max(len(log)-logExcerptSize, 0):])
+	}
 }
