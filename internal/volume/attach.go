@@ -8,58 +8,65 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/notify"
-	"github.com/varve-storage/varve/internal/timeindex"
-	"github.com/varve-storage/varve/internal/volume/destage"
 )
+
+// Attachments runs the commands that decide which node writes a volume.
+type Attachments struct {
+	config   *Config
+	peers    *peerClient
+	registry *Registry
+	writers  *Writers
+	pins     *pinner
+	fencer   *Fencer
+}
 
 // Attach makes a node the only writer of a volume, and returns once it serves I/O.
 // Without Force, an attachment that the node already has is returned as it is.
-func (m *Manager) Attach(ctx context.Context, request AttachRequest) (Attachment, error) {
-	volume, err := m.getVolume(ctx, request.Name)
+func (a *Attachments) Attach(ctx context.Context, request AttachRequest) (Attachment, error) {
+	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return Attachment{}, err
 	}
-	if request.Node == "" && !request.Force && volume.Attachment != nil && m.isUp(volume.Attachment.Node) {
+	if request.Node == "" && !request.Force && volume.Attachment != nil && a.peers.isUp(volume.Attachment.Node) {
 		request.Node = volume.Attachment.Node
 	}
-	request.Node = cmp.Or(request.Node, m.config.Self)
+	request.Node = cmp.Or(request.Node, a.config.Self)
 	if !isRepeatedAttach(volume, request) {
-		if request, err = m.applyTakeoverDelay(ctx, volume, request); err != nil {
+		if request, err = a.applyTakeoverDelay(ctx, volume, request); err != nil {
 			return Attachment{}, err
 		}
-		if err := cmp.Or(m.checkTargetNode(request.Node), checkTakeover(volume, request.Precondition, request.Force)); err != nil {
+		if err := cmp.Or(a.peers.checkTargetNode(request.Node), checkTakeover(volume, request.Precondition, request.Force)); err != nil {
 			return Attachment{}, err
 		}
 	}
-	return callTarget[Attachment](ctx, m, request.Node, attachMethod, request)
+	return callTarget[Attachment](ctx, a.peers, request.Node, attachMethod, request)
 }
 
 func isRepeatedAttach(volume catalog.Volume, request AttachRequest) bool {
 	return !request.Force && volume.Attachment != nil && volume.Attachment.Node == request.Node
 }
 
-func (m *Manager) isUp(name id.Node) bool {
-	node, exists := m.config.Members.GetSnapshot().GetNode(name)
+func (p *peerClient) isUp(name id.Node) bool {
+	node, exists := p.config.Members.GetSnapshot().GetNode(name)
 	return exists && node.Up
 }
 
-func (m *Manager) attachLocally(ctx context.Context, request AttachRequest) (Attachment, error) {
-	volume, err := m.getVolume(ctx, request.Name)
+func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) (Attachment, error) {
+	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return Attachment{}, err
 	}
 	if isRepeatedAttach(volume, request) {
 		if volume.Formatting && !request.ForFormat {
-			if err := m.FinishFormat(ctx, volume.Name, volume.Attachment.ID); err != nil {
+			if err := a.FinishFormat(ctx, volume.Name, volume.Attachment.ID); err != nil {
 				return Attachment{}, err
 			}
 		}
-		return m.repeatAttach(ctx, volume, request.Device)
+		return a.writers.repeatAttach(ctx, volume, request.Device)
 	}
-	record := catalog.Attachment{ID: id.NewRandom[id.Attachment](), Node: m.config.Self, Boot: m.config.Boot, Device: request.Device}
-	attachment, err := m.runClaim(ctx, volume.ID, func() (*localAttachment, error) {
-		return m.claimVolume(ctx, volume, func(volume *catalog.Volume) error {
+	record := catalog.Attachment{ID: id.NewRandom[id.Attachment](), Node: a.config.Self, Boot: a.config.Boot, Device: request.Device}
+	attachment, err := a.writers.runClaim(ctx, volume.ID, func() (*localAttachment, error) {
+		return a.writers.claimVolume(ctx, volume, func(volume *catalog.Volume) error {
 			if volume.Attachment != nil && volume.Attachment.ID == record.ID {
 				return nil // The reply to this transaction was lost.
 			}
@@ -76,39 +83,9 @@ func (m *Manager) attachLocally(ctx context.Context, request AttachRequest) (Att
 	}
 	result, err := attachment.exportWriter(request.Device)
 	if err != nil {
-		return Attachment{}, errors.Join(err, m.detachLocally(ctx, writerID{Volume: volume.ID, Epoch: attachment.epoch}))
+		return Attachment{}, errors.Join(err, a.writers.detachLocally(ctx, writerID{Volume: volume.ID, Epoch: attachment.epoch}))
 	}
 	return result, nil
-}
-
-// repeatAttach returns this node's attachment of volume, with a block device added if needsDevice is set.
-func (m *Manager) repeatAttach(ctx context.Context, volume catalog.Volume, needsDevice bool) (Attachment, error) {
-	attachment, err := m.reconcileAttachment(ctx, volume.ID)
-	if err != nil {
-		return Attachment{}, err
-	}
-	if attachment == nil {
-		return Attachment{}, newDetachedError(volume.Name)
-	}
-	writer, err := attachment.waitForWriter(ctx)
-	if err == nil && writer.GetSize() < volume.SizeBytes { // It was starting or unreachable during the resize.
-		err = writer.Flush(ctx, destage.Change{})
-	}
-	if err != nil {
-		return Attachment{}, err
-	}
-	result, err := attachment.exportWriter(needsDevice)
-	if err != nil || !needsDevice || volume.Attachment.Device {
-		return result, err
-	}
-	_, err = m.config.Catalog.UpdateVolume(ctx, volume, func(volume *catalog.Volume) error {
-		if volume.Attachment == nil || volume.Attachment.ID != result.ID {
-			return newDetachedError(volume.Name)
-		}
-		volume.Attachment.Device = true
-		return nil
-	})
-	return result, err
 }
 
 func newDetachedError(name string) error {
@@ -116,13 +93,13 @@ func newDetachedError(name string) error {
 }
 
 // Detach ends the attachment of a volume, if it has one. A writer that does not answer is fenced.
-func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
-	volume, err := m.getVolume(ctx, request.Name)
+func (a *Attachments) Detach(ctx context.Context, request DetachRequest) error {
+	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return err
 	}
 	if volume.Attachment == nil {
-		return m.resumeFence(ctx, volume)
+		return a.fencer.resumeFence(ctx, volume)
 	}
 	if request.Node != "" && request.Node != volume.Attachment.Node {
 		return nil
@@ -131,15 +108,15 @@ func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 		return err
 	}
 	if request.TakeoverDelay > 0 {
-		return m.fenceDeadWriter(ctx, volume, request.TakeoverDelay)
+		return a.fenceDeadWriter(ctx, volume, request.TakeoverDelay)
 	}
-	err = callWriter(ctx, m, volume.Attachment.Node, detachMethod, getWriterID(volume))
+	err = a.peers.callWriter(ctx, volume.Attachment.Node, detachMethod, getWriterID(volume))
 	if !isWriterAbsent(err) {
 		return err
 	}
 	var ended catalog.Volume
 	errAttachmentEnded := errors.New("attachment has ended")
-	_, err = m.Fence(ctx, volume, func(current *catalog.Volume) error {
+	_, err = a.fencer.Fence(ctx, volume, func(current *catalog.Volume) error {
 		if current.Attachment == nil || current.Attachment.ID != volume.Attachment.ID {
 			ended = *current
 			return errAttachmentEnded
@@ -147,31 +124,7 @@ func (m *Manager) Detach(ctx context.Context, request DetachRequest) error {
 		return nil
 	})
 	if errors.Is(err, errAttachmentEnded) {
-		return m.resumeFence(ctx, ended)
+		return a.fencer.resumeFence(ctx, ended)
 	}
 	return ignoreFullPool(err)
-}
-
-func (m *Manager) detachLocally(ctx context.Context, target writerID) error {
-	attachment, writer, err := m.findWriter(ctx, target.Volume, target.Epoch)
-	if err != nil {
-		return err
-	}
-	if err := m.checkDeviceUnused(ctx, attachment.getExport()); err != nil {
-		return err
-	}
-	attachment.unexportWriter()
-	// The export is gone, so the detach must complete even if its caller leaves.
-	err = writer.Close(m.ctx, destage.Change{
-		Index: timeindex.Change{Events: m.newEvents(timeindex.EventDetach, "node "+string(m.config.Self))},
-		Mutate: func(volume *catalog.Volume) error {
-			volume.Attachment = nil
-			return nil
-		},
-	})
-	if err != nil {
-		return fmt.Errorf("%w: %s", errNoWriter, err.Error())
-	}
-	m.pruneDevices()
-	return notify.Wait(ctx, attachment.removed)
 }

@@ -36,6 +36,6 @@ func (m *Manager) CreateBackup(ctx context.Context) (catalog.Backup, error) {
 		flushed = append(flushed, volume.ID)
 		return nil
 	})
-	m.logFailure(ctx, err, "a catalog backup lacks unpublished writes", "volume_count", len(volumes)-len(flushed))
+	m.tasks.logFailure(ctx, err, "a catalog backup lacks unpublished writes", "volume_count", len(volumes)-len(flushed))
 	return m.config.Catalog.CreateBackup(ctx, now.Latest, flushed...)
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -17,11 +16,24 @@ import (
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
+
+// Lifecycle creates, clones, deletes and purges volumes.
+type Lifecycle struct {
+	config    *Config
+	destage   *destage.Service
+	retention *retention.Clock
+	registry  *Registry
+	pins      *pinner
+	views     *Views
+	fencer    *Fencer
+}
 
 // Create makes a thin volume that reads as zeros. If an identical request has made the
 // volume already, Create returns that volume.
-func (m *Manager) Create(ctx context.Context, request CreateRequest) (info Info, err error) {
+func (l *Lifecycle) Create(ctx context.Context, request CreateRequest) (info Info, err error) {
 	defer translateError(&err)
 	volume := catalog.Volume{
 		Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels, WriteLimits: request.WriteLimits,
@@ -30,13 +42,13 @@ func (m *Manager) Create(ctx context.Context, request CreateRequest) (info Info,
 		return Info{}, err
 	}
 	event := timeindex.Event{Kind: timeindex.EventCreate, Detail: fmt.Sprintf("%d bytes", volume.SizeBytes)}
-	return m.createVolume(ctx, volume, nil, event, m.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
+	return l.createVolume(ctx, volume, nil, event, l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
 }
 
 // Clone makes a writable copy of a volume at an instant, while the source keeps running.
 // If an identical request has made the clone and it was never attached, Clone returns it.
-func (m *Manager) Clone(ctx context.Context, request CloneRequest) (info Info, err error) {
-	err = m.useView(ctx, request.Source, request.At, catalog.PinClone, func(source pinnedState, view *timeindex.View) error {
+func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info, err error) {
+	err = l.pins.useView(ctx, request.Source, request.At, catalog.PinClone, func(source pinnedState, view *timeindex.View) error {
 		sizeBytes, err := roundSize(cmp.Or(request.SizeBytes, view.SizeBytes()))
 		if err != nil {
 			return err
@@ -47,10 +59,10 @@ func (m *Manager) Clone(ctx context.Context, request CloneRequest) (info Info, e
 		volume := catalog.Volume{
 			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin:  fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot),
-			Imports: source.pin.Imports, OriginAge: m.getStoredAge(request.At),
+			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
-		info, err = m.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), m.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
+		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
 		return err
 	})
 	return info, err
@@ -69,43 +81,35 @@ func getSourceInstant(volume catalog.Volume) Instant {
 	return Instant{Time: cmp.Or(clock.Timestamp(nanoseconds), volume.CreatedAt), Age: volume.OriginAge}
 }
 
-// getStoredAge returns the age to record with a clone or snapshot of at.
-func (m *Manager) getStoredAge(at Instant) time.Duration {
-	if !m.hasClusterVersion(version.Cluster2) {
-		return 0
-	}
-	return at.Age
-}
-
 // createVolume stores volume with the content of source, or with zeros if source is nil.
-func (m *Manager) createVolume(
+func (l *Lifecycle) createVolume(
 	ctx context.Context, volume catalog.Volume, source *timeindex.View, event timeindex.Event, options ...catalog.Option,
 ) (Info, error) {
 	err := cmp.Or(wrapInvalidArgument(cmp.Or(id.ValidateName(volume.Name), labels.Validate(volume.Labels))), checkRetention(volume.Retention))
 	if err != nil {
 		return Info{}, err
 	}
-	now := m.config.Clock.ReadInterval().Earliest
+	now := l.config.Clock.ReadInterval().Earliest
 	volume.ID, volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = id.NewRandom[id.Volume](), now, now, now
-	if source == nil && m.hasClusterVersion(version.Cluster2) {
+	if source == nil && l.config.hasClusterVersion(version.Cluster2) {
 		volume.Usage = &catalog.VolumeUsage{}
 	}
 	event.Time = now
 	change := timeindex.Change{Time: now, SizeBytes: volume.SizeBytes, RestoreTo: source, Events: []timeindex.Event{event}}
-	err = m.destage.CreateRoot(ctx, volume.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+	err = l.destage.CreateRoot(ctx, volume.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 		volume.Root = root
-		_, err := m.config.Catalog.CreateVolume(ctx, volume, append([]catalog.Option{requireFloor}, options...)...)
+		_, err := l.config.Catalog.CreateVolume(ctx, volume, append([]catalog.Option{requireFloor}, options...)...)
 		return err
 	})
 	if errors.Is(err, catalog.ErrExists) {
-		return m.getIdenticalVolume(ctx, volume)
+		return l.getIdenticalVolume(ctx, volume)
 	}
-	return m.DescribeRecord(volume), err
+	return l.registry.DescribeRecord(volume), err
 }
 
 // getIdenticalVolume returns the existing volume of requested.Name if the same request made it, or ErrExists.
-func (m *Manager) getIdenticalVolume(ctx context.Context, requested catalog.Volume) (Info, error) {
-	existing, err := m.getVolume(ctx, requested.Name)
+func (l *Lifecycle) getIdenticalVolume(ctx context.Context, requested catalog.Volume) (Info, error) {
+	existing, err := l.registry.getVolume(ctx, requested.Name)
 	switch {
 	case err != nil:
 		return Info{}, err
@@ -121,5 +125,5 @@ func (m *Manager) getIdenticalVolume(ctx context.Context, requested catalog.Volu
 	case requested.WriteLimits != catalog.WriteLimits{} && existing.WriteLimits != requested.WriteLimits:
 		return Info{}, fmt.Errorf("%w: volume %q already exists with other write limits; run `varve volume set-limits`", ErrExists, existing.Name)
 	}
-	return m.DescribeRecord(existing), nil
+	return l.registry.DescribeRecord(existing), nil
 }

@@ -11,13 +11,13 @@ import (
 
 // requireExclusiveVolume fails the creation of a volume if another one that is not deleted has the stem of name,
 // or if a purged one had name.
-func (m *Manager) requireExclusiveVolume(ctx context.Context, name string, isRequired bool) catalog.Option {
+func (l *Lifecycle) requireExclusiveVolume(ctx context.Context, name string, isRequired bool) catalog.Option {
 	if !isRequired {
 		return func(*catalog.Transaction) error { return nil }
 	}
 	stem := id.GetNameStem(name)
 	requireStem := catalog.RequireExclusively(stem, func() error {
-		volumes, err := m.config.Catalog.ListVolumesByPrefix(ctx, stem)
+		volumes, err := l.config.Catalog.ListVolumesByPrefix(ctx, stem)
 		for _, other := range volumes {
 			if other.Name != name && other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {
 				return fmt.Errorf("%w: volume %q excludes the name %q", ErrExists, other.Name, name)
@@ -34,10 +34,10 @@ func formatSnapshotPath(volumeName, name string) string { return volumeName + "/
 
 // CreateExclusiveSnapshot is CreateSnapshot, but fails if any volume has another snapshot
 // that is not deleted and has the stem of name, or if a soft-deleted snapshot of this volume had name.
-func (m *Manager) CreateExclusiveSnapshot(ctx context.Context, volumeName, name string, at Instant) (Snapshot, error) {
+func (s *Snapshots) CreateExclusiveSnapshot(ctx context.Context, volumeName, name string, at Instant) (Snapshot, error) {
 	stem := id.GetNameStem(name)
-	return m.CreateSnapshot(ctx, volumeName, name, at, catalog.RequireUnretiredName(formatSnapshotPath(volumeName, name), ErrExists), catalog.RequireExclusively(stem, func() error {
-		snapshots, err := m.config.Catalog.ListSnapshots(ctx, 0)
+	return s.CreateSnapshot(ctx, volumeName, name, at, catalog.RequireUnretiredName(formatSnapshotPath(volumeName, name), ErrExists), catalog.RequireExclusively(stem, func() error {
+		snapshots, err := s.config.Catalog.ListSnapshots(ctx, 0)
 		for _, other := range snapshots {
 			if other.DeletedAt == 0 && id.GetNameStem(other.Name) == stem {
 				return fmt.Errorf("%w: snapshot %q excludes the name %q", ErrExists, other.Name, name)

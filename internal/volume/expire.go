@@ -20,7 +20,7 @@ const MaxExpiredRangeCount = 256
 // ErrExpiryUnsupported reports a cluster whose nodes might drop the expired ranges from a volume's record.
 var ErrExpiryUnsupported = transport.NewError(0x0540, "expiring history needs cluster version 2")
 
-// ExpireRequest holds the parameters of Manager.Expire.
+// ExpireRequest holds the parameters of Trimmer.Expire.
 type ExpireRequest struct {
 	Name   string
 	Expiry catalog.VolumeExpiry
@@ -30,34 +30,34 @@ type ExpireRequest struct {
 
 // Expire drops the instants within a range, and refuses them from then on. The writer keeps running.
 // Snapshots, clones, views and backups have their own roots, so they keep their states and those blocks.
-func (m *Manager) Expire(ctx context.Context, request ExpireRequest) (info Info, err error) {
+func (t *Trimmer) Expire(ctx context.Context, request ExpireRequest) (info Info, err error) {
 	defer translateError(&err)
-	volume, err := m.getVolume(ctx, request.Name)
+	volume, err := t.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return Info{}, err
 	}
-	if err := m.checkExpiry(ctx, volume, request.Expiry.Times); err != nil || request.DryRun {
-		return m.DescribeRecord(volume), err
+	if err := t.checkExpiry(ctx, volume, request.Expiry.Times); err != nil || request.DryRun {
+		return t.registry.DescribeRecord(volume), err
 	}
 	// The barrier must publish every write that is stamped within the range.
-	if err := clock.WaitUntilPast(ctx, m.config.Clock, request.Expiry.Times.To); err != nil {
+	if err := clock.WaitUntilPast(ctx, t.config.Clock, request.Expiry.Times.To); err != nil {
 		return Info{}, err
 	}
-	if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, Expiry: &request.Expiry, VolumeName: volume.Name}); err != nil {
+	if err := t.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID, Expiry: &request.Expiry, VolumeName: volume.Name}); err != nil {
 		return Info{}, err
 	}
-	return m.Get(ctx, request.Name)
+	return t.registry.Get(ctx, request.Name)
 }
 
-func (m *Manager) checkExpiry(ctx context.Context, volume catalog.Volume, times clock.OpenInterval) error {
+func (t *Trimmer) checkExpiry(ctx context.Context, volume catalog.Volume, times clock.OpenInterval) error {
 	if times.From == 0 || times.From >= times.To {
 		return fmt.Errorf("%w: the start %s of the range is not a time before its end %s", ErrInvalidArgument, times.From, times.To)
 	}
-	if !m.hasClusterVersion(version.Cluster2) {
+	if !t.config.hasClusterVersion(version.Cluster2) {
 		return fmt.Errorf("%w; upgrade the nodes that `varve cluster status` names", ErrExpiryUnsupported)
 	}
-	now, clockErr := clock.ReadConfirmed(ctx, m.config.Clock)
-	state, stateErr := m.retention.ReadState(ctx)
+	now, clockErr := clock.ReadConfirmed(ctx, t.config.Clock)
+	state, stateErr := t.retention.ReadState(ctx)
 	if err := cmp.Or(clockErr, stateErr); err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (m *Manager) checkExpiry(ctx context.Context, volume catalog.Volume, times 
 	}
 	volume.UpdateExpiredTimes(times)
 	// An interrupted restore may need an instant of the range.
-	return cmp.Or(checkExpiredVolume(volume), m.CheckNoRestorePlan(ctx, volume.Name))
+	return cmp.Or(checkExpiredVolume(volume), t.plans.CheckNoRestorePlan(ctx, volume.Name))
 }
 
 // checkExpiredVolume accepts the record that results from an expiry.
@@ -90,11 +90,11 @@ func checkExpiredVolume(volume catalog.Volume) error {
 	return cmp.Or(checkMutable(volume, Precondition{}), checkNotHeld(volume))
 }
 
-func (m *Manager) newExpiryChange(volumeID id.Volume, volumeName string, expiry catalog.VolumeExpiry) destage.Change {
+func (f *Flusher) newExpiryChange(volumeID id.Volume, volumeName string, expiry catalog.VolumeExpiry) destage.Change {
 	detail := fmt.Sprintf("after %s and before %s", expiry.Times.From, expiry.Times.To)
 	return destage.Change{
-		Index:   timeindex.Change{Expire: expiry.Times, Events: m.newEvents(timeindex.EventExpire, detail)},
-		Options: []catalog.Option{m.retention.RequireNoHold(errClusterHeld), m.RequireNoRestorePlan(m.ctx, volumeName), catalog.RequestErasure(volumeID)},
+		Index:   timeindex.Change{Expire: expiry.Times, Events: f.config.newEvents(timeindex.EventExpire, detail)},
+		Options: []catalog.Option{f.retention.RequireNoHold(errClusterHeld), f.plans.RequireNoRestorePlan(f.tasks.ctx, volumeName), catalog.RequestErasure(volumeID)},
 		Mutate: func(volume *catalog.Volume) error {
 			if expiry.FromAge > 0 || expiry.ToAge > 0 {
 				volume.LastExpiry = &expiry

@@ -11,9 +11,11 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
 // flushRequest asks for a barrier, optionally followed by a resize, a trim or an expiry.
@@ -30,31 +32,43 @@ type flushRequest struct {
 	VolumeName string `cbor:",omitempty"`
 }
 
+// Flusher publishes the log of a volume on request, through its writer or without one.
+type Flusher struct {
+	config    *Config
+	destage   *destage.Service
+	retention *retention.Clock
+	tasks     *taskGroup
+	peers     *peerClient
+	writers   *Writers
+	plans     *RestorePlans
+	tailSlots scheduling.ExpiringSlots
+}
+
 // flushVolume publishes every write that was acknowledged before the call, and then the
 // change of request. The writer does that if it answers, and otherwise this node does.
 // Neither way ends an attachment. Only the writer can grow a block device, so that resize waits for it.
-func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
+func (f *Flusher) flushVolume(ctx context.Context, request flushRequest) error {
 	for start := time.Now(); ; {
-		volume, err := m.config.Catalog.GetVolume(ctx, request.Volume)
+		volume, err := f.config.Catalog.GetVolume(ctx, request.Volume)
 		if err != nil {
 			return err
 		}
 		request.Epoch, err = volume.Epoch, errNoWriter
 		needsWriter := request.SizeBytes != 0 && volume.Attachment != nil && volume.Attachment.Device
 		if needsWriter {
-			_, err = callTarget[empty](ctx, m, volume.Attachment.Node, flushMethod, request)
+			_, err = callTarget[empty](ctx, f.peers, volume.Attachment.Node, flushMethod, request)
 		} else if volume.Attachment != nil {
-			err = callWriter(ctx, m, volume.Attachment.Node, flushMethod, request)
+			err = f.peers.callWriter(ctx, volume.Attachment.Node, flushMethod, request)
 		}
 		if isWriterAbsent(err) && needsWriter {
-			if errors.Is(err, errNoWriter) && time.Since(start) < targetTimeout && retry.Sleep(ctx, pingInterval) == nil {
+			if errors.Is(err, errNoWriter) && time.Since(start) < targetTimeout && retry.Sleep(ctx, writerRetryInterval) == nil {
 				continue // The writer is starting or being replaced.
 			}
 			return fmt.Errorf("%w: %s has not grown the block device of volume %q; see `varve cluster status`, and repeat the resize",
 				ErrNodeUnavailable, volume.Attachment.Node, volume.Name)
 		}
 		if isWriterAbsent(err) {
-			err = m.flushWithoutWriter(ctx, volume, request)
+			err = f.flushWithoutWriter(ctx, volume, request)
 		}
 		if !isFenced(err) {
 			return err
@@ -62,12 +76,12 @@ func (m *Manager) flushVolume(ctx context.Context, request flushRequest) error {
 	}
 }
 
-func (m *Manager) flushWriter(ctx context.Context, request flushRequest) error {
-	attachment, writer, err := m.findWriter(ctx, request.Volume, request.Epoch)
+func (f *Flusher) flushWriter(ctx context.Context, request flushRequest) error {
+	attachment, writer, err := f.writers.findWriter(ctx, request.Volume, request.Epoch)
 	if err != nil {
 		return err
 	}
-	err = writer.Flush(ctx, m.newChange(request))
+	err = writer.Flush(ctx, f.newChange(request))
 	if isFenced(err) || errors.Is(err, datapath.ErrClosed) {
 		return errNoWriter
 	}
@@ -77,19 +91,19 @@ func (m *Manager) flushWriter(ctx context.Context, request flushRequest) error {
 	return err
 }
 
-func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume, request flushRequest) error {
+func (f *Flusher) flushWithoutWriter(ctx context.Context, volume catalog.Volume, request flushRequest) error {
 	dropsHistory := request.TrimBefore != 0 || request.Expiry != nil
 	isBarrierOnly := request.SizeBytes == 0 && !dropsHistory
 	if isBarrierOnly && !hasLog(volume) {
 		return nil
 	}
-	recovered, err := m.config.Log.Recover(ctx, volume)
+	recovered, err := f.config.Log.Recover(ctx, volume)
 	if err != nil {
 		return err
 	}
-	publisher, err := m.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
+	publisher, err := f.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
 	if errors.Is(err, pool.ErrFull) && dropsHistory { // The change may free the space that the tail waits for.
-		publisher, err = m.destage.OpenPublisher(ctx, recovered, requireEpoch(volume.Epoch))
+		publisher, err = f.destage.OpenPublisher(ctx, recovered, requireEpoch(volume.Epoch))
 	}
 	if err != nil {
 		return err
@@ -98,11 +112,11 @@ func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 	if isBarrierOnly {
 		return nil
 	}
-	change := m.newChange(request)
+	change := f.newChange(request)
 	// A writer that is only cut off may still append writes with any stamp after PublishedTime.
 	change.Index.Time = publisher.GetVolume().PublishedTime
 	if volume.Attachment == nil {
-		change.Index.Time = max(change.Index.Time, m.config.Clock.ReadInterval().Earliest)
+		change.Index.Time = max(change.Index.Time, f.config.Clock.ReadInterval().Earliest)
 	}
 	change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
 	if err := publisher.Publish(ctx, nil, change); err != nil || request.TrimBefore == 0 {
@@ -111,18 +125,18 @@ func (m *Manager) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 	return publisher.RunMerges(ctx)
 }
 
-func (m *Manager) newChange(request flushRequest) destage.Change {
+func (f *Flusher) newChange(request flushRequest) destage.Change {
 	var change destage.Change
 	switch {
 	case request.SizeBytes != 0:
 		change.Index.SizeBytes = request.SizeBytes
-		change.Index.Events = m.newEvents(timeindex.EventResize, fmt.Sprintf("%d bytes", request.SizeBytes))
+		change.Index.Events = f.config.newEvents(timeindex.EventResize, fmt.Sprintf("%d bytes", request.SizeBytes))
 		change.Mutate = func(volume *catalog.Volume) error { return checkMutable(*volume, Precondition{}) }
 	case request.Expiry != nil:
-		change = m.newExpiryChange(request.Volume, request.VolumeName, *request.Expiry)
+		change = f.newExpiryChange(request.Volume, request.VolumeName, *request.Expiry)
 	case request.TrimBefore != 0:
 		change.Index.TrimBefore = request.TrimBefore
-		change.Options = []catalog.Option{m.retention.RequireNoHold(errClusterHeld)}
+		change.Options = []catalog.Option{f.retention.RequireNoHold(errClusterHeld)}
 		change.Mutate = func(volume *catalog.Volume) error {
 			if !isTrimmable(*volume) || volume.Retention != request.Retention {
 				return fmt.Errorf("%w: the settings of volume %q changed during a trim", ErrHeld, volume.Name)
@@ -131,4 +145,49 @@ func (m *Manager) newChange(request flushRequest) destage.Change {
 		}
 	}
 	return change
+}
+
+// PublishWrites publishes every write of a volume that was acknowledged before the call.
+func (f *Flusher) PublishWrites(ctx context.Context, volume id.Volume) error {
+	return f.flushVolume(ctx, flushRequest{Volume: volume})
+}
+
+// publishTail publishes the closed segments of volume. The caller must close the result.
+func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, options destage.PublisherOptions) (*destage.Publisher, error) {
+	if len(volume.Segments) > 0 {
+		release, err := f.tailSlots.AcquireSlot(ctx, scheduling.BlockedOperationTimeout)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	publisher, err := f.destage.OpenPublisher(ctx, volume, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := publisher.PublishTail(ctx, f.config.Log); err != nil {
+		publisher.Close()
+		return nil, err
+	}
+	return publisher, nil
+}
+
+// flushOnOwner spreads the work for volumes without a writer over all nodes.
+func (f *Flusher) flushOnOwner(ctx context.Context, request flushRequest) error {
+	if owner := f.config.Members.GetSnapshot().SelectOwner(uint64(request.Volume)); owner != "" {
+		if err := f.peers.callOptionalNode(ctx, owner, maintainMethod, request); !isWriterAbsent(err) {
+			return err
+		}
+	}
+	return f.flushVolume(ctx, request)
+}
+
+// publishLog publishes the writes that were acknowledged before volume was read, or fails after barrierTimeout.
+func (f *Flusher) publishLog(ctx context.Context, volume catalog.Volume) error {
+	if len(volume.Segments) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	return f.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
 }

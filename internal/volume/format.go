@@ -13,14 +13,14 @@ var errRecordChanged = errors.New("volume record changed after its root was exam
 
 // BeginFormat reports whether the holder of attachment may create a file system, because
 // the volume never held data, or only that of a format that did not reach FinishFormat.
-func (m *Manager) BeginFormat(ctx context.Context, name string, attachment id.Attachment) (isAllowed bool, err error) {
+func (a *Attachments) BeginFormat(ctx context.Context, name string, attachment id.Attachment) (isAllowed bool, err error) {
 	for err = errRecordChanged; errors.Is(err, errRecordChanged); {
-		err = m.useIndex(ctx, name, func(state pinnedState, index *timeindex.Index) error {
+		err = a.pins.useIndex(ctx, name, func(state pinnedState, index *timeindex.Index) error {
 			isAllowed = state.volume.Formatting || !index.HasHeldData()
 			if err := checkAttachment(state.volume, attachment); err != nil || !isAllowed {
 				return err
 			}
-			_, err := m.config.Catalog.UpdateVolume(ctx, state.volume, func(current *catalog.Volume) error {
+			_, err := a.config.Catalog.UpdateVolume(ctx, state.volume, func(current *catalog.Volume) error {
 				// A delayed duplicate of this call must not take effect after FinishFormat.
 				if current.Revision != state.volume.Revision {
 					return errRecordChanged
@@ -35,8 +35,8 @@ func (m *Manager) BeginFormat(ctx context.Context, name string, attachment id.At
 }
 
 // FinishFormat makes the content of a volume count as user data.
-func (m *Manager) FinishFormat(ctx context.Context, name string, attachment id.Attachment) error {
-	_, err := m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+func (a *Attachments) FinishFormat(ctx context.Context, name string, attachment id.Attachment) error {
+	_, err := a.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		volume.Formatting = false
 		return checkAttachment(*volume, attachment)
 	})

@@ -23,13 +23,13 @@ func listDownNodes(members *membership.Snapshot) (names []id.Node) {
 }
 
 // trackRejoinTime maintains m.allNodesUpSince until ctx ends.
-func (m *Manager) trackRejoinTime(ctx context.Context) error {
+func (e *Epochs) trackRejoinTime(ctx context.Context) error {
 	for {
-		changed := m.config.Members.Changed()
-		if len(listDownNodes(m.config.Members.GetSnapshot())) > 0 {
-			m.allNodesUpSince.Store(nil)
+		changed := e.config.Members.Changed()
+		if len(listDownNodes(e.config.Members.GetSnapshot())) > 0 {
+			e.allNodesUpSince.Store(nil)
 		} else {
-			m.allNodesUpSince.CompareAndSwap(nil, new(time.Now()))
+			e.allNodesUpSince.CompareAndSwap(nil, new(time.Now()))
 		}
 		if err := notify.Wait(ctx, changed); err != nil {
 			return err
@@ -38,12 +38,12 @@ func (m *Manager) trackRejoinTime(ctx context.Context) error {
 }
 
 // closeLoss ends the open lost range of volume, if any, when the last node reached the restored catalog, or else at the present.
-func (m *Manager) closeLoss(volume *catalog.Volume) {
+func (e *Epochs) closeLoss(volume *catalog.Volume) {
 	if !volume.HasOpenLoss() {
 		return
 	}
-	end := m.config.Clock.ReadInterval().Midpoint()
-	if since := m.allNodesUpSince.Load(); since != nil {
+	end := e.config.Clock.ReadInterval().Midpoint()
+	if since := e.allNodesUpSince.Load(); since != nil {
 		// A node that ran through the restore may never have seen another one down.
 		rejoinTime := end.Add(-time.Since(*since))
 		if (catalog.Restore{Time: rejoinTime}).GetEpoch() >= volume.Epoch {
@@ -55,12 +55,12 @@ func (m *Manager) closeLoss(volume *catalog.Volume) {
 
 // AdvanceEpoch raises the epoch of volume. An open lost range stays open if the nodes
 // that are down can form a log quorum for a writer of the lost catalog.
-func (m *Manager) AdvanceEpoch(volume *catalog.Volume) {
-	if volume.HasOpenLoss() && writelog.CanFormQuorum(len(listDownNodes(m.config.Members.GetSnapshot()))) {
-		volume.ExtendOpenLoss(m.config.Clock.ReadInterval().Midpoint())
+func (e *Epochs) AdvanceEpoch(volume *catalog.Volume) {
+	if volume.HasOpenLoss() && writelog.CanFormQuorum(len(listDownNodes(e.config.Members.GetSnapshot()))) {
+		volume.ExtendOpenLoss(e.config.Clock.ReadInterval().Midpoint())
 		return
 	}
-	m.closeLoss(volume)
+	e.closeLoss(volume)
 	volume.Epoch++
 }
 
@@ -71,8 +71,8 @@ func (t *maintainer) closeLosses(ctx context.Context, volumes []catalog.Volume, 
 	}
 	volumes = slices.DeleteFunc(slices.Clone(volumes), func(volume catalog.Volume) bool { return !volume.HasOpenLoss() })
 	return runForEach(volumes, func(volume catalog.Volume) error {
-		_, err := t.manager.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
-			t.manager.closeLoss(current)
+		_, err := t.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
+			t.epochs.closeLoss(current)
 			return nil
 		})
 		return err

@@ -43,10 +43,19 @@ const (
 // expired history, and the pins of dead processes. One node scans the catalog, and hands
 // each volume's work to the volume's owner. Two scanning nodes only duplicate work.
 type maintainer struct {
-	manager *Manager
-	tasks   sync.WaitGroup
+	config     *Config
+	retention  *retention.Clock
+	logFailure func(ctx context.Context, err error, message string, arguments ...any)
+	epochs     *Epochs
+	flusher    *Flusher
+	views      *Views
+	snapshots  *Snapshots
+	trimmer    *Trimmer
+	usage      *usageMeter
+
+	tasks sync.WaitGroup
 	// Recoveries have their own queue, so that they never wait behind a long merge.
-	recoveries, trims, measurements taskQueue
+	recoveries, trims, measurements *taskQueue
 	isRecordingAmbiguity            atomic.Bool
 	// orphanedSince holds the time at which each pin was first seen without its owner.
 	orphanedSince map[id.Pin]time.Time
@@ -60,28 +69,23 @@ type taskQueue struct {
 	queued sync.Map
 }
 
-func newMaintainer(manager *Manager) *maintainer {
-	return &maintainer{
-		manager:      manager,
-		recoveries:   taskQueue{slots: make(scheduling.ExpiringSlots, recoveryConcurrency)},
-		trims:        taskQueue{slots: make(scheduling.ExpiringSlots, trimConcurrency)},
-		measurements: taskQueue{slots: make(scheduling.ExpiringSlots, measurementConcurrency)},
-	}
+func newTaskQueue(concurrency int) *taskQueue {
+	return &taskQueue{slots: make(scheduling.ExpiringSlots, concurrency)}
 }
 
 // run scans after each membership change and periodically, while this node is the coordinator.
 func (t *maintainer) run(ctx context.Context) error {
 	defer t.tasks.Wait()
-	config := t.manager.config
+	config := t.config
 	for {
 		changed := config.Members.Changed()
 		members := config.Members.GetSnapshot()
 		interval := config.MaintenanceInterval
 		if members.SelectOwner(coordinatorKey) == config.Self {
 			volumeCount, err := t.scanVolumes(ctx, members)
-			t.manager.logFailure(ctx, err, "cannot scan volumes")
-			t.manager.logFailure(ctx, t.removeOrphanedPins(ctx, members), "cannot remove orphaned pins")
-			t.manager.logFailure(ctx, t.manager.removeLeakedViews(ctx), "cannot remove the views of deleted or moved volumes")
+			t.logFailure(ctx, err, "cannot scan volumes")
+			t.logFailure(ctx, t.removeOrphanedPins(ctx, members), "cannot remove orphaned pins")
+			t.logFailure(ctx, t.views.removeLeakedViews(ctx), "cannot remove the views of deleted or moved volumes")
 			interval = max(interval, time.Duration(volumeCount)*scanTimePerVolume)
 		}
 		select {
@@ -96,25 +100,25 @@ func (t *maintainer) run(ctx context.Context) error {
 }
 
 func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapshot) (volumeCount int, err error) {
-	state, err := t.manager.retention.SaveState(ctx)
+	state, err := t.retention.SaveState(ctx)
 	if err != nil {
 		return 0, err
 	}
-	volumes, err := t.manager.config.Catalog.ListVolumes(ctx)
-	if err == nil && t.manager.config.OnScan != nil {
-		t.manager.config.OnScan(volumes)
+	volumes, err := t.config.Catalog.ListVolumes(ctx)
+	if err == nil && t.config.OnScan != nil {
+		t.config.OnScan(volumes)
 	}
 	if err == nil && state.Pending != (retention.Ambiguity{}) && t.isRecordingAmbiguity.CompareAndSwap(false, true) {
 		t.tasks.Go(func() {
 			defer t.isRecordingAmbiguity.Store(false)
-			t.manager.logFailure(ctx, t.manager.recordAmbiguity(ctx, state.Pending, volumes), "cannot record a step of cluster time")
+			t.logFailure(ctx, t.recordAmbiguity(ctx, state.Pending, volumes), "cannot record a step of cluster time")
 		})
 	}
 	if err == nil && time.Since(t.snapshotScanTime) >= snapshotScanInterval {
 		t.snapshotScanTime = time.Now()
 		t.tasks.Go(func() {
-			t.manager.logFailure(ctx, t.manager.expireSnapshots(ctx, volumes, state), "cannot expire deleted snapshots")
-			t.manager.logFailure(ctx, t.manager.config.Catalog.ExpireAttempts(ctx, state.ConfirmedTime), "cannot expire the records of repeated requests")
+			t.logFailure(ctx, t.snapshots.expireSnapshots(ctx, volumes, state), "cannot expire deleted snapshots")
+			t.logFailure(ctx, t.config.Catalog.ExpireAttempts(ctx, state.ConfirmedTime), "cannot expire the records of repeated requests")
 		})
 	}
 	for _, volume := range volumes {
@@ -122,12 +126,12 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)
 		switch {
 		case hasOrphanedLog(volume, members):
-			t.startTask(ctx, &t.recoveries, volume.ID, func() error { return t.manager.maintainVolume(ctx, volume, 0) })
+			t.startTask(ctx, t.recoveries, volume.ID, func() error { return t.trimmer.maintainVolume(ctx, volume, 0) })
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
-			t.startTask(ctx, &t.trims, volume.ID, func() error { return t.manager.applyVolumeRetention(ctx, volume, horizon) })
+			t.startTask(ctx, t.trims, volume.ID, func() error { return t.trimmer.applyVolumeRetention(ctx, volume, horizon) })
 		}
-		if t.manager.needsMeasurement(volume) {
-			t.startTask(ctx, &t.measurements, volume.ID, func() error { return t.manager.correctUsage(ctx, volume.ID) })
+		if t.usage.needsMeasurement(volume) {
+			t.startTask(ctx, t.measurements, volume.ID, func() error { return t.usage.correctUsage(ctx, volume.ID) })
 		}
 	}
 	if err == nil {
@@ -143,7 +147,7 @@ func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume id.
 	t.tasks.Go(func() {
 		defer queue.queued.Delete(volume)
 		err := queue.slots.RunOperation(ctx, taskSlotTimeout, run)
-		t.manager.logFailure(ctx, err, "volume maintenance failed and will be retried")
+		t.logFailure(ctx, err, "volume maintenance failed and will be retried")
 	})
 }
 
@@ -151,12 +155,12 @@ func (t *maintainer) startTask(ctx context.Context, queue *taskQueue, volume id.
 // while its pin exists. It waits one interval, in case members lags behind a restart.
 // It also ends the views of removed nodes.
 func (t *maintainer) removeOrphanedPins(ctx context.Context, members *membership.Snapshot) error {
-	config := t.manager.config
+	config := t.config
 	pins, err := config.Catalog.ListPins(ctx)
 	if err != nil {
 		return err
 	}
-	views, err := t.manager.listOrphanedViews(ctx, members)
+	views, err := t.views.records.listOrphanedViews(ctx, members)
 	if err != nil {
 		return err
 	}
@@ -171,7 +175,7 @@ func (t *maintainer) removeOrphanedPins(ctx context.Context, members *membership
 		case time.Since(since) < config.MaintenanceInterval, pin.Purpose == catalog.PinMap && time.Since(since) < mappedBlockLifetime:
 			t.orphanedSince[pin.ID] = since
 		case isOrphanedView:
-			err = t.manager.deleteViewRecord(ctx, view)
+			err = t.views.records.deleteViewRecord(ctx, view)
 		default:
 			err = config.Catalog.RemovePin(ctx, pin.ID)
 		}
@@ -201,3 +205,8 @@ func hasOrphanedLog(volume catalog.Volume, members *membership.Snapshot) bool {
 
 // hasLog reports whether a volume has log segments, or a GC hold that a publish would end.
 func hasLog(volume catalog.Volume) bool { return len(volume.Segments) > 0 || volume.GCHold != nil }
+
+// GetCoordinator returns the node that scans the volumes, as far as this node knows.
+func (m *Manager) GetCoordinator() id.Node {
+	return m.config.Members.GetSnapshot().SelectOwner(coordinatorKey)
+}

@@ -2,8 +2,6 @@ package volume
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,27 +18,27 @@ const heatSaveInterval = time.Minute
 func CheckMovable(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) }
 
 // PublishForMove publishes the log of a volume, and its heat map if its writer answers. The writer keeps running.
-func (m *Manager) PublishForMove(ctx context.Context, volume catalog.Volume) (err error) {
+func (f *Flusher) PublishForMove(ctx context.Context, volume catalog.Volume) (err error) {
 	defer translateError(&err)
 	var save sync.WaitGroup
 	defer save.Wait()
 	if volume.Attachment != nil {
 		save.Go(func() {
-			_, _ = callNode[empty](ctx, m, volume.Attachment.Node, writerTimeout, saveHeatMethod, getWriterID(volume))
+			_ = f.peers.callOptionalNode(ctx, volume.Attachment.Node, saveHeatMethod, getWriterID(volume))
 		})
 	}
-	return m.flushVolume(ctx, flushRequest{Volume: volume.ID})
+	return f.flushVolume(ctx, flushRequest{Volume: volume.ID})
 }
 
 // GetRecordForMove returns the record of a volume with the hold and the ambiguous instants
 // that apply to all volumes of this cluster, so that they still apply in another.
-func (m *Manager) GetRecordForMove(ctx context.Context, volumeID id.Volume) (catalog.Volume, error) {
+func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (catalog.Volume, error) {
 	// An ambiguity moves from this state to the volume record, so the state is read first.
-	state, err := m.retention.ReadState(ctx)
+	state, err := r.retention.ReadState(ctx)
 	if err != nil {
 		return catalog.Volume{}, err
 	}
-	volume, err := m.config.Catalog.GetVolume(ctx, volumeID)
+	volume, err := r.config.Catalog.GetVolume(ctx, volumeID)
 	volume.Hold = volume.Hold || state.Hold
 	for _, ambiguous := range state.ListAmbiguousTimes(volume.PublishedTime) {
 		volume.AddAmbiguousTimes(ambiguous)
@@ -57,20 +55,17 @@ func checkOwnedAt(volume catalog.Volume, instant clock.Timestamp) error {
 	return checkNotLeaving(volume)
 }
 
-func (m *Manager) saveHeat(ctx context.Context, target writerID) error {
-	_, writer, err := m.findWriter(ctx, target.Volume, target.Epoch)
+func (w *Writers) saveHeat(ctx context.Context, target writerID) error {
+	_, writer, err := w.findWriter(ctx, target.Volume, target.Epoch)
 	if err == nil {
 		writer.SaveHeat(ctx, true)
 	}
 	return err
 }
 
-func (m *Manager) saveHeatPeriodically(ctx context.Context) error {
+func (w *Writers) saveHeatPeriodically(ctx context.Context) error {
 	for retry.Sleep(ctx, heatSaveInterval) == nil {
-		m.mutex.Lock()
-		attachments := slices.Collect(maps.Values(m.attachments))
-		m.mutex.Unlock()
-		for _, attachment := range attachments {
+		for _, attachment := range w.listAttachments() {
 			if writer := attachment.getWriter(); writer != nil {
 				writer.SaveHeat(ctx, false)
 			}

@@ -11,6 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
 // pinnedState is one instant of a volume in a pinned root.
@@ -22,54 +24,65 @@ type pinnedState struct {
 	isNewest bool
 }
 
+// pinner keeps the states that commands read from being collected.
+type pinner struct {
+	config    *Config
+	destage   *destage.Service
+	retention *retention.Clock
+	tasks     *taskGroup
+	registry  *Registry
+	epochs    *Epochs
+	flusher   *Flusher
+}
+
 // pinState pins a root that has the state of a volume at an instant. releasePin must follow.
-func (m *Manager) pinState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (pinnedState, error) {
-	state, err := m.pinLocalState(ctx, name, at, purpose)
+func (p *pinner) pinState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (pinnedState, error) {
+	state, err := p.pinLocalState(ctx, name, at, purpose)
 	if err != nil || at.Snapshot != "" {
 		return state, err
 	}
 	if err = checkOwnedAt(state.volume, at.Time); err != nil {
-		m.releasePin(state.pin)
+		p.releasePin(state.pin)
 	}
 	return state, err
 }
 
 // pinLocalState is pinState without regard to the writes that another cluster may have accepted.
-func (m *Manager) pinLocalState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (state pinnedState, err error) {
+func (p *pinner) pinLocalState(ctx context.Context, name string, at Instant, purpose catalog.PinPurpose) (state pinnedState, err error) {
 	if at.Time != 0 && at.Snapshot != "" {
 		return state, fmt.Errorf("%w: both time %s and snapshot %q are set", ErrInvalidArgument, at.Time, at.Snapshot)
 	}
-	volume, err := m.getVolume(ctx, name)
+	volume, err := p.registry.getVolume(ctx, name)
 	if err != nil {
 		return state, err
 	}
 	pin := catalog.Pin{
 		ID: id.NewRandom[id.Pin](), Volume: volume.ID, Purpose: purpose,
-		Owner: catalog.Member{Node: m.config.Self, Boot: m.config.Boot},
+		Owner: catalog.Member{Node: p.config.Self, Boot: p.config.Boot},
 	}
 	if at.Snapshot != "" {
-		state, err = m.pinSnapshot(ctx, volume, at.Snapshot, pin)
+		state, err = p.pinSnapshot(ctx, volume, at.Snapshot, pin)
 	} else {
-		state, err = m.pinTime(ctx, volume, at.Time, pin)
+		state, err = p.pinTime(ctx, volume, at.Time, pin)
 	}
 	if err != nil {
-		m.releasePin(pin)
+		p.releasePin(pin)
 	}
 	return state, err
 }
 
-func (m *Manager) pinSnapshot(ctx context.Context, volume catalog.Volume, name string, pin catalog.Pin) (pinnedState, error) {
-	if _, err := m.getSnapshot(ctx, volume, name); err != nil {
+func (p *pinner) pinSnapshot(ctx context.Context, volume catalog.Volume, name string, pin catalog.Pin) (pinnedState, error) {
+	if _, err := p.registry.getSnapshot(ctx, volume, name); err != nil {
 		return pinnedState{}, err
 	}
-	pin, snapshot, err := m.config.Catalog.PinSnapshot(ctx, pin, name)
+	pin, snapshot, err := p.config.Catalog.PinSnapshot(ctx, pin, name)
 	return pinnedState{volume: volume, pin: pin, time: snapshot.Time, isNewest: true}, err
 }
 
 // pinTime pins the state at instant, or the present state if instant is zero.
-func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant clock.Timestamp, pin catalog.Pin) (pinnedState, error) {
+func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clock.Timestamp, pin catalog.Pin) (pinnedState, error) {
 	// A node that has missed a step back would take instant for its first pass.
-	reading, err := clock.ReadConfirmed(ctx, m.config.Clock)
+	reading, err := clock.ReadConfirmed(ctx, p.config.Clock)
 	if err != nil {
 		return pinnedState{}, err
 	}
@@ -81,45 +94,45 @@ func (m *Manager) pinTime(ctx context.Context, volume catalog.Volume, instant cl
 		return pinnedState{}, err
 	}
 	// The barrier must start after every acknowledgement that precedes the instant.
-	if err := clock.WaitUntilPast(ctx, m.config.Clock, cmp.Or(instant, now)); err != nil {
+	if err := clock.WaitUntilPast(ctx, p.config.Clock, cmp.Or(instant, now)); err != nil {
 		return pinnedState{}, err
 	}
 	if instant == 0 || instant > volume.PublishedTime {
-		if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID}); err != nil {
+		if err := p.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID}); err != nil {
 			return pinnedState{}, err
 		}
 	}
 	// An ambiguity moves from this state to the volume record, so the state is read first.
-	clockState, err := m.retention.ReadState(ctx)
+	clockState, err := p.retention.ReadState(ctx)
 	if err != nil {
 		return pinnedState{}, err
 	}
-	pin, volume, err = m.config.Catalog.PinVolume(ctx, pin)
+	pin, volume, err = p.config.Catalog.PinVolume(ctx, pin)
 	if err != nil {
 		return pinnedState{}, err
 	}
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
-	m.closeLoss(&volume)
+	p.epochs.closeLoss(&volume)
 	volume.AmbiguousTimes = append(clockState.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
 	return state, checkInstant(volume, instant, now)
 }
 
 // pinWithoutHistory pins a new root that retains no instant but that of source. releasePin must follow.
-func (m *Manager) pinWithoutHistory(ctx context.Context, source pinnedState) (pinnedState, error) {
-	view, err := m.openView(ctx, source)
+func (p *pinner) pinWithoutHistory(ctx context.Context, source pinnedState) (pinnedState, error) {
+	view, err := p.openView(ctx, source)
 	if err != nil {
 		return pinnedState{}, err
 	}
 	state := source
 	state.pin.ID, state.isNewest = id.NewRandom[id.Pin](), true
 	change := timeindex.Change{Time: source.time, RestoreTo: view}
-	err = m.destage.CreateRoot(ctx, source.pin.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+	err = p.destage.CreateRoot(ctx, source.pin.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 		state.pin.Root = root
-		_, err := m.config.Catalog.CreatePin(ctx, state.pin, requireFloor, catalog.RequirePin(source.pin.ID))
+		_, err := p.config.Catalog.CreatePin(ctx, state.pin, requireFloor, catalog.RequirePin(source.pin.ID))
 		return err
 	})
 	if err != nil {
-		m.releasePin(state.pin)
+		p.releasePin(state.pin)
 	}
 	return state, err
 }
@@ -152,15 +165,15 @@ func checkInstant(volume catalog.Volume, instant, now clock.Timestamp) error {
 }
 
 // releasePin deletes pin in the background, so that a canceled command does not leak it.
-func (m *Manager) releasePin(pin catalog.Pin) {
-	m.startTask(func() {
-		m.logFailure(m.ctx, m.config.Catalog.RemovePin(m.ctx, pin.ID), "cannot delete pin", "pin", pin.ID)
+func (p *pinner) releasePin(pin catalog.Pin) {
+	p.tasks.startTask(func() {
+		p.tasks.logFailure(p.tasks.ctx, p.config.Catalog.RemovePin(p.tasks.ctx, pin.ID), "cannot delete pin", "pin", pin.ID)
 	})
 }
 
 // openView returns the view of state, which is readable while the pin exists.
-func (m *Manager) openView(ctx context.Context, state pinnedState) (*timeindex.View, error) {
-	index, err := m.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
+func (p *pinner) openView(ctx context.Context, state pinnedState) (*timeindex.View, error) {
+	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
 	if err != nil {
 		return nil, err
 	}
@@ -175,18 +188,34 @@ func (m *Manager) openView(ctx context.Context, state pinnedState) (*timeindex.V
 }
 
 // useView calls use with the state of a volume at an instant, which is pinned during the call.
-func (m *Manager) useView(
+func (p *pinner) useView(
 	ctx context.Context, name string, at Instant, purpose catalog.PinPurpose, use func(pinnedState, *timeindex.View) error,
 ) (err error) {
 	defer translateError(&err)
-	state, err := m.pinState(ctx, name, at, purpose)
+	state, err := p.pinState(ctx, name, at, purpose)
 	if err != nil {
 		return err
 	}
-	defer m.releasePin(state.pin)
-	view, err := m.openView(ctx, state)
+	defer p.releasePin(state.pin)
+	view, err := p.openView(ctx, state)
 	if err != nil {
 		return err
 	}
 	return use(state, view)
+}
+
+// useIndex calls use with an index that has all acknowledged writes, and is pinned during the call.
+func (p *pinner) useIndex(ctx context.Context, name string, use func(pinnedState, *timeindex.Index) error) (err error) {
+	defer translateError(&err)
+	state, err := p.pinLocalState(ctx, name, Instant{}, catalog.PinRead)
+	if err != nil {
+		return err
+	}
+	defer p.releasePin(state.pin)
+	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
+	if err != nil {
+		return err
+	}
+	defer index.Close()
+	return use(state, index)
 }

@@ -17,15 +17,15 @@ import (
 // writerRestartDelay keeps a writer that fails repeatedly from loading the catalog.
 const writerRestartDelay = time.Second
 
-func (m *Manager) getAttachment(volumeID id.Volume) *localAttachment {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.attachments[volumeID]
+func (w *Writers) getAttachment(volumeID id.Volume) *localAttachment {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.attachments[volumeID]
 }
 
 // findWriter returns this node's writer of an epoch, once its takeover is complete, or errNoWriter.
-func (m *Manager) findWriter(ctx context.Context, volumeID id.Volume, epoch id.Epoch) (*localAttachment, *datapath.Writer, error) {
-	attachment := m.getAttachment(volumeID)
+func (w *Writers) findWriter(ctx context.Context, volumeID id.Volume, epoch id.Epoch) (*localAttachment, *datapath.Writer, error) {
+	attachment := w.getAttachment(volumeID)
 	if attachment == nil || attachment.epoch != epoch {
 		return nil, nil, errNoWriter
 	}
@@ -37,58 +37,58 @@ func (m *Manager) findWriter(ctx context.Context, volumeID id.Volume, epoch id.E
 }
 
 // observeAttachments reconciles the volumes whose local state differs from attached, which may be stale.
-func (m *Manager) observeAttachments(attached []catalog.AttachedVolume) {
+func (w *Writers) observeAttachments(attached []catalog.AttachedVolume) {
 	epochs := map[id.Volume]id.Epoch{}
 	for _, entry := range attached {
 		epochs[entry.Volume] = entry.Epoch
 	}
-	m.mutex.Lock()
-	for volumeID, attachment := range m.attachments {
+	w.mutex.Lock()
+	for volumeID, attachment := range w.attachments {
 		if epochs[volumeID] == attachment.epoch {
 			delete(epochs, volumeID)
 		} else {
 			epochs[volumeID] = attachment.epoch
 		}
 	}
-	m.mutex.Unlock()
+	w.mutex.Unlock()
 	for volumeID := range epochs {
-		m.startTask(func() { m.reconcileInBackground(volumeID) })
+		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
 	}
 }
 
-func (m *Manager) reconcileInBackground(volumeID id.Volume) {
-	attachment, err := m.reconcileAttachment(m.ctx, volumeID)
+func (w *Writers) reconcileInBackground(volumeID id.Volume) {
+	attachment, err := w.reconcileAttachment(w.tasks.ctx, volumeID)
 	if attachment == nil {
-		m.pruneDevices()
+		w.devices.pruneDevices()
 	}
-	m.logFailure(m.ctx, err, "cannot resume attachment", "volume_id", volumeID)
+	w.tasks.logFailure(w.tasks.ctx, err, "cannot resume attachment", "volume_id", volumeID)
 }
 
 // reconcileAttachment makes this node run a writer if and only if the catalog attaches
 // the volume here. It returns nil if the catalog does not.
-func (m *Manager) reconcileAttachment(ctx context.Context, volumeID id.Volume) (*localAttachment, error) {
-	return m.runClaim(ctx, volumeID, func() (*localAttachment, error) {
+func (w *Writers) reconcileAttachment(ctx context.Context, volumeID id.Volume) (*localAttachment, error) {
+	return w.runClaim(ctx, volumeID, func() (*localAttachment, error) {
 		for {
-			volume, err := m.config.Catalog.GetVolume(ctx, volumeID)
+			volume, err := w.config.Catalog.GetVolume(ctx, volumeID)
 			if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 				return nil, err
 			}
-			existing := m.getAttachment(volumeID)
+			existing := w.getAttachment(volumeID)
 			if existing != nil && existing.epoch != volume.Epoch {
 				existing.cancel()
 				existing = nil
 			}
-			if volume.Attachment == nil || volume.Attachment.Node != m.config.Self {
+			if volume.Attachment == nil || volume.Attachment.Node != w.config.Self {
 				return nil, nil
 			}
 			if existing != nil || volume.Leaving == catalog.UnconfirmedMove { // The confirmation raises the epoch.
 				return existing, nil
 			}
-			attachment, err := m.claimVolume(ctx, volume, func(current *catalog.Volume) error {
+			attachment, err := w.claimVolume(ctx, volume, func(current *catalog.Volume) error {
 				if current.Epoch != volume.Epoch || current.Attachment == nil {
 					return datapath.ErrFenced
 				}
-				current.Attachment.Boot = m.config.Boot
+				current.Attachment.Boot = w.config.Boot
 				return nil
 			})
 			if !isFenced(err) {
@@ -98,8 +98,8 @@ func (m *Manager) reconcileAttachment(ctx context.Context, volumeID id.Volume) (
 	})
 }
 
-func (m *Manager) runClaim(ctx context.Context, volumeID id.Volume, claim func() (*localAttachment, error)) (*localAttachment, error) {
-	lock := m.claimLocks[uint64(volumeID)%uint64(len(m.claimLocks))]
+func (w *Writers) runClaim(ctx context.Context, volumeID id.Volume, claim func() (*localAttachment, error)) (*localAttachment, error) {
+	lock := w.claimLocks[uint64(volumeID)%uint64(len(w.claimLocks))]
 	if err := lock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -108,29 +108,30 @@ func (m *Manager) runClaim(ctx context.Context, volumeID id.Volume, claim func()
 }
 
 // claimVolume raises the epoch for this node and starts the takeover, which does not end with ctx.
-func (m *Manager) claimVolume(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (*localAttachment, error) {
-	taken, err := m.raiseEpoch(ctx, volume, mutate)
+func (w *Writers) claimVolume(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (*localAttachment, error) {
+	taken, err := w.epochs.raiseEpoch(ctx, volume, mutate)
 	if err != nil {
 		return nil, err
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.isClosing {
-		return nil, fmt.Errorf("%w: %s is shutting down; attach with --force on another node", ErrNodeUnavailable, m.config.Self)
-	}
-	attachmentContext, cancel := context.WithCancel(m.ctx)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	attachmentContext, cancel := context.WithCancel(w.tasks.ctx)
 	attachment := &localAttachment{
-		name: volume.Name, node: m.config.Self, epoch: taken.volume.Epoch, exporter: m.config.Exporter, cancel: cancel,
+		name: volume.Name, node: w.config.Self, epoch: taken.volume.Epoch, exporter: w.config.Exporter, cancel: cancel,
 		predecessorStopped: make(chan struct{}), attempted: make(chan struct{}), stopped: make(chan struct{}), removed: make(chan struct{}),
 		export: Export{Volume: volume.ID, Attachment: taken.volume.Attachment.ID, Name: volume.Name, Device: taken.volume.Attachment.Device},
 	}
-	predecessor := m.attachments[volume.ID]
-	m.attachments[volume.ID] = attachment
-	m.tasks.Go(func() {
+	predecessor := w.attachments[volume.ID]
+	isStarted := w.tasks.startTask(func() {
 		stopPredecessor(predecessor, attachment)
-		m.runWriter(attachmentContext, attachment, taken)
-		m.removeAttachment(volume.ID, attachment)
+		w.runWriter(attachmentContext, attachment, taken)
+		w.removeAttachment(volume.ID, attachment)
 	})
+	if !isStarted {
+		cancel()
+		return nil, fmt.Errorf("%w: %s is shutting down; attach with --force on another node", ErrNodeUnavailable, w.config.Self)
+	}
+	w.attachments[volume.ID] = attachment
 	return attachment, nil
 }
 
@@ -147,16 +148,16 @@ func stopPredecessor(predecessor, successor *localAttachment) {
 }
 
 // runWriter opens and exports the writer of attachment, and returns once it has stopped.
-func (m *Manager) runWriter(ctx context.Context, attachment *localAttachment, taken takeover) {
+func (w *Writers) runWriter(ctx context.Context, attachment *localAttachment, taken takeover) {
 	defer close(attachment.stopped)
 	name := taken.volume.Name
 	err := retry.UntilSuccess(ctx, func() error {
-		writer, err := m.openWriter(ctx, taken)
+		writer, err := w.openWriter(ctx, taken)
 		if err != nil && (isFenced(err) || ctx.Err() != nil) {
 			return retry.Permanent(err)
 		}
 		attachment.setWriter(writer, err)
-		m.logFailure(ctx, err, "takeover failed and will be retried", "volume", name)
+		w.tasks.logFailure(ctx, err, "takeover failed and will be retried", "volume", name)
 		return err
 	})
 	if err != nil {
@@ -166,37 +167,34 @@ func (m *Manager) runWriter(ctx context.Context, attachment *localAttachment, ta
 	writer := attachment.getWriter()
 	defer context.AfterFunc(ctx, writer.Abort)()
 	_, err = attachment.exportWriter(false)
-	m.logFailure(ctx, err, "export failed; attach the volume again to retry", "volume", name)
+	w.tasks.logFailure(ctx, err, "export failed; attach the volume again to retry", "volume", name)
 	// Flush fails only if the writer stops or the pool's reserve is full, and the event is informative.
-	_ = writer.Flush(ctx, destage.Change{Index: timeindex.Change{Events: m.newEvents(timeindex.EventAttach, "node "+string(m.config.Self))}})
+	_ = writer.Flush(ctx, destage.Change{Index: timeindex.Change{Events: w.config.newEvents(timeindex.EventAttach, "node "+string(w.config.Self))}})
 	<-writer.Stopped()
 }
 
-func (m *Manager) openWriter(ctx context.Context, taken takeover) (*datapath.Writer, error) {
-	volume, waitForLease, err := m.closeLog(ctx, taken)
+func (w *Writers) openWriter(ctx context.Context, taken takeover) (*datapath.Writer, error) {
+	volume, waitForLease, err := w.epochs.closeLog(ctx, taken)
 	if err != nil {
 		return nil, err
 	}
-	return datapath.OpenWriter(ctx, m.datapath, volume, waitForLease)
+	return datapath.OpenWriter(ctx, w.datapath, volume, waitForLease)
 }
 
 // removeAttachment forgets a stopped writer, and starts another if the catalog still attaches the volume here.
-func (m *Manager) removeAttachment(volumeID id.Volume, attachment *localAttachment) {
+func (w *Writers) removeAttachment(volumeID id.Volume, attachment *localAttachment) {
 	attachment.cancel()
-	m.mutex.Lock()
-	isClosing := m.isClosing
-	m.mutex.Unlock()
-	if !isClosing {
+	if w.tasks.acceptsTasks() {
 		attachment.unexportWriter()
 	}
-	m.mutex.Lock()
-	if m.attachments[volumeID] == attachment {
-		delete(m.attachments, volumeID)
+	w.mutex.Lock()
+	if w.attachments[volumeID] == attachment {
+		delete(w.attachments, volumeID)
 	}
-	m.mutex.Unlock()
+	w.mutex.Unlock()
 	close(attachment.removed)
-	m.pruneDevices()
-	if retry.Sleep(m.ctx, writerRestartDelay) == nil {
-		m.startTask(func() { m.reconcileInBackground(volumeID) })
+	w.devices.pruneDevices()
+	if retry.Sleep(w.tasks.ctx, writerRestartDelay) == nil {
+		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
 	}
 }

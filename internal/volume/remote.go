@@ -8,13 +8,13 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
 const (
-	pingInterval = 200 * time.Millisecond
+	// writerRetryInterval separates the calls to a writer that is starting or being replaced.
+	writerRetryInterval = 200 * time.Millisecond
 	// writerTimeout is how long a writer's node may be silent before a command proceeds without it.
 	writerTimeout = 500 * time.Millisecond
 	// writerProgressTimeout is the same limit for a node that answers, but may be cut off from the catalog or its log.
@@ -42,79 +42,82 @@ var (
 // empty is the request or response of a method that has none.
 type empty struct{}
 
-func (m *Manager) registerHandlers() {
-	handleCommand(m, pingMethod, func(context.Context, empty) error { return nil })
-	handleQuery(m, attachMethod, m.attachLocally)
-	handleCommand(m, detachMethod, m.detachLocally)
-	handleCommand(m, surrenderMethod, m.surrenderLease)
-	handleCommand(m, flushMethod, m.flushWriter)
-	handleCommand(m, maintainMethod, m.flushVolume)
-	handleCommand(m, checkDeviceMethod, m.checkDeviceUnused)
-	handleCommand(m, saveHeatMethod, m.saveHeat)
-	handleQuery(m, attachAtMethod, m.attachViewLocally)
-	handleCommand(m, syncViewsMethod, func(ctx context.Context, _ empty) error { return m.syncViews(ctx) })
+// commandServer receives the calls of other nodes.
+type commandServer struct {
+	endpoint *transport.Endpoint
+	// started is closed by Manager.Run.
+	started chan struct{}
 }
 
-func handleQuery[Request, Response any](m *Manager, method transport.Method, handler func(context.Context, Request) (Response, error)) {
-	transport.HandleTyped(m.config.Endpoint, method, func(ctx context.Context, _ id.Node, request Request) (response Response, err error) {
+// waitUntilStarted returns cause after timeout, because the endpoint of a starting node answers its caller's probes.
+func (s commandServer) waitUntilStarted(ctx context.Context, timeout time.Duration, cause error) error {
+	select {
+	case <-s.started:
+		return nil
+	case <-time.After(timeout):
+		return fmt.Errorf("%w: %s is starting; see `varve cluster status`", cause, s.endpoint.GetSelf())
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// handleAttach registers a method that only the called node can run.
+func handleAttach[Request any](s commandServer, method transport.Method, handler func(context.Context, Request) (Attachment, error)) {
+	transport.HandleTyped(s.endpoint, method, func(ctx context.Context, _ id.Node, request Request) (_ Attachment, err error) {
 		defer translateError(&err)
-		if err := notify.Wait(ctx, m.started); err != nil {
-			return response, err
+		if err := s.waitUntilStarted(ctx, targetTimeout, ErrNodeUnavailable); err != nil {
+			return Attachment{}, err
 		}
 		return handler(ctx, request)
 	})
 }
 
-func handleCommand[Request any](m *Manager, method transport.Method, handler func(context.Context, Request) error) {
-	handleQuery(m, method, func(ctx context.Context, request Request) (empty, error) { return empty{}, handler(ctx, request) })
+// handleCommand registers a method whose caller can proceed without this node.
+func handleCommand[Request any](s commandServer, method transport.Method, handler func(context.Context, Request) error) {
+	transport.HandleTyped(s.endpoint, method, func(ctx context.Context, _ id.Node, request Request) (_ empty, err error) {
+		defer translateError(&err)
+		if err := s.waitUntilStarted(ctx, writerTimeout, errNoWriter); err != nil {
+			return empty{}, err
+		}
+		return empty{}, handler(ctx, request)
+	})
 }
 
-// callNode runs a method that may take arbitrarily long. It returns ErrNodeUnavailable,
-// with an unknown outcome, if node is unreachable or leaves a ping unanswered for timeout.
-func callNode[Response, Request any](
-	ctx context.Context, m *Manager, node id.Node, timeout time.Duration, method transport.Method, request Request,
-) (Response, error) {
-	callContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if node != m.config.Self {
-		go func() {
-			m.pingUntilFailure(callContext, node, timeout)
-			cancel()
-		}()
-	}
-	response, err := transport.CallTyped[Request, Response](callContext, m.config.Endpoint, node, method, request)
-	if err != nil && ctx.Err() == nil && (callContext.Err() != nil || errors.Is(err, transport.ErrUnreachable)) {
-		err = fmt.Errorf("%w: %s does not answer; see `varve cluster status`", ErrNodeUnavailable, node)
-	}
-	return response, err
+// peerClient calls the managers of other nodes.
+type peerClient struct {
+	config *Config
 }
 
-// callTarget is callNode for a node that a command needs.
-func callTarget[Response, Request any](ctx context.Context, m *Manager, node id.Node, method transport.Method, request Request) (Response, error) {
+// translateUnreachable returns ErrNodeUnavailable for a call to node whose outcome is unknown.
+func translateUnreachable(node id.Node, err error) error {
+	if errors.Is(err, transport.ErrUnreachable) {
+		return fmt.Errorf("%w: %s does not answer; see `varve cluster status`", ErrNodeUnavailable, node)
+	}
+	return err
+}
+
+// callOptionalNode runs a method that may take arbitrarily long, on a node that a command can proceed without.
+func (p *peerClient) callOptionalNode(ctx context.Context, node id.Node, method transport.Method, request any) error {
+	_, err := transport.CallMonitored[empty](ctx, p.config.Endpoint, node, writerTimeout, method, request)
+	return translateUnreachable(node, err)
+}
+
+// callTarget is callOptionalNode for a node that a command needs.
+func callTarget[Response, Request any](ctx context.Context, p *peerClient, node id.Node, method transport.Method, request Request) (Response, error) {
 	probeContext, cancel := context.WithTimeout(ctx, registrationTimeout)
 	defer cancel()
 	_ = retry.UntilSuccess(probeContext, func() error { // The call reports a node that stays unreachable.
-		return m.config.Endpoint.ProbePeer(probeContext, node, registrationTimeout)
+		return p.config.Endpoint.ProbePeer(probeContext, node, registrationTimeout)
 	})
-	return callNode[Response](ctx, m, node, targetTimeout, method, request)
-}
-
-func (m *Manager) pingUntilFailure(ctx context.Context, node id.Node, timeout time.Duration) {
-	for retry.Sleep(ctx, pingInterval) == nil {
-		pingContext, cancel := context.WithTimeout(ctx, timeout)
-		_, err := transport.CallTyped[empty, empty](pingContext, m.config.Endpoint, node, pingMethod, empty{})
-		cancel()
-		if err != nil {
-			return
-		}
-	}
+	response, err := transport.CallMonitored[Response](ctx, p.config.Endpoint, node, targetTimeout, method, request)
+	return response, translateUnreachable(node, err)
 }
 
 // callWriter asks a writer's node for work that this node can also do, at a higher cost.
-func callWriter[Request any](ctx context.Context, m *Manager, node id.Node, method transport.Method, request Request) error {
+func (p *peerClient) callWriter(ctx context.Context, node id.Node, method transport.Method, request any) error {
 	callContext, cancel := context.WithTimeout(ctx, writerProgressTimeout)
 	defer cancel()
-	_, err := callNode[empty](callContext, m, node, writerTimeout, method, request)
+	err := p.callOptionalNode(callContext, node, method, request)
 	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
 		return errNoWriter
 	}
@@ -127,8 +130,8 @@ func isWriterAbsent(err error) bool {
 }
 
 // checkTargetNode accepts a node that may receive attachments.
-func (m *Manager) checkTargetNode(name id.Node) error {
-	node, exists := m.config.Members.GetSnapshot().GetNode(name)
+func (p *peerClient) checkTargetNode(name id.Node) error {
+	node, exists := p.config.Members.GetSnapshot().GetNode(name)
 	if !exists {
 		return fmt.Errorf("node %q %w; see `varve cluster status`", name, ErrNotFound)
 	}

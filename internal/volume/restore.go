@@ -12,21 +12,30 @@ import (
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
 
+// Restorer rolls volumes back.
+type Restorer struct {
+	config   *Config
+	destage  *destage.Service
+	registry *Registry
+	pins     *pinner
+	fencer   *Fencer
+}
+
 // Restore rolls a volume back to an instant and leaves it detached. A restore is part
 // of the history, so restoring to its UndoTime reverts it. The volume keeps its size.
 // The instant is validated and pinned before the writer is fenced.
-func (m *Manager) Restore(ctx context.Context, request RestoreRequest) (RestoreResult, error) {
-	source, err := m.pinRestoreSource(ctx, request)
+func (r *Restorer) Restore(ctx context.Context, request RestoreRequest) (RestoreResult, error) {
+	source, err := r.pinRestoreSource(ctx, request)
 	if err != nil {
 		return RestoreResult{}, err
 	}
-	defer m.releasePin(source.pin)
+	defer r.pins.releasePin(source.pin)
 
 	result := RestoreResult{RestoredTo: source.time}
 	if !request.DryRun {
-		result.UndoTime, err = m.restoreVolume(ctx, request, source)
+		result.UndoTime, err = r.restoreVolume(ctx, request, source)
 	} else if request.CountChanges {
-		result.ChangedBytes, err = m.previewRestore(ctx, request.Name, source)
+		result.ChangedBytes, err = r.previewRestore(ctx, request.Name, source)
 	}
 	if err != nil {
 		return RestoreResult{}, fmt.Errorf("restore volume %q: %w", request.Name, err)
@@ -38,40 +47,40 @@ func (r RestoreRequest) checkVolume(volume *catalog.Volume) error {
 	return checkTakeover(*volume, r.Precondition, r.Force)
 }
 
-func (m *Manager) pinRestoreSource(ctx context.Context, request RestoreRequest) (_ pinnedState, err error) {
+func (r *Restorer) pinRestoreSource(ctx context.Context, request RestoreRequest) (_ pinnedState, err error) {
 	defer translateError(&err)
 	if request.To == (Instant{}) {
 		return pinnedState{}, fmt.Errorf("%w: a restore needs a time or a snapshot", ErrInvalidArgument)
 	}
-	volume, err := m.getVolume(ctx, request.Name)
+	volume, err := r.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return pinnedState{}, err
 	}
 	if err := request.checkVolume(&volume); err != nil {
 		return pinnedState{}, err
 	}
-	return m.pinState(ctx, volume.Name, request.To, catalog.PinRestore)
+	return r.pins.pinState(ctx, volume.Name, request.To, catalog.PinRestore)
 }
 
-func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, source pinnedState) (undoTime clock.Timestamp, err error) {
+func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, source pinnedState) (undoTime clock.Timestamp, err error) {
 	defer translateError(&err)
-	view, err := m.openView(ctx, source)
+	view, err := r.pins.openView(ctx, source)
 	if err != nil {
 		return 0, err
 	}
-	volume, err := m.Fence(ctx, source.volume, request.checkVolume)
+	volume, err := r.fencer.Fence(ctx, source.volume, request.checkVolume)
 	if err != nil {
 		return 0, err
 	}
 	pin, options := source.pin, requireEpoch(volume.Epoch)
 	options.ExtraImports = pin.Imports
-	publisher, err := m.destage.OpenPublisher(ctx, volume, options)
+	publisher, err := r.destage.OpenPublisher(ctx, volume, options)
 	if err != nil {
 		return 0, err
 	}
 	defer publisher.Close()
 
-	now, err := clock.ReadConfirmed(ctx, m.config.Clock)
+	now, err := clock.ReadConfirmed(ctx, r.config.Clock)
 	if err != nil {
 		return 0, err
 	}
@@ -101,15 +110,15 @@ func (m *Manager) restoreVolume(ctx context.Context, request RestoreRequest, sou
 	if isAmbiguous {
 		return restore.UndoTime, nil
 	}
-	return restore.UndoTime, clock.WaitUntilPast(ctx, m.config.Clock, stamp)
+	return restore.UndoTime, clock.WaitUntilPast(ctx, r.config.Clock, stamp)
 }
 
-func (m *Manager) previewRestore(ctx context.Context, name string, source pinnedState) (changedBytes uint64, err error) {
-	past, err := m.openView(ctx, source)
+func (r *Restorer) previewRestore(ctx context.Context, name string, source pinnedState) (changedBytes uint64, err error) {
+	past, err := r.pins.openView(ctx, source)
 	if err != nil {
 		return 0, err
 	}
-	err = m.useView(ctx, name, Instant{}, catalog.PinRead, func(_ pinnedState, present *timeindex.View) (err error) {
+	err = r.pins.useView(ctx, name, Instant{}, catalog.PinRead, func(_ pinnedState, present *timeindex.View) (err error) {
 		changedBytes, err = countChangedBytes(ctx, past, present)
 		return err
 	})

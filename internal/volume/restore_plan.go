@@ -111,41 +111,49 @@ func (p RestorePlan) hasExpired(now clock.Timestamp) bool {
 	return now.Sub(p.StartedAt) > RepetitionWindow
 }
 
-func (m *Manager) getRestorePlans() *catalog.Collection[RestorePlan] {
-	return catalog.NewCollection[RestorePlan](m.config.Catalog, "restore-plan")
+// RestorePlans stores the restores that have begun and not ended.
+type RestorePlans struct {
+	config   *Config
+	registry *Registry
+	records  *catalog.Collection[RestorePlan]
+	markers  *catalog.Collection[string]
 }
 
-func (m *Manager) getPlanMarkers() *catalog.Collection[string] {
-	return catalog.NewCollection[string](m.config.Catalog, "restore-marker")
+func newRestorePlans(config *Config, registry *Registry) *RestorePlans {
+	return &RestorePlans{
+		config: config, registry: registry,
+		records: catalog.NewCollection[RestorePlan](config.Catalog, "restore-plan"),
+		markers: catalog.NewCollection[string](config.Catalog, "restore-marker"),
+	}
 }
 
 // BeginRestorePlan stores request, which has To and either Names or Selector. If request repeats an
 // interrupted one, the result has the earlier To. It returns ErrPlansUnsupported below cluster version 2.
-func (m *Manager) BeginRestorePlan(ctx context.Context, request RestorePlan) (plan RestorePlan, isResumed bool, err error) {
-	if !m.hasClusterVersion(version.Cluster2) {
+func (s *RestorePlans) BeginRestorePlan(ctx context.Context, request RestorePlan) (plan RestorePlan, isResumed bool, err error) {
+	if !s.config.hasClusterVersion(version.Cluster2) {
 		return RestorePlan{}, false, ErrPlansUnsupported
 	}
-	if request.Names, err = m.selectPlanVolumes(ctx, request); err != nil {
+	if request.Names, err = s.selectPlanVolumes(ctx, request); err != nil {
 		return RestorePlan{}, false, err
 	}
-	request.ID, request.StartedAt = rand.Text(), m.config.Clock.ReadInterval().Earliest
-	key, err := m.selectPlanKey(ctx, request)
+	request.ID, request.StartedAt = rand.Text(), s.config.Clock.ReadInterval().Earliest
+	key, err := s.selectPlanKey(ctx, request)
 	if err != nil {
 		return RestorePlan{}, false, err
 	}
-	record, err := m.getRestorePlans().Update(ctx, key, func(plan *RestorePlan, exists bool) error {
+	record, err := s.records.Update(ctx, key, func(plan *RestorePlan, exists bool) error {
 		if !exists {
 			*plan = request
 		}
 		plan.Names = request.Names
 		return nil
-	}, m.getPlanMarkers().PutRecord(planMarkerKey, request.ID))
+	}, s.markers.PutRecord(planMarkerKey, request.ID))
 	return record.Value, record.Value.ID != request.ID, err
 }
 
 // ListUndoTimes returns, by name, the undo time of each volume that plan has restored. A repetition must leave those unchanged.
-func (m *Manager) ListUndoTimes(ctx context.Context, plan RestorePlan) (map[string]clock.Timestamp, error) {
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
+func (s *RestorePlans) ListUndoTimes(ctx context.Context, plan RestorePlan) (map[string]clock.Timestamp, error) {
+	volumes, err := s.config.Catalog.ListVolumes(ctx)
 	undoTimes := map[string]clock.Timestamp{}
 	for _, volume := range volumes {
 		if len(plan.computeProgress(volume).restored) > 0 && volume.LastRestore.UndoTime >= plan.StartedAt {
@@ -155,7 +163,7 @@ func (m *Manager) ListUndoTimes(ctx context.Context, plan RestorePlan) (map[stri
 	return undoTimes, err
 }
 
-func (m *Manager) selectPlanVolumes(ctx context.Context, request RestorePlan) (names []string, err error) {
+func (s *RestorePlans) selectPlanVolumes(ctx context.Context, request RestorePlan) (names []string, err error) {
 	if request.To == 0 || (request.Selector == "") == (len(request.Names) == 0) {
 		return nil, fmt.Errorf("%w: a restore plan needs a time, and either names or a selector", ErrInvalidArgument)
 	}
@@ -166,7 +174,7 @@ func (m *Manager) selectPlanVolumes(ctx context.Context, request RestorePlan) (n
 	if err != nil {
 		return nil, err
 	}
-	volumes, err := m.List(ctx, ListRequest{})
+	volumes, err := s.registry.List(ctx, ListRequest{})
 	for _, volume := range volumes {
 		if selector.Matches(volume.Labels) {
 			names = append(names, volume.Name)
@@ -176,8 +184,8 @@ func (m *Manager) selectPlanVolumes(ctx context.Context, request RestorePlan) (n
 }
 
 // selectPlanKey returns the key of the plan that request repeats, or else its own. It deletes obsolete plans.
-func (m *Manager) selectPlanKey(ctx context.Context, request RestorePlan) (string, error) {
-	records, err := m.getRestorePlans().List(ctx, "")
+func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (string, error) {
+	records, err := s.records.List(ctx, "")
 	if err != nil {
 		return "", err
 	}
@@ -187,14 +195,14 @@ func (m *Manager) selectPlanKey(ctx context.Context, request RestorePlan) (strin
 	})
 	var volumes []catalog.Volume
 	if len(records) > 0 {
-		if volumes, err = m.config.Catalog.ListVolumes(ctx); err != nil {
+		if volumes, err = s.config.Catalog.ListVolumes(ctx); err != nil {
 			return "", err
 		}
 	}
 	for _, record := range records {
 		switch plan := record.Value; {
 		case plan.isObsolete(volumes, now):
-			if err := m.deleteRestorePlan(ctx, record); err != nil {
+			if err := s.deleteRestorePlan(ctx, record); err != nil {
 				return "", err
 			}
 			planCount--
@@ -212,8 +220,8 @@ func (m *Manager) selectPlanKey(ctx context.Context, request RestorePlan) (strin
 }
 
 // ListRestorePlans returns the plans that have not ended.
-func (m *Manager) ListRestorePlans(ctx context.Context) (plans []RestorePlan, err error) {
-	records, err := m.getRestorePlans().List(ctx, "")
+func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePlan, err error) {
+	records, err := s.records.List(ctx, "")
 	for _, record := range records {
 		plans = append(plans, record.Value)
 	}
@@ -221,55 +229,55 @@ func (m *Manager) ListRestorePlans(ctx context.Context) (plans []RestorePlan, er
 }
 
 // EndRestorePlan deletes a plan, if it exists.
-func (m *Manager) EndRestorePlan(ctx context.Context, planID string) error {
-	records, err := m.getRestorePlans().List(ctx, "")
+func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string) error {
+	records, err := s.records.List(ctx, "")
 	for _, record := range records {
 		if record.Value.ID == planID {
-			return m.deleteRestorePlan(ctx, record)
+			return s.deleteRestorePlan(ctx, record)
 		}
 	}
 	return err
 }
 
 // deleteRestorePlan keeps a later plan with the same key.
-func (m *Manager) deleteRestorePlan(ctx context.Context, record catalog.Record[RestorePlan]) error {
-	_, err := m.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
-		current, _, err := m.getRestorePlans().Read(tx, record.Key)
+func (s *RestorePlans) deleteRestorePlan(ctx context.Context, record catalog.Record[RestorePlan]) error {
+	_, err := s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+		current, _, err := s.records.Read(tx, record.Key)
 		if err != nil || current.Value.ID != record.Value.ID {
 			return err
 		}
-		return m.getRestorePlans().Remove(tx, record.Key)
+		return s.records.Remove(tx, record.Key)
 	})
 	return err
 }
 
 // CheckRestoreFinished returns ErrRestoreUnfinished for a detached volume that a plan has yet
 // to restore, if it has restored others. A workload would find them at two instants.
-func (m *Manager) CheckRestoreFinished(ctx context.Context, name string) error {
-	plans, err := m.ListRestorePlans(ctx)
+func (s *RestorePlans) CheckRestoreFinished(ctx context.Context, name string) error {
+	plans, err := s.ListRestorePlans(ctx)
 	if err != nil || len(plans) == 0 {
 		return err
 	}
-	volume, err := m.getVolume(ctx, name)
+	volume, err := s.registry.getVolume(ctx, name)
 	plans = slices.DeleteFunc(plans, func(plan RestorePlan) bool { return len(plan.computeProgress(volume).pending) == 0 })
 	if err != nil || len(plans) == 0 || volume.Attachment != nil {
 		return err
 	}
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	volumes, err := s.config.Catalog.ListVolumes(ctx)
 	return errors.Join(append(checkRestorePlans(plans, volumes), err)...)
 }
 
 // CheckNoRestorePlan returns ErrRestoreUnfinished if a plan includes the volume called name and has
 // any volume left to restore. A plan does not move, so its volumes stay in this cluster.
-func (m *Manager) CheckNoRestorePlan(ctx context.Context, name string) error {
-	plans, err := m.ListRestorePlans(ctx)
+func (s *RestorePlans) CheckNoRestorePlan(ctx context.Context, name string) error {
+	plans, err := s.ListRestorePlans(ctx)
 	plans = slices.DeleteFunc(plans, func(plan RestorePlan) bool { return !plan.hasVolume(name) })
 	if err != nil || len(plans) == 0 {
 		return err
 	}
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	volumes, err := s.config.Catalog.ListVolumes(ctx)
 	for _, plan := range plans {
-		if pending := plan.computeProgress(volumes...).pending; len(pending) > 0 && !plan.isObsolete(volumes, m.config.Clock.ReadInterval().Earliest) {
+		if pending := plan.computeProgress(volumes...).pending; len(pending) > 0 && !plan.isObsolete(volumes, s.config.Clock.ReadInterval().Earliest) {
 			return fmt.Errorf("%w: the command that started at %s includes volume %q, and has not restored %q; "+
 				"repeat it with --to %s, or run `varve volume restore %[3]s --abort`", ErrRestoreUnfinished, plan.StartedAt, name, pending[0], plan.To)
 		}
@@ -278,12 +286,12 @@ func (m *Manager) CheckNoRestorePlan(ctx context.Context, name string) error {
 }
 
 // RequireNoRestorePlan is CheckNoRestorePlan as a condition of a transaction.
-func (m *Manager) RequireNoRestorePlan(ctx context.Context, name string) catalog.Option {
+func (s *RestorePlans) RequireNoRestorePlan(ctx context.Context, name string) catalog.Option {
 	return func(tx *catalog.Transaction) error {
-		if _, hasMarker, err := m.getPlanMarkers().Read(tx, planMarkerKey); err != nil || !hasMarker {
+		if _, hasMarker, err := s.markers.Read(tx, planMarkerKey); err != nil || !hasMarker {
 			return err
 		}
-		return m.CheckNoRestorePlan(ctx, name)
+		return s.CheckNoRestorePlan(ctx, name)
 	}
 }
 
@@ -294,8 +302,4 @@ func checkRestorePlans(plans []RestorePlan, volumes []catalog.Volume) (errs []er
 		}
 	}
 	return errs
-}
-
-func (m *Manager) hasClusterVersion(required version.Cluster) bool {
-	return m.config.Members.GetSnapshot().GetClusterVersion() >= required
 }

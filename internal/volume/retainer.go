@@ -28,10 +28,10 @@ type Retainer struct {
 }
 
 // listRetainers returns the retainers of volume, which is its record from before the purge, by kind and name.
-func (m *Manager) listRetainers(ctx context.Context, volume catalog.Volume) ([]Retainer, error) {
-	snapshots, snapshotErr := m.config.Catalog.ListSnapshots(ctx, volume.ID)
-	backupPins, pinErr := m.config.Catalog.ListBackupPins(ctx)
-	volumes, volumeErr := m.config.Catalog.ListVolumes(ctx)
+func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([]Retainer, error) {
+	snapshots, snapshotErr := l.config.Catalog.ListSnapshots(ctx, volume.ID)
+	backupPins, pinErr := l.config.Catalog.ListBackupPins(ctx)
+	volumes, volumeErr := l.config.Catalog.ListVolumes(ctx)
 	if err := cmp.Or(snapshotErr, pinErr, volumeErr); err != nil {
 		return nil, err
 	}

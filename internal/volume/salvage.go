@@ -13,19 +13,19 @@ import (
 //
 // The instants at which lost writes may have existed are refused afterwards. With
 // acceptInexactTimes, those and all other ambiguous instants select writes by their stamps.
-func (m *Manager) Salvage(ctx context.Context, name string, acceptInexactTimes bool) (info Info, err error) {
+func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bool) (info Info, err error) {
 	defer translateError(&err)
-	volume, err := m.getVolume(ctx, name)
+	volume, err := f.registry.getVolume(ctx, name)
 	if err != nil {
 		return Info{}, err
 	}
-	if err = m.flushVolume(ctx, flushRequest{Volume: volume.ID}); errors.Is(err, ErrDataLost) {
-		err = m.salvageLog(ctx, volume)
+	if err = f.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID}); errors.Is(err, ErrDataLost) {
+		err = f.salvageLog(ctx, volume)
 	}
 	if err != nil {
 		return Info{}, err
 	}
-	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+	return f.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		if acceptInexactTimes {
 			volume.AmbiguousTimes = nil
 		}
@@ -33,19 +33,19 @@ func (m *Manager) Salvage(ctx context.Context, name string, acceptInexactTimes b
 	})
 }
 
-func (m *Manager) salvageLog(ctx context.Context, volume catalog.Volume) error {
-	taken, err := m.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
+func (f *Fencer) salvageLog(ctx context.Context, volume catalog.Volume) error {
+	taken, err := f.epochs.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
 		volume.Attachment = nil
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	taken.volume, err = m.config.Log.Salvage(ctx, taken.volume, func(volume *catalog.Volume) {
-		volume.MarkLostWrites(m.config.Clock.ReadInterval().Latest)
+	taken.volume, err = f.config.Log.Salvage(ctx, taken.volume, func(volume *catalog.Volume) {
+		volume.MarkLostWrites(f.config.Clock.ReadInterval().Latest)
 	})
 	if err == nil {
-		_, err = m.completeFence(ctx, taken, m.newEvents(timeindex.EventDetach, "salvaged after a loss of log records"))
+		_, err = f.completeFence(ctx, taken, f.config.newEvents(timeindex.EventDetach, "salvaged after a loss of log records"))
 	}
 	return err
 }

@@ -9,15 +9,23 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
+// Settings changes the size, retention, limits, holds and labels of volumes.
+type Settings struct {
+	retention *retention.Clock
+	registry  *Registry
+	flusher   *Flusher
+}
+
 // Resize grows a volume to sizeBytes, rounded up to whole blocks. It may be attached.
-func (m *Manager) Resize(ctx context.Context, name string, sizeBytes uint64) (info Info, err error) {
+func (s *Settings) Resize(ctx context.Context, name string, sizeBytes uint64) (info Info, err error) {
 	defer translateError(&err)
 	if sizeBytes, err = roundSize(sizeBytes); err != nil {
 		return Info{}, err
 	}
-	volume, err := m.getVolume(ctx, name)
+	volume, err := s.registry.getVolume(ctx, name)
 	if err = cmp.Or(err, checkMutable(volume, Precondition{})); err != nil {
 		return Info{}, err
 	}
@@ -26,19 +34,19 @@ func (m *Manager) Resize(ctx context.Context, name string, sizeBytes uint64) (in
 	}
 	// A repeated request still reaches the writer, whose export may not have grown yet.
 	if sizeBytes > volume.SizeBytes || volume.Attachment != nil {
-		if err := m.flushVolume(ctx, flushRequest{Volume: volume.ID, SizeBytes: sizeBytes}); err != nil {
+		if err := s.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID, SizeBytes: sizeBytes}); err != nil {
 			return Info{}, err
 		}
 	}
-	return m.Get(ctx, name)
+	return s.registry.Get(ctx, name)
 }
 
 // SetRetention changes the retention of a volume. A shorter one destroys history, so it needs allowShorten.
-func (m *Manager) SetRetention(ctx context.Context, name string, retention time.Duration, allowShorten bool) (Info, error) {
+func (s *Settings) SetRetention(ctx context.Context, name string, retention time.Duration, allowShorten bool) (Info, error) {
 	if err := checkRetention(retention); err != nil {
 		return Info{}, err
 	}
-	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+	return s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		if retention < volume.Retention && !allowShorten {
 			return fmt.Errorf("%w: volume %q has retention %s, requested %s", ErrShortensRetention, name, volume.Retention, retention)
 		}
@@ -49,9 +57,9 @@ func (m *Manager) SetRetention(ctx context.Context, name string, retention time.
 
 // SetWriteLimits changes the limits that are not nil. Zero removes a limit. A writer that
 // is reachable has applied the change when the call returns.
-func (m *Manager) SetWriteLimits(ctx context.Context, name string, writesPerSecond, bytesPerSecond *uint64) (info Info, err error) {
+func (s *Settings) SetWriteLimits(ctx context.Context, name string, writesPerSecond, bytesPerSecond *uint64) (info Info, err error) {
 	defer translateError(&err)
-	info, err = m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+	info, err = s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		limits := &volume.WriteLimits
 		limits.WritesPerSecond = *cmp.Or(writesPerSecond, &limits.WritesPerSecond)
 		limits.BytesPerSecond = *cmp.Or(bytesPerSecond, &limits.BytesPerSecond)
@@ -60,25 +68,25 @@ func (m *Manager) SetWriteLimits(ctx context.Context, name string, writesPerSeco
 	if err != nil || info.AttachedNode == "" {
 		return info, err
 	}
-	return info, ignoreFullPool(m.flushVolume(ctx, flushRequest{Volume: info.ID}))
+	return info, ignoreFullPool(s.flusher.flushVolume(ctx, flushRequest{Volume: info.ID}))
 }
 
 // SetHold suspends or resumes the expiry of a volume's history. The volume may be deleted.
-func (m *Manager) SetHold(ctx context.Context, name string, hold bool) (Info, error) {
-	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+func (s *Settings) SetHold(ctx context.Context, name string, hold bool) (Info, error) {
+	return s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		volume.Hold = hold
 		return checkNotLeaving(*volume)
 	})
 }
 
 // SetClusterHold is SetHold for all volumes. It is independent of their own holds.
-func (m *Manager) SetClusterHold(ctx context.Context, hold bool) error {
-	return m.retention.SetHold(ctx, hold)
+func (s *Settings) SetClusterHold(ctx context.Context, hold bool) error {
+	return s.retention.SetHold(ctx, hold)
 }
 
 // SetLabels deletes the labels in remove, and then adds or replaces those in set.
-func (m *Manager) SetLabels(ctx context.Context, name string, set map[string]string, remove []string) (Info, error) {
-	return m.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+func (s *Settings) SetLabels(ctx context.Context, name string, set map[string]string, remove []string) (Info, error) {
+	return s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		if volume.Labels == nil {
 			volume.Labels = map[string]string{}
 		}

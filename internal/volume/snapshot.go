@@ -11,26 +11,38 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
+
+// Snapshots creates, lists, deletes and expires snapshots.
+type Snapshots struct {
+	config    *Config
+	destage   *destage.Service
+	retention *retention.Clock
+	registry  *Registry
+	pins      *pinner
+	lifecycle *Lifecycle
+}
 
 // CreateSnapshot names an instant and keeps it beyond the retention. A snapshot has its
 // own root and record, so their number does not affect the volume. If the snapshot exists
 // and at is its instant or the present, CreateSnapshot returns the existing one.
-func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
+func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return Snapshot{}, err
 	}
-	err = m.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
+	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
-		snapshot.RequestedAge = m.getStoredAge(at)
+		snapshot.RequestedAge = s.config.getStoredAge(at)
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
-		err := m.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
+		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
 			requireMutable := catalog.RequireVolume(source.volume, func(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) })
-			return m.config.Catalog.CreateSnapshot(ctx, snapshot, append([]catalog.Option{requireFloor, requireMutable, catalog.RequirePin(source.pin.ID)}, options...)...)
+			return s.config.Catalog.CreateSnapshot(ctx, snapshot, append([]catalog.Option{requireFloor, requireMutable, catalog.RequirePin(source.pin.ID)}, options...)...)
 		})
 		if errors.Is(err, catalog.ErrExists) {
-			snapshot, err = m.getSnapshot(ctx, source.volume, name)
+			snapshot, err = s.registry.getSnapshot(ctx, source.volume, name)
 			if snapshot.DeletedAt != 0 {
 				return fmt.Errorf("%w: deleted snapshot %q of volume %q keeps its name for the retention; undelete it, or choose another name", ErrExists, name, volumeName)
 			}
@@ -43,7 +55,7 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 	})
 	// The instant of a repeated request may have expired since.
 	if errors.Is(err, ErrTimeOutOfRange) {
-		snapshots, _ := m.ListSnapshots(ctx, volumeName) // err is reported instead.
+		snapshots, _ := s.ListSnapshots(ctx, volumeName) // err is reported instead.
 		for _, existing := range snapshots {
 			if existing.Name == name && existing.Time == at.Time && existing.DeletedAt == 0 {
 				return existing, nil
@@ -55,16 +67,16 @@ func (m *Manager) CreateSnapshot(ctx context.Context, volumeName, name string, a
 
 // ListSnapshots returns the snapshots of a volume, or of all volumes if volumeName is
 // empty, ordered by volume and time. It includes those that are soft-deleted.
-func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snapshot, error) {
+func (s *Snapshots) ListSnapshots(ctx context.Context, volumeName string) ([]Snapshot, error) {
 	var (
 		selected catalog.Volume
 		volumes  []catalog.Volume
 		err      error
 	)
 	if volumeName == "" {
-		volumes, err = m.config.Catalog.ListVolumes(ctx)
+		volumes, err = s.config.Catalog.ListVolumes(ctx)
 	} else {
-		selected, err = m.getVolume(ctx, volumeName)
+		selected, err = s.registry.getVolume(ctx, volumeName)
 		volumes = []catalog.Volume{selected}
 	}
 	if err != nil {
@@ -74,7 +86,7 @@ func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snaps
 	for _, volume := range volumes {
 		names[volume.ID] = volume.Name
 	}
-	records, err := m.config.Catalog.ListSnapshots(ctx, selected.ID)
+	records, err := s.config.Catalog.ListSnapshots(ctx, selected.ID)
 	var snapshots []Snapshot
 	for _, record := range records {
 		if name, isListed := names[record.Volume]; isListed {
@@ -85,18 +97,6 @@ func (m *Manager) ListSnapshots(ctx context.Context, volumeName string) ([]Snaps
 		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Name, b.Name))
 	})
 	return snapshots, err
-}
-
-func (m *Manager) getSnapshot(ctx context.Context, volume catalog.Volume, name string) (catalog.Snapshot, error) {
-	snapshot, err := m.config.Catalog.GetSnapshot(ctx, volume.ID, name)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return snapshot, fmt.Errorf("snapshot %q of volume %q %w; see `varve snapshot list`", name, volume.Name, ErrNotFound)
-	}
-	if snapshot.DeletedAt != 0 {
-		return snapshot, fmt.Errorf("snapshot %q of volume %q %w: it is deleted; recover it with `varve snapshot undelete %s %s`",
-			name, volume.Name, ErrNotFound, volume.Name, name)
-	}
-	return snapshot, err
 }
 
 func newSnapshot(volumeName string, record catalog.Snapshot) Snapshot {

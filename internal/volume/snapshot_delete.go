@@ -12,25 +12,25 @@ import (
 )
 
 // DeleteSnapshot destroys a snapshot, if it exists. A hold protects snapshots too.
-func (m *Manager) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
+func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
 	defer translateError(&err)
-	volume, err := m.getSnapshotVolume(ctx, volumeName, name)
+	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
 	if err != nil {
 		return err
 	}
-	return m.removeSnapshot(ctx, volume, name)
+	return s.removeSnapshot(ctx, volume, name)
 }
 
 // SoftDeleteSnapshot makes a snapshot unusable, if it exists. It keeps its name and its
 // blocks, and UndeleteSnapshot recovers it, until the volume's retention has elapsed.
-func (m *Manager) SoftDeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
+func (s *Snapshots) SoftDeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
 	defer translateError(&err)
-	volume, err := m.getSnapshotVolume(ctx, volumeName, name)
+	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
 	if err != nil {
 		return err
 	}
-	err = m.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
-		snapshot.DeletedAt = cmp.Or(snapshot.DeletedAt, m.config.Clock.ReadInterval().Latest)
+	err = s.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
+		snapshot.DeletedAt = cmp.Or(snapshot.DeletedAt, s.config.Clock.ReadInterval().Latest)
 		return nil
 	}, catalog.RequireVolume(volume, checkNotLeaving), catalog.RetireName(formatSnapshotPath(volumeName, name)))
 	if errors.Is(err, catalog.ErrNotFound) {
@@ -40,43 +40,43 @@ func (m *Manager) SoftDeleteSnapshot(ctx context.Context, volumeName, name strin
 }
 
 // UndeleteSnapshot recovers a soft-deleted snapshot. It changes no other.
-func (m *Manager) UndeleteSnapshot(ctx context.Context, volumeName, name string) (result Snapshot, err error) {
+func (s *Snapshots) UndeleteSnapshot(ctx context.Context, volumeName, name string) (result Snapshot, err error) {
 	defer translateError(&err)
-	volume, err := m.getSnapshotVolume(ctx, volumeName, name)
+	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
 	if err != nil {
 		return Snapshot{}, err
 	}
-	err = m.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
+	err = s.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
 		snapshot.DeletedAt = 0
 		return nil
 	}, catalog.RequireVolume(volume, checkNotLeaving))
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return Snapshot{}, err
 	}
-	snapshot, err := m.getSnapshot(ctx, volume, name)
+	snapshot, err := s.registry.getSnapshot(ctx, volume, name)
 	return newSnapshot(volumeName, snapshot), err
 }
 
 // getSnapshotVolume validates snapshotName and returns the named volume.
-func (m *Manager) getSnapshotVolume(ctx context.Context, volumeName, snapshotName string) (catalog.Volume, error) {
+func (s *Snapshots) getSnapshotVolume(ctx context.Context, volumeName, snapshotName string) (catalog.Volume, error) {
 	if err := wrapInvalidArgument(id.ValidateName(snapshotName)); err != nil {
 		return catalog.Volume{}, err
 	}
-	return m.getVolume(ctx, volumeName)
+	return s.registry.getVolume(ctx, volumeName)
 }
 
-func (m *Manager) removeSnapshot(ctx context.Context, volume catalog.Volume, name string, options ...catalog.Option) error {
-	options = append(options, m.retention.RequireNoHold(errClusterHeld),
+func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, name string, options ...catalog.Option) error {
+	options = append(options, s.retention.RequireNoHold(errClusterHeld),
 		catalog.RequireVolume(volume, checkNotHeld), catalog.RequireVolume(volume, checkNotLeaving))
-	if err := m.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, options...); err != nil || !isPurged(volume) {
+	if err := s.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, options...); err != nil || !isPurged(volume) {
 		return err
 	}
-	return m.removeUnusedRecord(ctx, volume)
+	return s.lifecycle.removeUnusedRecord(ctx, volume)
 }
 
 // expireSnapshots destroys the soft-deleted snapshots of volumes whose retention has elapsed since the deletion.
-func (m *Manager) expireSnapshots(ctx context.Context, volumes []catalog.Volume, state retention.State) error {
-	snapshots, err := m.config.Catalog.ListSnapshots(ctx, 0)
+func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volume, state retention.State) error {
+	snapshots, err := s.config.Catalog.ListSnapshots(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (m *Manager) expireSnapshots(ctx context.Context, volumes []catalog.Volume,
 			if snapshot.DeletedAt >= state.GetHorizon(volume.Retention) {
 				continue
 			}
-			if err := m.expireSnapshot(ctx, volume, snapshot); err != nil {
+			if err := s.expireSnapshot(ctx, volume, snapshot); err != nil {
 				return fmt.Errorf("snapshot %q of volume %q: %w", snapshot.Name, volume.Name, err)
 			}
 		}
@@ -100,14 +100,14 @@ func (m *Manager) expireSnapshots(ctx context.Context, volumes []catalog.Volume,
 }
 
 // expireSnapshot leaves a snapshot or volume that a command changed in the meantime to the next pass.
-func (m *Manager) expireSnapshot(ctx context.Context, volume catalog.Volume, snapshot catalog.Snapshot) error {
+func (s *Snapshots) expireSnapshot(ctx context.Context, volume catalog.Volume, snapshot catalog.Snapshot) error {
 	checkUnchanged := func(isUnchanged bool) error {
 		if !isUnchanged {
 			return ErrPreconditionFailed
 		}
 		return nil
 	}
-	err := m.removeSnapshot(ctx, volume, snapshot.Name,
+	err := s.removeSnapshot(ctx, volume, snapshot.Name,
 		catalog.RequireSnapshotState(snapshot, func(current catalog.Snapshot) error { return checkUnchanged(current.DeletedAt == snapshot.DeletedAt) }),
 		catalog.RequireVolume(volume, func(current catalog.Volume) error {
 			return checkUnchanged(current.Retention == volume.Retention && current.Leaving == 0)

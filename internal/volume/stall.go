@@ -3,7 +3,6 @@ package volume
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -24,15 +23,12 @@ func (m *Manager) sampleStalls(ctx context.Context) error {
 
 // DetectStalls samples the writers and views of this node, and describes each one that is stalled. It does no I/O.
 func (m *Manager) DetectStalls() (descriptions []string) {
-	m.mutex.Lock()
-	attachments := slices.Collect(maps.Values(m.attachments))
-	m.mutex.Unlock()
-	for _, attachment := range attachments {
+	for _, attachment := range m.listAttachments() {
 		if cause := attachment.sampleStall(); cause != "" {
 			descriptions = append(descriptions, fmt.Sprintf("volume %s is stalled: %s", attachment.name, cause))
 		}
 	}
-	descriptions = append(descriptions, m.views.stalls.detectStalls()...)
+	descriptions = append(descriptions, m.localViews.stalls.detectStalls()...)
 	slices.Sort(descriptions)
 	return descriptions
 }

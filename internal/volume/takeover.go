@@ -1,17 +1,14 @@
 package volume
 
 import (
-	"cmp"
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/scheduling"
-	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -39,10 +36,17 @@ func getWriterID(volume catalog.Volume) writerID {
 	return writerID{Volume: volume.ID, Epoch: volume.Epoch, Node: volume.Attachment.Node, Boot: volume.Attachment.Boot}
 }
 
+// Epochs raises the epochs of volumes, and closes the logs and the lost ranges of earlier ones.
+type Epochs struct {
+	config *Config
+	// allNodesUpSince is nil while a node is down.
+	allNodesUpSince atomic.Pointer[time.Time]
+}
+
 // raiseEpoch fences the writer of a volume in the catalog. mutate checks the record and
 // sets its new attachment, in the same transaction.
-func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (result takeover, err error) {
-	result.volume, err = m.config.Catalog.UpdateVolume(ctx, volume, func(volume *catalog.Volume) error {
+func (e *Epochs) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (result takeover, err error) {
+	result.volume, err = e.config.Catalog.UpdateVolume(ctx, volume, func(volume *catalog.Volume) error {
 		if result.fenced = nil; volume.Attachment != nil {
 			result.fenced = new(getWriterID(*volume))
 		}
@@ -51,7 +55,7 @@ func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate 
 		if err := mutate(volume); err != nil {
 			return err
 		}
-		m.AdvanceEpoch(volume)
+		e.AdvanceEpoch(volume)
 		return nil
 	})
 	return result, err
@@ -59,17 +63,17 @@ func (m *Manager) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate 
 
 // closeLog closes the log of the earlier epochs. The lease wait runs in the background,
 // so that the caller can load or destage the tail before it calls waitForLease.
-func (m *Manager) closeLog(ctx context.Context, taken takeover) (volume catalog.Volume, waitForLease func(context.Context) error, err error) {
+func (e *Epochs) closeLog(ctx context.Context, taken takeover) (volume catalog.Volume, waitForLease func(context.Context) error, err error) {
 	leaseContext, endLease := context.WithCancel(context.Background())
 	if fenced := taken.fenced; fenced != nil {
 		go func() {
-			_, err := transport.CallTyped[writerID, empty](leaseContext, m.config.Endpoint, fenced.Node, surrenderMethod, *fenced)
+			_, err := transport.CallTyped[writerID, empty](leaseContext, e.config.Endpoint, fenced.Node, surrenderMethod, *fenced)
 			if err == nil && taken.isOnlyLeaseHolder {
 				endLease()
 			}
 		}()
 	}
-	volume, err = m.config.Log.Recover(ctx, taken.volume)
+	volume, err = e.config.Log.Recover(ctx, taken.volume)
 	if err == nil {
 		err = datapath.CheckEpoch(volume, taken.volume.Epoch)
 	}
@@ -87,104 +91,6 @@ func (m *Manager) closeLog(ctx context.Context, taken takeover) (volume catalog.
 	return volume, func(ctx context.Context) error { return notify.Wait(ctx, leaseContext.Done()) }, nil
 }
 
-// surrenderLease stops a fenced writer, which spares its successor the lease wait.
-func (m *Manager) surrenderLease(ctx context.Context, writer writerID) error {
-	if writer.Boot != m.config.Boot {
-		return errNoWriter
-	}
-	switch attachment := m.getAttachment(writer.Volume); {
-	case attachment == nil:
-		return nil
-	case attachment.epoch > writer.Epoch:
-		return notify.Wait(ctx, attachment.predecessorStopped)
-	default:
-		attachment.cancel()
-		return notify.Wait(ctx, attachment.stopped)
-	}
-}
-
-// Fence detaches a volume without its writer's consent, and returns its record once the
-// whole log is published and no writer can serve a read. mutate checks and edits the
-// record in the transaction that raises the epoch; if it fails, nothing has changed.
-// After ErrPoolFull the writer is fenced, but its log is not published.
-// The views of a volume that is then deleted or leaving end too.
-func (m *Manager) Fence(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (fenced catalog.Volume, err error) {
-	defer translateError(&err)
-	var events []timeindex.Event
-	taken, err := m.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
-		if events = nil; volume.Attachment != nil {
-			events = m.newEvents(timeindex.EventDetach, "fenced the writer on node "+string(volume.Attachment.Node))
-		}
-		err := mutate(volume)
-		volume.Attachment = nil
-		return err
-	})
-	if err != nil {
-		return taken.volume, err
-	}
-	var views errgroup.Group
-	views.Go(func() error { return m.removeEndedViews(ctx, taken.volume) })
-	fenced = taken.volume
-	if len(fenced.Segments) > 0 || fenced.LeaseOutstanding || events != nil {
-		fenced, err = m.completeFence(ctx, taken, events)
-	}
-	return fenced, cmp.Or(err, views.Wait())
-}
-
-// resumeFence completes a Fence of a detached volume that was interrupted after it raised
-// the epoch. Until then, the old writer may still acknowledge writes and serve reads.
-func (m *Manager) resumeFence(ctx context.Context, volume catalog.Volume) error {
-	if volume.Attachment != nil || !volume.LeaseOutstanding || isPurged(volume) {
-		return nil
-	}
-	_, err := m.completeFence(ctx, takeover{volume: volume}, nil)
-	return ignoreFullPool(err)
-}
-
-func (m *Manager) completeFence(ctx context.Context, taken takeover, events []timeindex.Event) (catalog.Volume, error) {
-	volume, waitForLease, err := m.closeLog(ctx, taken)
-	if err != nil {
-		return catalog.Volume{}, err
-	}
-	publisher, err := m.publishTail(ctx, volume, requireEpoch(volume.Epoch))
-	if err != nil {
-		return catalog.Volume{}, cmp.Or(waitForLease(ctx), err)
-	}
-	defer publisher.Close()
-	if err := waitForLease(ctx); err != nil {
-		return catalog.Volume{}, err
-	}
-	err = publisher.Publish(ctx, nil, destage.Change{Index: timeindex.Change{Events: events}, Mutate: func(volume *catalog.Volume) error {
-		volume.LeaseOutstanding = false
-		return nil
-	}})
-	return publisher.GetVolume(), err
-}
-
-// publishTail publishes the closed segments of volume. The caller must close the result.
-func (m *Manager) publishTail(ctx context.Context, volume catalog.Volume, options destage.PublisherOptions) (*destage.Publisher, error) {
-	if len(volume.Segments) > 0 {
-		release, err := m.tailSlots.AcquireSlot(ctx, scheduling.BlockedOperationTimeout)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-	}
-	publisher, err := m.destage.OpenPublisher(ctx, volume, options)
-	if err != nil {
-		return nil, err
-	}
-	if err := publisher.PublishTail(ctx, m.config.Log); err != nil {
-		publisher.Close()
-		return nil, err
-	}
-	return publisher, nil
-}
-
 func requireEpoch(epoch id.Epoch) destage.PublisherOptions {
 	return destage.PublisherOptions{Check: func(volume catalog.Volume) error { return datapath.CheckEpoch(volume, epoch) }}
-}
-
-func (m *Manager) newEvents(kind timeindex.EventKind, detail string) []timeindex.Event {
-	return []timeindex.Event{{Time: m.config.Clock.ReadInterval().Earliest, Kind: kind, Detail: detail}}
 }

@@ -8,55 +8,70 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
 var errClusterHeld = fmt.Errorf("%w for the whole cluster; release the cluster's hold first", ErrHeld)
 
+// Trimmer drops history, by retention or on request.
+type Trimmer struct {
+	config    *Config
+	retention *retention.Clock
+	registry  *Registry
+	plans     *RestorePlans
+	flusher   *Flusher
+	views     *Views
+	lifecycle *Lifecycle
+	snapshots *Snapshots
+	trimSlot  scheduling.StaggerSlot
+}
+
 // ApplyRetention publishes the log of every volume, trims the history that has expired
 // and purges the deleted volumes and snapshots that have. It returns when all that is complete.
-func (m *Manager) ApplyRetention(ctx context.Context) error {
-	state, err := m.retention.ReadState(ctx)
+func (t *Trimmer) ApplyRetention(ctx context.Context) error {
+	state, err := t.retention.ReadState(ctx)
 	if err != nil {
 		return err
 	}
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
+	volumes, err := t.config.Catalog.ListVolumes(ctx)
 	if err != nil {
 		return err
 	}
 	err = runForEach(volumes, func(volume catalog.Volume) error {
 		ctx, cancel := context.WithTimeout(ctx, volumeRetentionTimeout)
 		defer cancel()
-		return m.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
+		return t.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
 	})
-	return errors.Join(err, m.expireSnapshots(ctx, volumes, state), m.removeLeakedViews(ctx))
+	return errors.Join(err, t.snapshots.expireSnapshots(ctx, volumes, state), t.views.removeLeakedViews(ctx))
 }
 
 // PublishDirectWrites publishes the logs that may name blocks in the pool, so that a scrub reaches those blocks.
-func (m *Manager) PublishDirectWrites(ctx context.Context) error {
-	volumes, err := m.config.Catalog.ListVolumes(ctx)
+func (t *Trimmer) PublishDirectWrites(ctx context.Context) error {
+	volumes, err := t.config.Catalog.ListVolumes(ctx)
 	if err != nil {
 		return err
 	}
 	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return volume.GCHold == nil })
-	return runForEach(volumes, func(volume catalog.Volume) error { return m.maintainVolume(ctx, volume, 0) })
+	return runForEach(volumes, func(volume catalog.Volume) error { return t.maintainVolume(ctx, volume, 0) })
 }
 
 // applyVolumeRetention is maintainVolume, staggered with the calls for other volumes.
-func (m *Manager) applyVolumeRetention(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
-	nodeCount := m.config.Members.GetSnapshot().CountNodes()
-	return m.trimSlot.RunOperation(ctx, nodeCount, func() error { return m.maintainVolume(ctx, volume, horizon) })
+func (t *Trimmer) applyVolumeRetention(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
+	nodeCount := t.config.Members.GetSnapshot().CountNodes()
+	return t.trimSlot.RunOperation(ctx, nodeCount, func() error { return t.maintainVolume(ctx, volume, horizon) })
 }
 
 // maintainVolume publishes the log of a volume and expires what is before horizon.
-func (m *Manager) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
+func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
 	var err error
 	switch {
 	case isExpired(volume, horizon):
-		err = m.purgeVolume(ctx, volume)
+		err = t.lifecycle.purgeVolume(ctx, volume)
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
-		err = m.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
+		err = t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
 	case hasLog(volume):
-		err = ignoreFullPool(m.flushOnOwner(ctx, flushRequest{Volume: volume.ID}))
+		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID}))
 	}
 	translateError(&err)
 	// A volume that a command changed in the meantime is left to the next pass.
@@ -64,16 +79,6 @@ func (m *Manager) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 		return nil
 	}
 	return fmt.Errorf("volume %q: %w", volume.Name, err)
-}
-
-// flushOnOwner spreads the work for volumes without a writer over all nodes.
-func (m *Manager) flushOnOwner(ctx context.Context, request flushRequest) error {
-	if owner := m.config.Members.GetSnapshot().SelectOwner(uint64(request.Volume)); owner != "" {
-		if _, err := callNode[empty](ctx, m, owner, writerTimeout, maintainMethod, request); !errors.Is(err, ErrNodeUnavailable) {
-			return err
-		}
-	}
-	return m.flushVolume(ctx, request)
 }
 
 func isTrimmable(volume catalog.Volume) bool {

@@ -35,7 +35,7 @@ type Backend interface {
 type Exporter interface {
 	Export(Export, Backend) (ExportInfo, error)
 	// Unexport stops serving a Backend. The requests of a block device then wait for the next
-	// Export or for PruneDevices. The Manager does not call it on Close.
+	// Export or for PruneDevices. Manager.Close does not call it.
 	Unexport(Export)
 	// FindDeviceUser describes what uses the block device of an export. It returns "" if nothing does.
 	FindDeviceUser(context.Context, Export) (string, error)
@@ -71,7 +71,7 @@ type Info struct {
 	CreatedAt   clock.Timestamp
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
-	// ExpiredTimes are the ranges that Manager.Expire has dropped, in order.
+	// ExpiredTimes are the ranges that Trimmer.Expire has dropped, in order.
 	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
 	// LastExpiry is the last expiry that had an age as a bound, or nil.
 	LastExpiry *catalog.VolumeExpiry `cbor:",omitempty"`
@@ -103,7 +103,7 @@ type Precondition struct {
 	Epoch  id.Epoch
 }
 
-// CreateRequest holds the parameters of Manager.Create.
+// CreateRequest holds the parameters of Lifecycle.Create.
 type CreateRequest struct {
 	Name string
 	// SizeBytes is rounded up to a multiple of block.Size.
@@ -116,7 +116,7 @@ type CreateRequest struct {
 	IsExclusive bool
 }
 
-// CloneRequest holds the parameters of Manager.Clone.
+// CloneRequest holds the parameters of Lifecycle.Clone.
 type CloneRequest struct {
 	Source string
 	Name   string
@@ -130,13 +130,13 @@ type CloneRequest struct {
 	IsExclusive bool
 }
 
-// ListRequest holds the parameters of Manager.List.
+// ListRequest holds the parameters of Registry.List.
 type ListRequest struct {
 	IncludeDeleted bool
 	NamePrefix     string
 }
 
-// AttachRequest holds the parameters of Manager.Attach.
+// AttachRequest holds the parameters of Attachments.Attach.
 type AttachRequest struct {
 	Name string
 	// Node defaults to the node of the present attachment if it is up and Force is
@@ -146,13 +146,13 @@ type AttachRequest struct {
 	Force bool
 	// TakeoverDelay, if positive, implies Force if the writer's node has been down for that long.
 	TakeoverDelay time.Duration
-	// ForFormat preserves the state that Manager.BeginFormat recorded.
+	// ForFormat preserves the state that Attachments.BeginFormat recorded.
 	ForFormat    bool
 	Device       bool
 	Precondition Precondition
 }
 
-// AttachAtRequest holds the parameters of Manager.AttachAt.
+// AttachAtRequest holds the parameters of Views.AttachAt.
 type AttachAtRequest struct {
 	Name string
 	At   Instant
@@ -172,7 +172,7 @@ type Attachment struct {
 	Time clock.Timestamp
 }
 
-// DetachRequest holds the parameters of Manager.Detach.
+// DetachRequest holds the parameters of Attachments.Detach.
 type DetachRequest struct {
 	Name string
 	// Node, if set, makes the request do nothing unless the volume is attached there.
@@ -182,7 +182,7 @@ type DetachRequest struct {
 	Precondition  Precondition
 }
 
-// DeleteRequest holds the parameters of Manager.Delete.
+// DeleteRequest holds the parameters of Lifecycle.Delete.
 type DeleteRequest struct {
 	Name string
 	// Force fences the writer of an attached volume.
@@ -190,7 +190,7 @@ type DeleteRequest struct {
 	Precondition Precondition
 }
 
-// RestoreRequest holds the parameters of Manager.Restore.
+// RestoreRequest holds the parameters of Restorer.Restore.
 type RestoreRequest struct {
 	Name string
 	To   Instant
@@ -203,7 +203,7 @@ type RestoreRequest struct {
 	Precondition Precondition
 }
 
-// RestoreResult is the outcome of Manager.Restore.
+// RestoreResult is the outcome of Restorer.Restore.
 type RestoreResult struct {
 	RestoredTo clock.Timestamp
 	// UndoTime is the last instant of the state that the restore replaced.
@@ -224,14 +224,14 @@ type Snapshot struct {
 	DeletedAt clock.Timestamp
 }
 
-// Mapping is the result of Manager.Map.
+// Mapping is the result of HistoryReader.Map.
 type Mapping struct {
 	// Hash is zero for a block that reads as zeros.
 	Hash block.Hash
 	Time clock.Timestamp
 }
 
-// HistoryRequest holds the parameters of Manager.ReadHistory.
+// HistoryRequest holds the parameters of HistoryReader.ReadHistory.
 type HistoryRequest struct {
 	Name string
 	// From defaults to the earliest retained instant, and To to the present.

@@ -34,35 +34,41 @@ type Usage struct {
 	WrittenBytesPerSecond   uint64
 }
 
-func (m *Manager) getUsage(volume catalog.Volume) (usage Usage) {
+func (r *Registry) getUsage(volume catalog.Volume) (usage Usage) {
 	if blocks := volume.Usage; blocks != nil && !isPurged(volume) {
 		usage.LiveBytes = min(uint64(blocks.LiveBlocks)*block.Size, volume.SizeBytes)
 		usage.HistoryBytes = max(uint64(blocks.RetainedBlocks)*block.Size, usage.LiveBytes) - usage.LiveBytes
 	}
 	if rate := volume.WriteRate; rate != nil && volume.Attachment != nil && rate.Time > volume.LastRestore.UndoTime {
 		// A volume that is still written publishes within BatchAge.
-		idleTime := m.config.Clock.ReadInterval().Earliest.Sub(rate.Time) - m.config.Limits.BatchAge
+		idleTime := r.config.Clock.ReadInterval().Earliest.Sub(rate.Time) - r.config.Limits.BatchAge
 		usage.WrittenBytesPerSecond = uint64(space.DecayRate(*rate, idleTime).RecentBytesPerSecond)
 	}
 	return usage
 }
 
+// usageMeter corrects the block counts in volume records from their indexes.
+type usageMeter struct {
+	config  *Config
+	destage *destage.Service
+}
+
 // needsMeasurement excludes a volume whose index pages may be in another cluster.
-func (m *Manager) needsMeasurement(volume catalog.Volume) bool {
-	return volume.Usage.IsStale() && !isPurged(volume) && len(volume.Imports) == 0 && volume.Leaving == 0 && m.hasClusterVersion(version.Cluster2)
+func (u *usageMeter) needsMeasurement(volume catalog.Volume) bool {
+	return volume.Usage.IsStale() && !isPurged(volume) && len(volume.Imports) == 0 && volume.Leaving == 0 && u.config.hasClusterVersion(version.Cluster2)
 }
 
 // correctUsage pins nothing. If the root is collected meanwhile, the next scan repeats it.
-func (m *Manager) correctUsage(ctx context.Context, volumeID id.Volume) error {
+func (u *usageMeter) correctUsage(ctx context.Context, volumeID id.Volume) error {
 	ctx, cancel := context.WithTimeout(ctx, measurementTimeout)
 	defer cancel()
-	volume, err := m.config.Catalog.GetVolume(ctx, volumeID)
+	volume, err := u.config.Catalog.GetVolume(ctx, volumeID)
 	var measured catalog.VolumeUsage
 	if err == nil {
-		measured, err = m.measureUsage(destage.WithRootCheck(pool.WithBackground(ctx), m.config.Catalog, volume), volume)
+		measured, err = u.measureUsage(destage.WithRootCheck(pool.WithBackground(ctx), u.config.Catalog, volume), volume)
 	}
 	if err == nil {
-		_, err = m.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
+		_, err = u.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
 			current.CorrectUsage(volume, measured)
 			return nil
 		})
@@ -74,8 +80,8 @@ func (m *Manager) correctUsage(ctx context.Context, volumeID id.Volume) error {
 }
 
 // measureUsage counts as retained the earliest state, the later writes, and the writes of each expired range that its end still has.
-func (m *Manager) measureUsage(ctx context.Context, volume catalog.Volume) (catalog.VolumeUsage, error) {
-	index, err := m.destage.OpenIndex(ctx, volume.Root, volume.Imports)
+func (u *usageMeter) measureUsage(ctx context.Context, volume catalog.Volume) (catalog.VolumeUsage, error) {
+	index, err := u.destage.OpenIndex(ctx, volume.Root, volume.Imports)
 	if err != nil {
 		return catalog.VolumeUsage{}, err
 	}

@@ -2,14 +2,11 @@ package volume
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/id"
 )
 
 const (
@@ -22,29 +19,6 @@ const (
 	// MaxSizeBytes is the largest size of a volume: 1 PiB.
 	MaxSizeBytes = 1 << 50
 )
-
-// getVolume returns the record of a volume, deleted or not.
-func (m *Manager) getVolume(ctx context.Context, name string) (catalog.Volume, error) {
-	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
-		return catalog.Volume{}, err
-	}
-	volume, err := m.config.Catalog.GetVolumeByName(ctx, name)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return catalog.Volume{}, fmt.Errorf("volume %q %w; see `varve volume list`", name, ErrNotFound)
-	}
-	return volume, err
-}
-
-// updateVolume applies mutate to the record of a volume, deleted or not.
-func (m *Manager) updateVolume(ctx context.Context, name string, mutate func(*catalog.Volume) error) (info Info, err error) {
-	defer translateError(&err)
-	volume, err := m.getVolume(ctx, name)
-	if err != nil {
-		return Info{}, err
-	}
-	volume, err = m.config.Catalog.UpdateVolume(ctx, volume, mutate)
-	return m.DescribeRecord(volume), err
-}
 
 func wrapInvalidArgument(err error) error {
 	if err == nil {

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 
@@ -10,14 +11,23 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 // viewSet holds the read-only attachments of this node.
 type viewSet struct {
-	records *catalog.Collection[viewRecord]
+	config  *Config
+	destage *destage.Service
+	tasks   *taskGroup
+	devices *deviceSet
+	pins    *pinner
+	records viewStore
+
 	// lock guards exports, and makes a change of it one step with the read or write of the records.
 	// It is not held while a view is opened, which waits for as long as its blocks are unreachable.
 	lock    *semaphore.Weighted
@@ -32,10 +42,6 @@ type localView struct {
 	resumed          chan struct{}
 	cancelResumption context.CancelFunc
 	info             ExportInfo
-}
-
-func newViewSet(c *catalog.Catalog) viewSet {
-	return viewSet{records: catalog.NewCollection[viewRecord](c, catalog.ViewCollection), lock: semaphore.NewWeighted(1), exports: map[id.Attachment]*localView{}}
 }
 
 func (v *localView) getAttachment() Attachment {
@@ -60,87 +66,172 @@ func newExportedView(record viewRecord, info ExportInfo) *localView {
 	return view
 }
 
-func (m *Manager) watchViews(ctx context.Context) error {
-	return m.views.records.Watch(ctx, getViewPrefix(m.config.Self), func(map[string]catalog.Record[viewRecord]) {
+func (s *viewSet) watchViews(ctx context.Context) error {
+	return s.records.Watch(ctx, getViewPrefix(s.config.Self), func(map[string]catalog.Record[viewRecord]) {
 		_ = retry.UntilSuccess(ctx, func() error { // It fails only when ctx ends.
-			err := m.syncViews(ctx)
-			m.logFailure(ctx, err, "cannot list read-only views; retrying")
+			err := s.syncViews(ctx)
+			s.tasks.logFailure(ctx, err, "cannot list read-only views; retrying")
 			return err
 		})
 	})
 }
 
 // syncViews ends the exports of this node that have no view record, and starts to resume the missing ones.
-func (m *Manager) syncViews(ctx context.Context) error {
-	if err := m.views.lock.Acquire(ctx, 1); err != nil {
+func (s *viewSet) syncViews(ctx context.Context) error {
+	if err := s.lock.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer m.views.lock.Release(1)
-	records, err := m.listViewRecords(ctx, getViewPrefix(m.config.Self), 0)
+	defer s.lock.Release(1)
+	records, err := s.records.listViewRecords(ctx, getViewPrefix(s.config.Self), 0)
 	if err != nil {
 		return err
 	}
-	removed := maps.Clone(m.views.exports)
+	removed := maps.Clone(s.exports)
 	for _, record := range records {
 		delete(removed, record.Attachment.ID)
-		if m.views.exports[record.Attachment.ID] == nil {
-			m.views.exports[record.Attachment.ID] = m.startViewResumption(record)
+		if s.exports[record.Attachment.ID] == nil {
+			s.exports[record.Attachment.ID] = s.startViewResumption(record)
 		}
 	}
 	for attachment, view := range removed {
 		view.cancelResumption()
-		m.unexportView(view.record.getExport())
-		delete(m.views.exports, attachment)
+		s.unexportView(view.record.getExport())
+		delete(s.exports, attachment)
 	}
 	return nil
 }
 
 // startViewResumption exports the view of an earlier process, and retries until that succeeds or is canceled.
-func (m *Manager) startViewResumption(record viewRecord) *localView {
-	ctx, cancel := context.WithCancel(m.ctx)
+func (s *viewSet) startViewResumption(record viewRecord) *localView {
+	ctx, cancel := context.WithCancel(s.tasks.ctx)
 	view := &localView{record: record, resumed: make(chan struct{}), cancelResumption: cancel}
-	m.startTask(func() {
+	s.tasks.startTask(func() {
 		defer close(view.resumed)
-		failureLog := rate.Sometimes{Interval: m.config.MaintenanceInterval}
+		failureLog := rate.Sometimes{Interval: s.config.MaintenanceInterval}
 		_ = retry.UntilSuccess(ctx, func() (err error) { // It fails only when ctx ends.
-			if view.info, err = m.resumeView(ctx, record); err != nil {
-				failureLog.Do(func() { m.logFailure(ctx, err, "cannot export a read-only view; retrying", "volume", record.Name) })
+			if view.info, err = s.resumeView(ctx, record); err != nil {
+				failureLog.Do(func() {
+					s.tasks.logFailure(ctx, err, "cannot export a read-only view; retrying", "volume", record.Name)
+				})
 			}
 			return err
 		})
-		if ctx.Err() != nil && m.ctx.Err() == nil { // The export may have followed the unexportView of syncViews.
+		if ctx.Err() != nil && s.tasks.ctx.Err() == nil { // The export may have followed the unexportView of syncViews.
 			view.info = ExportInfo{}
-			m.unexportView(record.getExport())
+			s.unexportView(record.getExport())
 		}
 	})
 	return view
 }
 
-func (m *Manager) resumeView(ctx context.Context, record viewRecord) (ExportInfo, error) {
-	pin, err := m.config.Catalog.GetPin(ctx, record.Pin)
+func (s *viewSet) resumeView(ctx context.Context, record viewRecord) (ExportInfo, error) {
+	pin, err := s.config.Catalog.GetPin(ctx, record.Pin)
 	if err != nil {
 		return ExportInfo{}, err
 	}
-	return m.exportView(ctx, record, pinnedState{pin: pin, time: record.Attachment.Time, isNewest: record.IsNewest})
+	return s.exportView(ctx, record, pinnedState{pin: pin, time: record.Attachment.Time, isNewest: record.IsNewest})
 }
 
-func (m *Manager) exportView(ctx context.Context, record viewRecord, state pinnedState) (ExportInfo, error) {
-	view, err := m.openView(ctx, state)
+func (s *viewSet) exportView(ctx context.Context, record viewRecord, state pinnedState) (ExportInfo, error) {
+	view, err := s.pins.openView(ctx, state)
 	if err != nil {
 		return ExportInfo{}, err
 	}
-	backend := datapath.NewPastView(m.ctx, tail.Image{View: view, Reader: m.destage.OpenReader(state.pin.Imports)})
-	m.views.stalls.addView(record.getExport(), backend)
-	info, err := m.config.Exporter.Export(record.getExport(), backend)
+	backend := datapath.NewPastView(s.tasks.ctx, tail.Image{View: view, Reader: s.destage.OpenReader(state.pin.Imports)})
+	s.stalls.addView(record.getExport(), backend)
+	info, err := s.config.Exporter.Export(record.getExport(), backend)
 	if err != nil {
-		m.unexportView(record.getExport())
-		return ExportInfo{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, m.config.Self, err)
+		s.unexportView(record.getExport())
+		return ExportInfo{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, s.config.Self, err)
 	}
 	return info, nil
 }
 
-func (m *Manager) unexportView(view Export) {
-	m.views.stalls.removeView(view)
-	m.config.Exporter.Unexport(view)
-	m.pruneDevices()
+func (s *viewSet) unexportView(view Export) {
+	s.stalls.removeView(view)
+	s.config.Exporter.Unexport(view)
+	s.devices.pruneDevices()
+}
+
+func (s *viewSet) attachViewLocally(ctx context.Context, request AttachAtRequest) (Attachment, error) {
+	state, err := s.pins.pinState(ctx, request.Name, request.At, catalog.PinRead)
+	if err != nil {
+		return Attachment{}, err
+	}
+	defer s.pins.releasePin(state.pin)
+	if request.At.Snapshot == "" {
+		// A view must also open on a full pool, so it then keeps the root with the history.
+		isolated, err := s.pins.pinWithoutHistory(ctx, state)
+		if err == nil {
+			defer s.pins.releasePin(isolated.pin)
+			state = isolated
+		} else if !errors.Is(err, pool.ErrFull) {
+			return Attachment{}, err
+		}
+	}
+	record := viewRecord{
+		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: s.config.Self, Time: state.time},
+		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: id.NewRandom[id.Pin](), IsNewest: state.isNewest,
+	}
+	for {
+		existing, err := s.findIdenticalView(ctx, record)
+		if err != nil || existing.ID != 0 {
+			return existing, err
+		}
+		created, err := s.createView(ctx, record, state)
+		if !errors.Is(err, errIdenticalView) {
+			return created, err
+		}
+	}
+}
+
+// findIdenticalView returns the zero Attachment if this node has no view that is identical to requested.
+func (s *viewSet) findIdenticalView(ctx context.Context, requested viewRecord) (Attachment, error) {
+	if err := s.syncViews(ctx); err != nil {
+		return Attachment{}, err
+	}
+	if err := s.lock.Acquire(ctx, 1); err != nil {
+		return Attachment{}, err
+	}
+	view := s.findIdenticalLocked(requested)
+	s.lock.Release(1)
+	if view == nil {
+		return Attachment{}, nil
+	}
+	if err := notify.Wait(ctx, view.resumed); err != nil || view.info == (ExportInfo{}) {
+		return Attachment{}, err
+	}
+	return view.getAttachment(), nil
+}
+
+// createView exports a view and then stores its record and pin.
+func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState) (_ Attachment, err error) {
+	info, err := s.exportView(ctx, record, state)
+	if err != nil {
+		return Attachment{}, err
+	}
+	defer func() {
+		if err != nil {
+			s.unexportView(record.getExport())
+		}
+	}()
+	// The export may have taken long, so the record is written even if the caller has left. A repeated request finds it.
+	if err := s.lock.Acquire(s.tasks.ctx, 1); err != nil {
+		return Attachment{}, err
+	}
+	defer s.lock.Release(1)
+	if s.findIdenticalLocked(record) != nil {
+		return Attachment{}, errIdenticalView
+	}
+	record.Attachment.URI = info.URI // The device is not recorded, because it changes with a reboot.
+	pin := state.pin
+	pin.ID, pin.Owner = record.Pin, catalog.Member{}
+	_, err = s.config.Catalog.Transact(s.tasks.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
+		catalog.AddPin(pin), s.records.PutRecord(record.getKey(), record))
+	if err != nil {
+		return Attachment{}, err
+	}
+	view := newExportedView(record, info)
+	s.exports[record.Attachment.ID] = view
+	return view.getAttachment(), nil
 }

@@ -1,0 +1,63 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+// viewRecord is the catalog record of a read-only attachment. Field names are part of the stored format.
+type viewRecord struct {
+	Attachment Attachment
+	Volume     id.Volume
+	Name       string
+	Device     bool
+	// Pin has no owner, so that the view survives a restart of its node.
+	Pin      id.Pin
+	IsNewest bool
+}
+
+func (r viewRecord) getKey() string {
+	return getViewPrefix(r.Attachment.Node) + r.Attachment.ID.String()
+}
+
+func (r viewRecord) getExport() Export {
+	return Export{Volume: r.Volume, Attachment: r.Attachment.ID, Name: r.Name, Device: r.Device}
+}
+
+func getViewPrefix(node id.Node) string { return string(node) + "/" }
+
+// viewStore holds the records of all views.
+type viewStore struct {
+	*catalog.Collection[viewRecord]
+}
+
+func (s viewStore) deleteViewRecord(ctx context.Context, record viewRecord) error {
+	return s.Delete(ctx, record.getKey(), catalog.DeletePin(record.Pin))
+}
+
+// listOrphanedViews returns, by pin, the views whose node was drained or declared destroyed.
+func (s viewStore) listOrphanedViews(ctx context.Context, members *membership.Snapshot) (map[id.Pin]viewRecord, error) {
+	records, err := s.listViewRecords(ctx, "", 0)
+	orphaned := map[id.Pin]viewRecord{}
+	for _, record := range records {
+		if node, exists := members.GetNode(record.Attachment.Node); !exists || node.State == membership.Destroyed {
+			orphaned[record.Pin] = record
+		}
+	}
+	return orphaned, err
+}
+
+// listViewRecords returns the records under keyPrefix, of all volumes if volumeID is zero.
+func (s viewStore) listViewRecords(ctx context.Context, keyPrefix string, volumeID id.Volume) ([]viewRecord, error) {
+	records, err := s.List(ctx, keyPrefix)
+	var selected []viewRecord
+	for _, record := range records {
+		if volumeID == 0 || record.Value.Volume == volumeID {
+			selected = append(selected, record.Value)
+		}
+	}
+	return selected, err
+}
