@@ -128,6 +128,7 @@ type process struct {
 	space        *space.Service
 	spaceAccount *space.Account
 
+	scheduler  *scheduling.Scheduler
 	memory     *scheduling.MemoryBudget
 	blocks     *blockstore.Store
 	tables     *placement.Cache
@@ -200,6 +201,7 @@ func newProcess(options Options) (*process, error) {
 		logger:      cmp.Or(options.Logger, slog.Default()).With("node", options.Name),
 		registry:    prometheus.NewRegistry(),
 	}
+	p.scheduler = scheduling.NewScheduler(p.registry)
 	p.self.MaxClusterVersion = cmp.Or(p.environment.MaxClusterVersion, version.MaxCluster)
 	return p, p.installCredential(join.Credential)
 }

@@ -137,14 +137,7 @@ func (a *MemoryAccount) AddUsage(byteCount int64) {
 func (r *Reservation) Granted() <-chan struct{} { return r.granted }
 
 // IsGranted reports whether the account holds the bytes.
-func (r *Reservation) IsGranted() bool {
-	select {
-	case <-r.granted:
-		return true
-	default:
-		return false
-	}
-}
+func (r *Reservation) IsGranted() bool { return isClosed(r.granted) }
 
 // Cancel withdraws the reservation, or releases its bytes if it was granted.
 func (r *Reservation) Cancel() {

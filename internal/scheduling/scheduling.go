@@ -1,10 +1,11 @@
-// Package scheduling adapts the Go runtime to a process whose requests are short and wait for disks,
-// paces background work beside them, and divides the memory of a node.
-// journal/write-latency.md gives the gain of each setting.
+// Package scheduling makes the other work of a node yield to its commits, divides its memory,
+// and adapts the Go runtime to a process whose requests are short and wait for disks.
+// journal/write-latency.md gives the gain of each runtime setting.
 //
 // Invariants:
 //   - Except for Client, nothing here affects a result, only latency, CPU time and memory.
 //   - A MemoryPool grants nothing beyond its capacity, and no account starves while the others release.
+//   - A Flow waits only beside foreground requests, and then receives at least its floor.
 //   - An idle process has no additional wake-ups.
 package scheduling
 

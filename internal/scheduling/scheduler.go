@@ -1,0 +1,222 @@
+package scheduling
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// MaxPeerDelay is the longest wait in AdmitPeerRequest. A sender adds it to the time after which such a request is overdue.
+const MaxPeerDelay = 100 * time.Millisecond
+
+// minDispatchDelay is the resolution of Go's timers. A bucket keeps the tokens of sharedBurstDuration, so that a late timer loses none.
+const (
+	minDispatchDelay    = time.Millisecond
+	sharedBurstDuration = 4 * time.Millisecond
+)
+
+// classPolicy has the rates, in bytes per second, that apply whatever the commit latency.
+type classPolicy struct {
+	// classFloor is shared by the flows of the class. flowFloor is the default of Flow.SetFloor.
+	classFloor, flowFloor float64
+	// flowBurstDuration is how much of its unused floor a flow keeps.
+	flowBurstDuration time.Duration
+}
+
+var classPolicies = [classCount]classPolicy{
+	// The checkpoint of a database fits in the burst.
+	ClassBulk:        {classFloor: 16 << 20, flowFloor: 2 << 20, flowBurstDuration: 2 * time.Second},
+	ClassDestage:     {classFloor: 128 << 10, flowBurstDuration: sharedBurstDuration},
+	ClassRepair:      {classFloor: 16 << 20, flowBurstDuration: sharedBurstDuration},
+	ClassMaintenance: {classFloor: TaskBytesPerSecond / 16, flowBurstDuration: sharedBurstDuration},
+}
+
+// Scheduler decides when the work of one node runs that can wait for its commits. It is safe for concurrent use.
+//
+// Its controller sets one shared rate, which goes to the highest class that waits. Floors add to that rate.
+// A nil Scheduler is that of a node that is always idle.
+type Scheduler struct {
+	mutex      sync.Mutex
+	controller controller
+	shared     tokenBucket
+	classes    [classCount]classState
+	// waitingFlows has each flow with a waiting grant once, and may have flows whose grants were canceled.
+	waitingFlows []*Flow
+	// timer is pending only while a grant waits.
+	timer *time.Timer
+}
+
+type classState struct {
+	floor tokenBucket
+	// virtualTime is that of the flow that was served last, before its quantum.
+	virtualTime               int64
+	peerFlow                  *Flow
+	waitSeconds, grantedBytes prometheus.Counter
+}
+
+// NewScheduler returns the scheduler of an idle node. It needs no cleanup. registerer may be nil.
+func NewScheduler(registerer prometheus.Registerer) *Scheduler {
+	s, factory := &Scheduler{controller: newController()}, promauto.With(registerer)
+	waitSeconds := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "varve_scheduler_wait_seconds_total", Help: "Time that quanta of work waited for the scheduler.",
+	}, []string{"class"})
+	grantedBytes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "varve_scheduler_granted_bytes_total", Help: "Work that the scheduler has granted.",
+	}, []string{"class"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_scheduler_shared_bytes_per_second", Help: "Rate that the commit latency permits beside foreground requests, without the floors.",
+	}, func() float64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return s.controller.bytesPerSecond
+	})
+	for class := range classCount {
+		state := &s.classes[class]
+		state.waitSeconds, state.grantedBytes = waitSeconds.WithLabelValues(class.String()), grantedBytes.WithLabelValues(class.String())
+		state.peerFlow = s.NewFlow(class)
+		state.peerFlow.maxDelay = MaxPeerDelay
+	}
+	return s
+}
+
+// NewFlow returns a flow without a backlog.
+func (s *Scheduler) NewFlow(class Class) *Flow {
+	if s == nil {
+		s = NewScheduler(nil)
+	}
+	return &Flow{scheduler: s, class: class, floorRate: classPolicies[class].flowFloor, expedited: make(chan struct{})}
+}
+
+// AdmitPeerRequest is Flow.Acquire for work that another node requests. It waits at most MaxPeerDelay,
+// because only the sender knows the work's deadline, and whether a request has begun to wait for it.
+func (s *Scheduler) AdmitPeerRequest(ctx context.Context, class Class, byteCount int) error {
+	if s == nil {
+		return nil
+	}
+	return s.classes[class].peerFlow.Acquire(ctx, byteCount)
+}
+
+// NoteRequests reports the arrival of foreground requests: those of a client, log appends, or gets.
+func (s *Scheduler) NoteRequests(count int) {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.controller.noteRequests(time.Now(), count)
+}
+
+// ObserveLatency reports how long a commit took at one stage. Bulk writes are not reported.
+func (s *Scheduler) ObserveLatency(stage Stage, latency time.Duration) {
+	if s == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.controller.observeLatency(time.Now(), stage, latency)
+}
+
+// IsIdle reports whether the node has had no foreground request for idleTimeout.
+func (s *Scheduler) IsIdle() bool {
+	if s == nil {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.controller.isIdle(time.Now())
+}
+
+func (s *Scheduler) addWaitingFlow(f *Flow) {
+	f.virtualTime = max(f.virtualTime, s.classes[f.class].virtualTime)
+	if !slices.Contains(s.waitingFlows, f) {
+		s.waitingFlows = append(s.waitingFlows, f)
+	}
+}
+
+// dispatchGrants refills the buckets, grants what they permit, and sets the timer for the rest.
+func (s *Scheduler) dispatchGrants(now time.Time) {
+	s.shared.refillTokens(now, s.controller.updateRate(now, len(s.waitingFlows) > 0), sharedBurstDuration)
+	for class := range s.classes {
+		s.classes[class].floor.refillTokens(now, classPolicies[class].classFloor, sharedBurstDuration)
+	}
+	if len(s.waitingFlows) == 0 {
+		return
+	}
+	for _, f := range s.waitingFlows {
+		f.refillFloor(now)
+	}
+	for hasGranted := true; hasGranted; {
+		s.waitingFlows = slices.DeleteFunc(s.waitingFlows, func(f *Flow) bool { return len(f.waiting) == 0 })
+		hasGranted = s.grantNext(now)
+	}
+	s.resetTimer(now)
+}
+
+func (s *Scheduler) grantNext(now time.Time) (hasGranted bool) {
+	slices.SortStableFunc(s.waitingFlows, func(a, b *Flow) int {
+		// A peer's request precedes the local ones, because its sender has already paid for it.
+		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.maxDelay, a.maxDelay), cmp.Compare(a.virtualTime, b.virtualTime))
+	})
+	for _, f := range s.waitingFlows {
+		next := f.waiting[0]
+		isCharged := s.tryCharge(f, next.byteCount, next.startTime, now)
+		if isCharged {
+			f.waiting = slices.Delete(f.waiting, 0, 1)
+			close(next.granted)
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Scheduler) listBuckets(f *Flow) [3]*tokenBucket {
+	return [...]*tokenBucket{&f.floor, &s.classes[f.class].floor, &s.shared}
+}
+
+// tryCharge takes a quantum, which has waited since startTime, from the first bucket of f that has tokens.
+func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) bool {
+	isExempt := !f.class.canWait() || f.expediteCount > 0 || f.class == ClassBulk && !s.controller.hasCommits(now) ||
+		f.maxDelay > 0 && now.Sub(startTime) >= f.maxDelay
+	if !isExempt {
+		buckets := s.listBuckets(f)
+		index := slices.IndexFunc(buckets[:], (*tokenBucket).hasTokens)
+		if index < 0 {
+			return false
+		}
+		buckets[index].balanceBytes -= float64(byteCount)
+	}
+	state := &s.classes[f.class]
+	state.virtualTime = max(state.virtualTime, f.virtualTime)
+	f.virtualTime = state.virtualTime + int64(byteCount)
+	state.grantedBytes.Add(float64(byteCount))
+	state.waitSeconds.Add(now.Sub(startTime).Seconds())
+	return true
+}
+
+func (s *Scheduler) resetTimer(now time.Time) {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	if len(s.waitingFlows) == 0 {
+		return
+	}
+	delay := controlInterval
+	for _, f := range s.waitingFlows {
+		for _, bucket := range s.listBuckets(f) {
+			delay = bucket.computeDelay(delay)
+		}
+		if f.maxDelay > 0 {
+			delay = min(delay, f.maxDelay-now.Sub(f.waiting[0].startTime))
+		}
+	}
+	s.timer = time.AfterFunc(max(delay, minDispatchDelay), func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.dispatchGrants(time.Now())
+	})
+}
