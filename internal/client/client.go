@@ -117,7 +117,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 			if err := c.credential.Load().CheckExpiry(); err != nil {
 				return status.Error(codes.Unauthenticated, err.Error())
 			}
-			if lastFailure == nil || ctx.Err() == nil { // An interrupted attempt has heard only some endpoints.
+			if lastFailure == nil || !hasEnded(ctx) { // An interrupted attempt has heard only some endpoints.
 				lastFailure = err
 			}
 			c.lastReady.Store(nil)
@@ -136,6 +136,12 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 			return err
 		}
 	}
+}
+
+// hasEnded also compares the deadline with the clock, as gRPC does before the timer of ctx fires.
+func hasEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && time.Until(deadline) <= 0
 }
 
 // NewStream implements grpc.ClientConnInterface. A stream stays on the node where it started.

@@ -50,6 +50,10 @@ func (n *fakeNode) GetVolume(context.Context, *varvev1.GetVolumeRequest) (*varve
 	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load()}, nil
 }
 
+func (n *fakeNode) ListVolumes(context.Context, *varvev1.ListVolumesRequest) (*varvev1.ListVolumesResponse, error) {
+	return nil, status.Error(codes.Unavailable, "the listing is unavailable")
+}
+
 func (n *fakeNode) AttachVolume(_ context.Context, request *varvev1.AttachVolumeRequest) (_ *varvev1.Attachment, err error) {
 	defer func() { n.cluster.attachErrors <- err }()
 	if hook := n.cluster.beforeAttach.Swap(nil); hook != nil {
@@ -202,6 +206,27 @@ func TestTimeoutOfSilentNodeIsNotAttributedToTheQuorum(t *testing.T) {
 	defer cancel()
 	_, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: &varvev1.Precondition{}})
 	require.ErrorContains(t, err, "stopped answering")
+}
+
+// lateTimerContext reports a deadline that does not cancel it.
+type lateTimerContext struct {
+	context.Context
+	isExpired atomic.Bool
+}
+
+func (c *lateTimerContext) Deadline() (time.Time, bool) { return time.Unix(1, 0), c.isExpired.Load() }
+
+func TestAttemptAfterTheDeadlineDoesNotReplaceTheCause(t *testing.T) {
+	cluster := startFakeCluster(t)
+	parent, cancel := context.WithCancel(cluster.ctx)
+	defer cancel()
+	ctx := &lateTimerContext{Context: parent}
+	cluster.OnRetry = func(error) {
+		ctx.isExpired.Store(true)
+		time.AfterFunc(3*retryDelay, cancel)
+	}
+	_, err := cluster.ListVolumes(ctx, &varvev1.ListVolumesRequest{})
+	require.ErrorContains(t, err, "the listing is unavailable")
 }
 
 func TestEndpointOfAnotherClusterIsNeverUsed(t *testing.T) {
