@@ -80,21 +80,36 @@ func runRandomFaults(t *testing.T, cluster *testbed.Cluster, injector *testbed.I
 	// A busy writer without failovers has long log tails, and must outlast every fault.
 	config.Actions, config.VolumeCount, config.RequestRate, config.GCInterval = nil, 1, 500, 0
 	busyWorkload := cluster.StartWorkload(config)
-	for isWithinMinDuration() || injector.FaultCount < faultCount {
+	for isWithinMinDuration() || needsMoreFaults(workload, injector.FaultCount, faultCount) {
 		injector.RunRound()
 		workload.RequireRunning()
 	}
 	busyWorkload.RequirePromises()
 	report := workload.RequirePromises()
 	cluster.RequireCleanScrub()
-	requireAllPromisesChecked(t, report)
+	require.Empty(t, listUnexercised(report))
 	t.Logf("result: %d faults: %v", injector.FaultCount, injector.CountsByName)
 }
 
-func requireAllPromisesChecked(t *testing.T, report *verify.Report) {
+// needsMoreFaults extends a campaign whose workload, on a slow machine, has not exercised everything within minFaultCount faults.
+func needsMoreFaults(workload *testbed.Workload, injectedCount, minFaultCount int, kinds ...verify.Kind) bool {
+	const maxExtraFaultCount = 40
+	return injectedCount < minFaultCount || injectedCount < minFaultCount+maxExtraFaultCount && len(listUnexercised(workload.CheckRecord(), kinds...)) > 0
+}
+
+// listUnexercised returns the promises without a check, and the elements of kinds without a successful request.
+func listUnexercised(report *verify.Report, kinds ...verify.Kind) (names []string) {
 	for promise, result := range report.Promises {
-		require.Positive(t, result.CheckCount, "the workload never exercised %s", promise)
+		if result.CheckCount == 0 {
+			names = append(names, string(promise))
+		}
 	}
+	for _, kind := range kinds {
+		if report.Requests[kind].SuccessCount == 0 {
+			names = append(names, string(kind))
+		}
+	}
+	return names
 }
 
 func TestNodeReplacementUnderFaults(t *testing.T) {

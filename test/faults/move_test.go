@@ -32,8 +32,8 @@ func TestMovesUnderFaults(t *testing.T) {
 	config.Retention, config.SharedContentCount, config.GCInterval = 10*time.Second, 2000, 100*time.Millisecond
 	workload := clusters[0].StartWorkload(config)
 
-	injectedCount := 0
-	for round := 0; isWithinMinDuration() || round < len(clusters) || injectedCount < *faultCount; round++ {
+	injectedCount, expectedKinds := 0, []verify.Kind{verify.KindMove, verify.KindGC}
+	for round := 0; isWithinMinDuration() || round < len(clusters) || needsMoreFaults(workload, injectedCount, *faultCount, expectedKinds...); round++ {
 		index := round % len(clusters)
 		injectedCount -= injectors[index].FaultCount
 		injectors[index].RunRound()
@@ -46,9 +46,7 @@ func TestMovesUnderFaults(t *testing.T) {
 		workload.RequireRunning()
 	}
 	report := workload.RequirePromises()
-	requireAllPromisesChecked(t, report)
-	require.Positive(t, report.Requests[verify.KindMove].SuccessCount)
-	require.Positive(t, report.Requests[verify.KindGC].SuccessCount)
+	require.Empty(t, listUnexercised(report, expectedKinds...))
 
 	for _, cluster := range clusters {
 		harness.WaitUntil(t, "every move that was cut over has ended", func() bool {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/verify"
 	"github.com/varve-storage/varve/internal/version"
@@ -37,7 +39,10 @@ func TestUpgradeUnderFaults(t *testing.T) {
 	cluster.WaitForStatus("the cluster version has risen", func(status *varvev1.ClusterStatus) bool {
 		return status.ClusterVersion == uint64(version.MaxCluster)
 	})
-	injector.RunRound() // An older disk may now be one that the previous release wrote.
-	requireAllPromisesChecked(t, workload.RequirePromises())
+	for minFaultCount := injector.FaultCount + 1; needsMoreFaults(workload, injector.FaultCount, minFaultCount); {
+		injector.RunRound() // An older disk may now be one that the previous release wrote.
+		workload.RequireRunning()
+	}
+	require.Empty(t, listUnexercised(workload.RequirePromises()))
 	t.Logf("result: %d faults: %v", injector.FaultCount, injector.CountsByName)
 }
