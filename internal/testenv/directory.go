@@ -2,7 +2,9 @@ package testenv
 
 import (
 	"os"
+	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,4 +23,12 @@ func GetClusterParentDirectory() string {
 		return memoryDirectory
 	}
 	return os.TempDir()
+}
+
+// CreateClusterDirectory is t.TempDir under GetClusterParentDirectory.
+func CreateClusterDirectory(t testing.TB) string {
+	directory, err := os.MkdirTemp(GetClusterParentDirectory(), "varve-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
 }

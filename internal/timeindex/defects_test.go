@@ -11,7 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 )
 
-func TestIgnoredMergeGenerationLosesPages(t *testing.T) {
+func TestSeededDefectsIgnoreMergeGeneration(t *testing.T) {
 	defect.Enable(t, defect.IgnoreMergeGeneration)
 	require.ErrorIs(t, publishAfterMergeOutputIsSwept(t), pool.ErrNotFound)
 }

@@ -163,7 +163,7 @@ func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.D
 	ctx, cancel := context.WithTimeout(t.Context(), 3*testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{t: t, ctx: ctx, processes: map[int]*exec.Cmd{}, staleBoots: map[int]id.Boot{}}
-	addresses, directory := testenv.AllocateAddresses(t, nodeCount+1), t.TempDir()
+	addresses, directory := testenv.AllocateAddresses(t, nodeCount+1), testenv.CreateClusterDirectory(t)
 	for index, address := range addresses {
 		name := fmt.Sprintf("n-%d", index)
 		c.settings = append(c.settings, nodeSettings{

@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
@@ -49,7 +50,7 @@ func newFixture(t *testing.T) *fixture {
 	runtimeDirectory, err := os.MkdirTemp("/tmp", "varve-test-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(runtimeDirectory)) })
-	directory := t.TempDir()
+	directory := testenv.CreateClusterDirectory(t)
 	newCluster := func(name string, firstPort int) *storedCluster {
 		c := &storedCluster{name: name, runtimeDirectory: runtimeDirectory, firstPort: firstPort}
 		c.Directory = filepath.Join(directory, name)
