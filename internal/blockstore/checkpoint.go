@@ -106,6 +106,9 @@ func (e *engine) writeThrottledCheckpoint(yield func() error) error {
 // writeCheckpoint makes the index durable, and moves the start of replay to the
 // end of every pack. It calls yield between writes.
 func (e *engine) writeCheckpoint(yield func() error) error {
+	if e.recoveredWithLoss { // The next recovery will not see the cause.
+		e.recoveryLossOnce.Do(e.recordLoss)
+	}
 	if err := e.freezeIndex(); err != nil {
 		return err
 	}

@@ -41,8 +41,11 @@ type engine struct {
 	skippedSectors      map[*pack]uint32
 	skippedDataDeadline time.Time
 	unreadable          *unreadableCopies
+	serial              *serialState
+	recordLoss          func()
 	// isReplayed is set when the index has all records and minimumStamp is final.
 	isReplayed, recoveredWithLoss bool
+	recoveryLossOnce              sync.Once
 
 	// lifetime ends with ErrClosed, or with a cause that matches ErrUnavailable.
 	lifetime context.Context
@@ -91,6 +94,8 @@ func newEngine(s *Store) *engine {
 		truncatedSizes:   map[packID]uint32{},
 		skippedSectors:   map[*pack]uint32{},
 		unreadable:       &s.unreadable,
+		serial:           &s.serial,
+		recordLoss:       s.recordLoss,
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},

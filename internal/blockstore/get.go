@@ -125,7 +125,9 @@ func (e *engine) discardEntries(entries []indexEntry) {
 			p.disk.corruptCount.Add(1)
 		}
 	}
+	e.recordLoss()
 	e.deleteEntries(entries)
+	e.recordLoss() // The checkpoint of a concurrent WriteSerial may lack the deletion.
 	e.discardLog.Do(func() {
 		e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", entries[0].Hash, "pack", entries[0].location.pack)
 	})

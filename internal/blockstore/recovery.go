@@ -34,6 +34,7 @@ func (e *engine) recoverState(discardIndex bool) error {
 	var metadata checkpointMetadata
 	found, err := e.loadDisks()
 	if err == nil {
+		e.serial.loadOnce.Do(func() { e.serial.initial = readLowestSerial(e.disks) })
 		e.limits = computeSpaceLimits(e.config, e.disks)
 		metadata, err = e.openIndex(found.indexDisks, discardIndex)
 	}

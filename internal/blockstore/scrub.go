@@ -11,9 +11,18 @@ import (
 
 // Scrub reads every pack sequentially from the disk, verifies each block
 // against its hash, and discards the corrupt copies.
-func (s *Store) Scrub(ctx context.Context) (result ScrubResult, err error) {
+func (s *Store) Scrub(ctx context.Context) (ScrubResult, error) {
+	return s.scrubPacks(ctx, scrubSleepRatio)
+}
+
+// ScrubUrgently is Scrub at the pace of other background work, which is four times as fast on a busy node.
+func (s *Store) ScrubUrgently(ctx context.Context) (ScrubResult, error) {
+	return s.scrubPacks(ctx, backgroundSleepRatio)
+}
+
+func (s *Store) scrubPacks(ctx context.Context, sleepRatio int) (result ScrubResult, err error) {
 	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		task.sleepRatio = scrubSleepRatio
+		task.sleepRatio = sleepRatio
 		for _, d := range e.disks { // A disk without packs can fail too.
 			if err := e.probeDisk(d); err != nil {
 				return err

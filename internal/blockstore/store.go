@@ -59,6 +59,7 @@ type Store struct {
 	closeError error // written before stopped is closed
 
 	unreadable unreadableCopies
+	serial     serialState
 	// Only startEngine uses these fields.
 	skippedDataDeadline time.Time
 	readableDiskCount   int

@@ -72,6 +72,7 @@ func (e *engine) recordFailedRead(p *pack, entry *indexEntry, cause error) error
 		return fmt.Errorf("%w: %w", block.ErrCorrupt, cause)
 	case duration == 0:
 		p.disk.corruptCount.Add(1)
+		e.recordLoss()
 		e.reportLoss(entry.Hash)
 	}
 	return fmt.Errorf("%w: %w: %w", ErrUnavailable, errCopyUnreadable, cause)

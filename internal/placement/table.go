@@ -151,6 +151,9 @@ func (t *Table) ListPartitions(node id.Node) []id.Partition {
 	return partitions
 }
 
+// IsFormerOnly reports whether a node is neither an owner nor a spare of any partition.
+func (t *Table) IsFormerOnly(index NodeIndex) bool { return t.isFormerOnly[index] }
+
 // listTargetNodes returns the nodes that the table was planned for.
 func (t *Table) listTargetNodes() []Node {
 	var nodes []Node

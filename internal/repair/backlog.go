@@ -245,22 +245,3 @@ func (b *backlog) getProgress() (current progress) {
 	}
 	return current
 }
-
-func (b *backlog) computeRelease() placement.Release {
-	b.lockAndRefresh()
-	defer b.mutex.Unlock()
-	if b.view == nil {
-		return placement.Release{}
-	}
-	table := b.view.table
-	release := placement.Release{Version: table.Version, Partitions: map[id.Node]placement.SortedSet[id.Partition]{}}
-	for partition := range id.Partition(table.GetPartitionCount()) {
-		if len(table.GetFormerHolders(partition)) == 0 || b.items[partition] != nil {
-			continue
-		}
-		for _, name := range listReleasable(b.view.listHolders(partition), b.self) {
-			release.Partitions[name] = append(release.Partitions[name], partition)
-		}
-	}
-	return release
-}

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -22,6 +23,9 @@ const (
 	// bucketWidthBits is the width of the ranges whose summaries the store keeps in memory.
 	bucketWidthBits = 48
 )
+
+// errUnrecordedLoss repeats a pull, so that no former holder is released before the catalog has the source's loss.
+var errUnrecordedLoss = errors.New("a holder may have lost a copy, and has not recorded that yet")
 
 // pullPartition copies to this owner what any reachable holder has.
 func (s *Service) pullPartition(ctx context.Context, current task) error {
@@ -54,8 +58,13 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 		return err
 	}
 	origin := copySource{node: source, version: version, partition: current.partition, isBusy: response.IsBusy && !current.mayHaveSingleCopy()}
-	if _, err := s.copyEntries(ctx, origin, response.Entries); err != nil {
+	unavailableCount, err := s.copyEntries(ctx, origin, response.Entries)
+	if err != nil {
 		return err
+	}
+	var result error
+	if (unavailableCount > 0 || response.HasUnrecordedLoss) && slices.ContainsFunc(current.holders, holder.isUnreachableFormer) {
+		result = errUnrecordedLoss
 	}
 	for _, part := range response.Unlisted {
 		if getWidthBits(part.Range) <= bucketWidthBits { // Both nodes will scan it.
@@ -63,11 +72,13 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 				return err
 			}
 		}
-		if err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); err != nil {
+		if err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); errors.Is(err, errUnrecordedLoss) {
+			result = err
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return result
 }
 
 // getWidthBits returns the base-2 logarithm of the width of an aligned range.
@@ -155,6 +166,6 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 			return response, err
 		}
 	}
-	response.IsBusy = !s.throttle.node.IsIdle()
+	response.IsBusy, response.HasUnrecordedLoss = !s.throttle.node.IsIdle(), s.diskLosses.hasUnrecordedLoss()
 	return response, s.requireTable(ctx, from, request.Version)
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
@@ -22,33 +23,34 @@ const (
 	resolverKey = 0x6c6f7373
 	// resolveDelayPerNode times the node count is the time between the resolver's status queries.
 	resolveDelayPerNode = 100 * time.Millisecond
+	// partialWalkInterval separates the walks that find blocks unavailable while former holders are down.
+	partialWalkInterval = time.Minute
 )
 
 // diskLosses is the set, kept in the catalog, of the nodes that lost a disk or a copy, or were
-// delisted while unreachable since the pool was last repaired. Three of them may have
+// destroyed with possibly the last one, since the pool was last repaired. Three of them may have
 // had all copies of a block, which no comparison can show.
 type diskLosses struct {
-	self         id.Node
-	catalog      *catalog.Catalog
-	records      *catalog.Collection[[]id.Node]
-	serials      *catalog.Collection[uint64]
-	isStoreEmpty bool
-	// hasLocalLoss and hasNewRecord wake recordLocalLosses and resolveDiskLosses.
-	hasLocalLoss, hasNewRecord chan struct{}
-	isLoaded                   atomic.Bool
+	self    id.Node
+	catalog *catalog.Catalog
+	records *catalog.Collection[[]id.Node]
+	store   *blockstore.Store
+	// hasNewRecord and mayRelease wake resolveDiskLosses and publishReleases.
+	hasNewRecord, mayRelease chan struct{}
+	isLoaded                 atomic.Bool
 	// isStartChecked is false until the catalog has shown whether the store is current, and any loss is recorded.
-	isStartChecked  atomic.Bool
-	unrecordedCount atomic.Int64
+	isStartChecked atomic.Bool
+	// recordedLossCount is the last result of store.CountLosses that the catalog reflects.
+	recordedLossCount atomic.Uint64
 
 	mutex  sync.Mutex
 	record catalog.Record[[]id.Node]
 }
 
-func newDiskLosses(self id.Node, metadata *catalog.Catalog, isStoreEmpty bool) *diskLosses {
+func newDiskLosses(self id.Node, metadata *catalog.Catalog, store *blockstore.Store, mayRelease chan struct{}) *diskLosses {
 	return &diskLosses{
 		self: self, catalog: metadata, records: catalog.NewCollection[[]id.Node](metadata, "disk-losses"),
-		serials: catalog.NewCollection[uint64](metadata, "block-store-serials"), isStoreEmpty: isStoreEmpty,
-		hasLocalLoss: make(chan struct{}, 1), hasNewRecord: make(chan struct{}, 1),
+		store: store, hasNewRecord: make(chan struct{}, 1), mayRelease: mayRelease,
 	}
 }
 
@@ -64,12 +66,36 @@ func (d *diskLosses) storeIfNewer(record catalog.Record[[]id.Node]) {
 	if record.Revision > d.record.Revision {
 		d.record = record
 		notify.Send(d.hasNewRecord)
+		notify.Send(d.mayRelease)
 	}
+}
+
+// hasUnrecordedLoss reports whether this node may have a loss that the catalog lacks.
+func (d *diskLosses) hasUnrecordedLoss() bool {
+	return !d.isStartChecked.Load() || d.store.CountLosses() > d.recordedLossCount.Load()
+}
+
+// fetchNodes is a linearizable read of the set, which first records any local loss.
+func (d *diskLosses) fetchNodes(ctx context.Context) (_ []id.Node, err error) {
+	for err == nil && !d.isStartChecked.Load() {
+		err = retry.Sleep(ctx, backlogPollInterval)
+	}
+	if err == nil && d.hasUnrecordedLoss() {
+		err = d.recordNodes(ctx, d.self)
+	}
+	if err != nil {
+		return nil, err
+	}
+	record, err := d.records.Get(ctx, diskLossKey)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return nil, fmt.Errorf("read the nodes with lost copies: %w", err)
+	}
+	return record.Value, nil
 }
 
 // listNodes reads the three stages of a local loss in their order, so it misses none.
 func (d *diskLosses) listNodes() (names []id.Node) {
-	if !d.isStartChecked.Load() || d.unrecordedCount.Load() > 0 {
+	if d.hasUnrecordedLoss() {
 		names = append(names, d.self)
 	}
 	return append(names, d.getRecord().Value...)
@@ -80,51 +106,6 @@ func (d *diskLosses) watchRecord(ctx context.Context) error {
 		d.storeIfNewer(records[diskLossKey])
 		d.isLoaded.Store(true)
 	})
-}
-
-func (d *diskLosses) addLocalLoss() {
-	d.unrecordedCount.Add(1)
-	notify.Send(d.hasLocalLoss)
-}
-
-func (d *diskLosses) recordLocalLosses(ctx context.Context) error {
-	for {
-		select {
-		case <-d.hasLocalLoss:
-		case <-ctx.Done():
-			return nil
-		}
-		count := d.unrecordedCount.Load()
-		if err := d.recordNodes(ctx, d.self); err != nil {
-			return err
-		}
-		d.unrecordedCount.Add(-count)
-	}
-}
-
-// recordStart counts a store as lost if a node of this name has run before, and the store is
-// empty or storeSerial is outdated. It returns the highest serial so far.
-func (d *diskLosses) recordStart(ctx context.Context, storeSerial uint64) (uint64, error) {
-	recorded, err := d.serials.Get(ctx, string(d.self))
-	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return 0, fmt.Errorf("read the serial of the block store: %w", err)
-	}
-	if storeSerial < recorded.Value || recorded.Value > 0 && d.isStoreEmpty {
-		if err := d.recordNodes(ctx, d.self); err != nil {
-			return 0, err
-		}
-	}
-	d.isStartChecked.Store(true)
-	return max(storeSerial, recorded.Value), nil
-}
-
-// recordUnreachableNodes skips the nodes that are recorded, because all their co-owners report them repeatedly.
-func (d *diskLosses) recordUnreachableNodes(ctx context.Context, names []id.Node) error {
-	recorded := d.getRecord().Value
-	if !slices.ContainsFunc(names, func(name id.Node) bool { return !slices.Contains(recorded, name) }) {
-		return nil
-	}
-	return d.recordNodes(ctx, names...)
 }
 
 // recordNodes writes an unchanged set too, so that a resolution in progress fails.
@@ -180,11 +161,17 @@ func (s *Service) resolveDiskLosses(ctx context.Context) error {
 
 func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[]id.Node]) error {
 	status := s.GetClusterStatus(ctx)
-	if !status.isRepaired || slices.ContainsFunc(status.diskLosses, func(name id.Node) bool { return !slices.Contains(record.Value, name) }) {
+	if !status.areTargetsRepaired || slices.ContainsFunc(status.diskLosses, func(name id.Node) bool { return !slices.Contains(record.Value, name) }) {
 		return nil
 	}
-	if len(record.Value) >= placement.OwnerCount {
+	if !status.isRepaired && (time.Now().Before(s.nextPartialWalk) || !s.backlog.getView().isReleaseBlockedBy(record.Value)) {
+		return nil
+	}
+	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
 		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
+		if report.UnavailableBlockCount > 0 {
+			s.nextPartialWalk = time.Now().Add(partialWalkInterval)
+		}
 		if err != nil {
 			return err
 		}

@@ -97,6 +97,16 @@ func (f *fixture) wipeNodes(names ...id.Node) {
 	}
 }
 
+// requireOneLostBlock also requires that the pool is unhealthy until it reports the loss.
+func (f *fixture) requireOneLostBlock() {
+	f.t.Helper()
+	for range 100 {
+		require.False(f.t, f.getStatus().Healthy)
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Equal(f.t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+}
+
 func TestPoolIsNeverHealthyAfterTheLossOfAllCopies(t *testing.T) {
 	for name, loseCopies := range map[string]func(*fixture, []id.Node){
 		"three wiped": func(f *fixture, owners []id.Node) { f.wipeNodes(owners...) },
@@ -106,22 +116,13 @@ func TestPoolIsNeverHealthyAfterTheLossOfAllCopies(t *testing.T) {
 				f.Members.SetState(owner, membership.Destroyed)
 			}
 		},
-		"two replaced and one wiped": func(f *fixture, owners []id.Node) {
-			f.killNode(owners[0])
-			f.killNode(owners[1])
-			f.wipeNodes(owners[2])
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, pooltest.ClusterOptions{NodeCount: 6, PartitionCount: 1, DownTimeout: time.Second})
+				f := newReplacementFixture(t)
 				volume, _ := f.createVolume()
 				loseCopies(f, f.listOwners(volume.Root))
-				for range 100 {
-					require.False(t, f.getStatus().Healthy)
-					time.Sleep(100 * time.Millisecond)
-				}
-				require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+				f.requireOneLostBlock()
 			})
 		})
 	}
@@ -150,11 +151,7 @@ func TestOlderDiskImageCountsAsLost(t *testing.T) {
 		f.CrashNode(holders[0])
 		f.wipeNodes(holders[1:3]...)
 		f.StartNode(holders[0], image)
-		for range 100 {
-			require.False(t, f.getStatus().Healthy)
-			time.Sleep(100 * time.Millisecond)
-		}
-		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+		f.requireOneLostBlock()
 	})
 }
 

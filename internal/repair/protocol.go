@@ -55,6 +55,8 @@ type compareResponse struct {
 	Unlisted []countedRange
 	// IsBusy means that the responder serves foreground requests.
 	IsBusy bool
+	// HasUnrecordedLoss means that the node may have lost a copy of which the catalog does not know.
+	HasUnrecordedLoss bool `cbor:",omitempty"`
 }
 
 type countedRange struct {

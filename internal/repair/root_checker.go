@@ -194,9 +194,7 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 }
 
 func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
-	if current := c.backlog.getView(); slices.ContainsFunc(
-		current.listHolders(current.table.GetPartition(hash)), func(h holder) bool { return h.isDown() && !h.isDestroyed },
-	) {
+	if current := c.backlog.getView(); slices.ContainsFunc(current.listHolders(current.table.GetPartition(hash)), holder.mayReturn) {
 		return retry.Permanent(errUnavailableBlock)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)

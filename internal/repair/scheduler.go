@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -14,19 +11,12 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
-	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
 	maxRunningTasks = 8
 	minRetryDelay   = 50 * time.Millisecond
 	maxRetryDelay   = 5 * time.Second
-	// releaseDelayPerNode times the node count is the time between two releases of
-	// one node, which limits a cluster to 100 catalog writes per second.
-	releaseDelayPerNode = 10 * time.Millisecond
-	// releaseDelayPerPartition adds to it, because each release costs its author
-	// and the controller a pass over all partitions.
-	releaseDelayPerPartition = 30 * time.Microsecond
 )
 
 // task is one attempt at a work item. Its context ends when a newer view gives the item new work.
@@ -174,33 +164,5 @@ func (b *backlog) finishTask(finished task, err error) {
 	case !errors.Is(err, context.Canceled):
 		item.retryDelay = min(max(2*item.retryDelay, minRetryDelay), maxRetryDelay)
 		item.failure, item.notBefore = err, time.Now().Add(item.retryDelay)
-	}
-}
-
-// publishReleases tells the placement controller which former holders it may delist.
-func (s *Service) publishReleases(ctx context.Context) error {
-	var published placement.Release
-	for {
-		select {
-		case <-s.backlog.hasProgress:
-		case <-ctx.Done():
-			return nil
-		}
-		release := s.backlog.computeRelease()
-		if len(release.Partitions) > 0 && !reflect.DeepEqual(release, published) {
-			unreachable := slices.DeleteFunc(slices.Collect(maps.Keys(release.Partitions)), func(name id.Node) bool { return name == s.self })
-			if err := s.diskLosses.recordUnreachableNodes(ctx, unreachable); err != nil {
-				return err
-			}
-			if err := placement.PublishRelease(ctx, s.config.Catalog, s.self, release); err != nil {
-				return fmt.Errorf("publish release of former holders: %w", err)
-			}
-			published = release
-		}
-		table := s.config.Tables.GetTable()
-		delay := time.Duration(len(table.GetNodes()))*releaseDelayPerNode + time.Duration(table.GetPartitionCount())*releaseDelayPerPartition
-		if err := retry.Sleep(ctx, delay); err != nil {
-			return err
-		}
 	}
 }

@@ -19,6 +19,9 @@ const (
 	backlogPollInterval = 20 * time.Millisecond
 )
 
+// scrubFunc is blockstore.Store.Scrub or ScrubUrgently.
+type scrubFunc func(context.Context) (blockstore.ScrubResult, error)
+
 type nodeScrubResult struct {
 	CorruptCopyCount, CopiedBlockCount uint64
 }
@@ -26,7 +29,7 @@ type nodeScrubResult struct {
 // handleScrubNode verifies this node's packs, and then attempts the repair of each of its partitions.
 func (s *Service) handleScrubNode(ctx context.Context, _ id.Node, _ struct{}) (nodeScrubResult, error) {
 	copiedBefore := s.copiedBlockCount.Load()
-	scrubbed, err := s.scrubStore(ctx)
+	scrubbed, err := s.scrubStore(ctx, s.config.Store.Scrub)
 	if err == nil {
 		err = s.replaceListedCopies(ctx)
 	}
@@ -41,10 +44,10 @@ func (s *Service) handleScrubNode(ctx context.Context, _ id.Node, _ struct{}) (n
 }
 
 // scrubStore finds corrupt copies that nobody reads. The store reports them through ReportLoss.
-func (s *Service) scrubStore(ctx context.Context) (blockstore.ScrubResult, error) {
+func (s *Service) scrubStore(ctx context.Context, scrub scrubFunc) (blockstore.ScrubResult, error) {
 	s.runningScrubCount.Add(1)
 	defer s.runningScrubCount.Add(-1)
-	result, err := s.config.Store.Scrub(ctx)
+	result, err := scrub(ctx)
 	if err == nil {
 		s.hasUnscrubbedLoss.Store(false)
 	}
@@ -55,14 +58,14 @@ func (s *Service) scrubStore(ctx context.Context) (blockstore.ScrubResult, error
 }
 
 // scrubUntilComplete repeats a scrub that a recovery of the store has interrupted.
-func (s *Service) scrubUntilComplete(ctx context.Context) {
+func (s *Service) scrubUntilComplete(ctx context.Context, scrub scrubFunc, retryDelay time.Duration) {
 	for {
-		result, err := s.scrubStore(ctx)
+		result, err := s.scrubStore(ctx, scrub)
 		if err == nil {
 			s.config.Logger.Info("scrubbed the block store", "verified_count", result.VerifiedCount, "corrupt_count", result.CorruptCount)
 			return
 		}
-		if retry.Sleep(ctx, lossScrubInterval) != nil {
+		if retry.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 		s.config.Logger.Warn("scrub of the block store failed; retrying", "error", err)
@@ -70,14 +73,14 @@ func (s *Service) scrubUntilComplete(ctx context.Context) {
 }
 
 func (s *Service) scrubPeriodically(ctx context.Context) error {
-	return runPeriodically(ctx, s.config.ScrubInterval, func() { s.scrubUntilComplete(ctx) })
+	return runPeriodically(ctx, s.config.ScrubInterval, func() { s.scrubUntilComplete(ctx, s.config.Store.Scrub, lossScrubInterval) })
 }
 
 // scrubAfterLosses does not wait for the periodic scrub, because a disk with one bad copy usually has more.
 func (s *Service) scrubAfterLosses(ctx context.Context) error {
 	return runPeriodically(ctx, lossScrubInterval, func() {
 		if s.hasUnscrubbedLoss.Load() && s.runningScrubCount.Load() == 0 {
-			s.scrubUntilComplete(ctx)
+			s.scrubUntilComplete(ctx, s.config.Store.Scrub, lossScrubInterval)
 		}
 	})
 }

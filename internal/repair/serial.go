@@ -2,41 +2,106 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
-	"github.com/varve-storage/varve/internal/retry"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/notify"
 )
+
+// The serial is a rising number on this node's disks and in the catalog, written in that order. It rises at
+// each start, after each loss and while blocks arrive. A store whose serial is below the catalog's is
+// outdated: it may lack copies, and may have corrupt ones that were repaired since.
 
 const (
 	// A node that serves requests raises its serial once per serialIntervalPerNode times the node
 	// count, so the catalog receives at most ten such writes per second.
 	serialIntervalPerNode = 100 * time.Millisecond
 	minSerialInterval     = 5 * time.Second
+	// verificationRetryDelay separates the attempts to scrub an outdated store.
+	verificationRetryDelay = 2 * time.Second
 )
 
-// raiseSerials keeps a rising number on this node's disks and in the catalog, written in that
-// order. A disk whose number is below the catalog's is thus an older image, and counts as lost.
-func (s *Service) raiseSerials(ctx context.Context) error {
-	serial, err := s.diskLosses.recordStart(ctx, s.config.Store.ReadSerial())
-	if err != nil {
-		return err
+func (s *Service) openSerialCollection() *catalog.Collection[uint64] {
+	return catalog.NewCollection[uint64](s.config.Catalog, "block-store-serials")
+}
+
+// maintainSerial counts a store as lost if a node of this name has run before, and the store
+// is empty or outdated. It scrubs an outdated store.
+func (s *Service) maintainSerial(ctx context.Context) error {
+	recorded, err := s.openSerialCollection().Get(ctx, string(s.self))
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return fmt.Errorf("read the serial of the block store: %w", err)
 	}
+	storeSerial := s.config.Store.GetInitialSerial()
+	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
+	if isOutdated {
+		if err := s.diskLosses.recordNodes(ctx, s.self); err != nil {
+			return err
+		}
+	}
+	s.diskLosses.isStartChecked.Store(true)
+	group, ctx := errgroup.WithContext(ctx)
+	if isOutdated && !s.backlog.isStoreEmpty {
+		s.config.Logger.Warn("verifying an outdated block store", "serial", storeSerial, "expected_serial", recorded.Value)
+		s.isVerifyingStore.Store(true)
+		group.Go(func() error {
+			s.scrubUntilComplete(ctx, s.config.Store.ScrubUrgently, verificationRetryDelay)
+			s.isVerifyingStore.Store(ctx.Err() != nil)
+			notify.Send(s.needsNewSerial)
+			return nil
+		})
+	}
+	group.Go(func() error { return s.raiseSerials(ctx, max(storeSerial, recorded.Value)) })
+	return group.Wait()
+}
+
+func (s *Service) raiseSerials(ctx context.Context, serial uint64) error {
 	for {
 		serial++
 		activityCount := s.countActivity()
-		if err = s.config.Store.WriteSerial(serial); err == nil {
-			_, err = s.config.Catalog.Transact(ctx, s.diskLosses.serials.PutRecord(string(s.self), serial))
-		}
+		isOnDisks, err := s.raiseSerial(ctx, serial)
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the serial of the block store was not raised", "error", err)
 		}
-		for isIdle := true; isIdle; isIdle = s.countActivity() == activityCount {
+		for isDue := false; !isDue; {
 			interval := time.Duration(s.config.Members.GetSnapshot().CountNodes()) * serialIntervalPerNode
-			if err := retry.Sleep(ctx, max(interval, minSerialInterval)); err != nil {
-				return err
+			select {
+			case <-time.After(max(interval, minSerialInterval)):
+				isDue = s.countActivity() != activityCount || !isOnDisks || s.diskLosses.hasUnrecordedLoss()
+			case <-s.needsNewSerial:
+				isDue = true
+			case <-ctx.Done():
+				return nil
 			}
 		}
 	}
+}
+
+// raiseSerial first records any new loss of the store. The disks keep an outdated
+// serial until they are verified, so a restart repeats the verification.
+func (s *Service) raiseSerial(ctx context.Context, serial uint64) (isOnDisks bool, err error) {
+	lossCount, isVerifying := s.config.Store.CountLosses(), s.isVerifyingStore.Load()
+	hasNewLoss := lossCount != s.diskLosses.recordedLossCount.Load()
+	if hasNewLoss {
+		if err := s.diskLosses.recordNodes(ctx, s.self); err != nil {
+			return false, err
+		}
+	}
+	if !isVerifying {
+		isOnDisks, err = s.config.Store.WriteSerial(serial, lossCount) // A full disk does not stop the next steps.
+	}
+	if isOnDisks || hasNewLoss { // An image from before the loss must be outdated, even if the disks then are too.
+		if _, err := s.config.Catalog.Transact(ctx, s.openSerialCollection().PutRecord(string(s.self), serial)); err != nil {
+			return false, fmt.Errorf("record the serial of the block store: %w", err)
+		}
+	}
+	s.diskLosses.recordedLossCount.Store(lossCount)
+	s.isStoreVerified.Store(!isVerifying)
+	return isOnDisks, err
 }
 
 // countActivity returns a number that rises after the store may have gained a block.

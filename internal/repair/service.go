@@ -12,8 +12,10 @@
 //   - A former holder releases itself only after it has installed a table that
 //     sends it no puts, and then found the partition empty.
 //   - An owner releases an unreachable former holder only after it has copied
-//     from all reachable holders under such a table, and only if at most two
-//     holders are unreachable or all unreachable ones are destroyed.
+//     from all reachable holders under such a table, and only if the unreachable
+//     holders and the nodes with unresolved losses are at most two, or all unreachable
+//     ones are destroyed. A holder that may have the last copy thus stays listed.
+//   - A node whose disks are older than it left them keeps the pool unhealthy until it has scrubbed them.
 //   - A partition is degraded from any event that may have cost a copy until
 //     a comparison that started after that event has completed.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
@@ -102,8 +104,14 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
-	// hasUnreadableCopy wakes replaceUnreadableCopies.
-	hasUnreadableCopy chan struct{}
+	// nextPartialWalk belongs to resolveDiskLosses.
+	nextPartialWalk time.Time
+	// isVerifyingStore is set during the scrub of an outdated store.
+	isVerifyingStore atomic.Bool
+	// isStoreVerified is set once that scrub, if any, has ended and the serial has risen.
+	isStoreVerified atomic.Bool
+	// hasUnreadableCopy and needsNewSerial wake replaceUnreadableCopies and raiseSerials.
+	hasUnreadableCopy, needsNewSerial chan struct{}
 	// hasUnscrubbedLoss is set from a bad copy until the end of a scrub of this node's disks.
 	hasUnscrubbedLoss atomic.Bool
 	runningScrubCount atomic.Int32
@@ -126,9 +134,9 @@ func NewService(config Config) *Service {
 		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members, isStoreEmpty),
 		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
 	}
-	s.diskLosses = newDiskLosses(s.self, config.Catalog, isStoreEmpty)
+	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store, s.backlog.hasProgress)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
-	s.hasUnreadableCopy = make(chan struct{}, 1)
+	s.hasUnreadableCopy, s.needsNewSerial = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.extraCopySlots = semaphore.NewWeighted(extraCopySlotCount)
 	for index := range s.copyLocks {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
@@ -153,7 +161,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
-		s.diskLosses.watchRecord, s.diskLosses.recordLocalLosses, s.resolveDiskLosses, s.raiseSerials, s.throttle.pollRequests,
+		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial, s.throttle.pollRequests,
 		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
 	} {
 		group.Go(func() error { return run(groupContext) })
@@ -167,9 +175,9 @@ func (s *Service) Run(ctx context.Context) error {
 // ReportLoss schedules the repair of copies that the store has discarded or cannot read. It does not block.
 func (s *Service) ReportLoss(loss blockstore.HashRange) {
 	s.backlog.addLoss(loss)
-	s.diskLosses.addLocalLoss()
 	if loss != blockstore.AllHashes {
 		s.hasUnscrubbedLoss.Store(true)
 		notify.Send(s.hasUnreadableCopy)
 	}
+	notify.Send(s.needsNewSerial)
 }

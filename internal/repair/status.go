@@ -41,6 +41,8 @@ type ClusterStatus struct {
 
 	// isRepaired means that each block that still has a copy has three.
 	isRepaired bool
+	// areTargetsRepaired is isRepaired without regard to the former holders that are down.
+	areTargetsRepaired bool
 	// diskLosses is the union of nodeReport.DiskLosses.
 	diskLosses []id.Node
 	// hasRecountOnAllNodes means that isRepaired covers the work of the recount.
@@ -61,6 +63,9 @@ type nodeReport struct {
 	Damage damageRecord
 	// UnreadableCount counts the copies that give I/O errors and are not replaced yet.
 	UnreadableCount int `cbor:",omitempty"`
+	// IsUnverified means that bad copies may have returned with an older disk, or could do so unnoticed.
+	// It is read before Progress, which then has the findings of the verification.
+	IsUnverified bool `cbor:",omitempty"`
 }
 
 // GetClusterStatus asks every node of the table. It does not need the catalog, and
@@ -107,11 +112,11 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 }
 
 func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
-	usage := s.config.Store.GetUsage()
+	usage, isUnverified := s.config.Store.GetUsage(), !s.isStoreVerified.Load() || s.diskLosses.hasUnrecordedLoss()
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
-		UnreadableCount: len(s.config.Store.ListUnreadable()),
+		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified,
 	}
 	current := s.backlog.getView()
 	if current == nil || !report.IsStoreAvailable {
@@ -131,12 +136,15 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 
 func combineReports(current *view, reports []*nodeReport, damage damageRecord) ClusterStatus {
 	status := ClusterStatus{TableVersion: current.table.Version, hasRecountOnAllNodes: true}
-	isRecountPending := false
+	isRecountPending, downFormerCount := false, 0
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
 	for index, report := range reports {
 		node := current.nodes[index]
 		status.addNodeFindings(node, report)
+		if node.isDown() && current.table.IsFormerOnly(placement.NodeIndex(index)) {
+			downFormerCount++ // It has added one problem.
+		}
 		if report == nil {
 			continue
 		}
@@ -176,6 +184,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		status.addProblem("%d of %d partitions may have fewer than three copies", len(degraded), current.table.GetPartitionCount())
 	}
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
+	status.areTargetsRepaired = len(status.Problems) == downFormerCount
 	if len(hasLostDisk) >= placement.OwnerCount {
 		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasLostDisk))
 	}
@@ -203,6 +212,8 @@ func (c *ClusterStatus) addNodeFindings(node holder, report *nodeReport) {
 		c.addProblem("the copies on node %s are unavailable until its block store recovers", node.name)
 	case report.UnreadableCount > 0:
 		c.addProblem("%d copies on node %s give I/O errors and are not replaced yet", report.UnreadableCount, node.name)
+	case report.IsUnverified:
+		c.addProblem("the copies on node %s are not verified yet: its disks may be an older image, or had a bad copy", node.name)
 	case report.Progress.Failure != "":
 		c.Warnings = append(c.Warnings, fmt.Sprintf("repair on node %s is retrying: %s", node.name, report.Progress.Failure))
 	}

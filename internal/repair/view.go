@@ -30,6 +30,10 @@ type holder struct {
 
 func (h holder) isDown() bool { return !h.isUp }
 
+func (h holder) mayReturn() bool { return h.isDown() && !h.isDestroyed }
+
+func (h holder) isUnreachableFormer() bool { return h.isDown() && h.role == roleFormer }
+
 // view joins one table with one membership snapshot. It is immutable.
 type view struct {
 	table   *placement.Table
@@ -99,30 +103,4 @@ func classifyChange(before, after []holder, self id.Node) (needsWork, isDegraded
 		isDegraded = isDegraded || !current.isUp || wasInterrupted
 	}
 	return needsWork, needsWork && isDegraded
-}
-
-// listReleasable returns the former holders that self may release once it has no work for the partition.
-func listReleasable(holders []holder, self id.Node) []id.Node {
-	switch findHolder(holders, self).role {
-	case roleFormer:
-		return []id.Node{self}
-	case roleOwner:
-	default:
-		return nil
-	}
-	var releasable []id.Node
-	downCount, mayReturn := 0, false
-	for _, candidate := range holders {
-		if candidate.isUp {
-			continue
-		}
-		downCount, mayReturn = downCount+1, mayReturn || !candidate.isDestroyed
-		if candidate.role == roleFormer {
-			releasable = append(releasable, candidate.name)
-		}
-	}
-	if downCount >= placement.OwnerCount && mayReturn {
-		return nil // These nodes may have all copies of a block.
-	}
-	return releasable
 }
