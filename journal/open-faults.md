@@ -1,21 +1,5 @@
 # Faults that the campaigns found and that remain
 
-## Blocks count as lost while their holders are only down
-
-One of 1,200 simulated seeds (321085, `-faults 80`) failed a scrub with one lost block. Two owners of the block had been stopped for 30 s, and the third copy
-had a flipped bit. Until then gets waited for the two nodes. The placement table then replaced them, and 90 ms later delisted them, because the reachable
-holders had passed on all that they held. The next get found no copy on any holder and returned "not found", which a scrub of the paired cluster reported as a loss.
-
-Both copies were still on the stopped nodes' disks, so the answer should have been "unavailable". A read of that block would fail instead of waiting (by reading; the record has none).
-Not built yet: a partition stays marked as possibly incomplete while a delisted holder is neither back nor destroyed and another of its holders has reported a loss.
-An absence in such a partition is then unknown.
-
-## An older disk brings back flipped bits
-
-One of another 1,200 seeds (622035) lost a block when two disks were erased at `healthy`. A third node had returned on an older image, which was saved after a bit flip and
-before the scrub that repaired it. That is three damaged machines, which the simulation's injector does not know. A node could scrub when it finds that it lacks
-copies which it once had, but it does not yet, and `healthy` does not wait for a scrub.
-
 ## Two lost disks while a moved voter is replaced
 
 See [voter-identity.md](voter-identity.md). It ended 3 of 24 clusters of `TestOperatorMistakes`, with seeds 9370 and 10372. The catalog then needs a salvage.
