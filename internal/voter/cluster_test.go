@@ -72,6 +72,18 @@ type nodeSettings struct {
 	Credential         pki.Credential
 	ReplacementDelay   time.Duration
 	QuotaBytes         int64
+	// BreakpointPath names a file. While that contains a changeKind, the leader plans nothing after such a change.
+	BreakpointPath string
+}
+
+func (s nodeSettings) waitAtBreakpoint(_ []string, logged slog.Attr) slog.Attr {
+	for logged.Key == "change" {
+		if content, _ := os.ReadFile(s.BreakpointPath); string(content) != logged.Value.String() {
+			break
+		}
+		time.Sleep(minPollInterval)
+	}
+	return logged
 }
 
 type testNode struct {
@@ -94,7 +106,7 @@ func connectClient(credential pki.Credential, config catalog.ClientConfig) (*cat
 }
 
 func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err error) {
-	logger := slog.New(slog.NewTextHandler(logOutput, nil)).With("node", settings.Name)
+	logger := slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{ReplaceAttr: settings.waitAtBreakpoint})).With("node", settings.Name)
 	listener, listenErr := net.Listen("tcp", cmp.Or(settings.ListenAddress, settings.Address))
 	serverConfig, err := settings.Credential.NewServerConfig()
 	if err := errors.Join(listenErr, err); err != nil {
@@ -167,7 +179,7 @@ func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.D
 	for index, address := range addresses {
 		name := fmt.Sprintf("n-%d", index)
 		c.settings = append(c.settings, nodeSettings{
-			Name: id.Node(name), Address: address, Directory: filepath.Join(directory, name),
+			Name: id.Node(name), Address: address, Directory: filepath.Join(directory, name), BreakpointPath: filepath.Join(directory, "breakpoint"),
 			InitialVoters: addresses[:voterCount], Credential: credential, ReplacementDelay: replacementDelay,
 		})
 	}

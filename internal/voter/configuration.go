@@ -64,6 +64,10 @@ func (c configuration) findMemberAt(address string) (found member, exists bool) 
 	return c.findMember(func(m member) bool { return m.Address == address })
 }
 
+func (c configuration) findLearner() (found member, exists bool) {
+	return c.findMember(func(m member) bool { return m.IsLearner })
+}
+
 func (c configuration) hasNode(name id.Node) bool {
 	return slices.ContainsFunc(c.Members, func(m member) bool { return m.Process.Node == name })
 }
@@ -82,6 +86,13 @@ func listAddresses(members []member) []string {
 		addresses[index] = m.Address
 	}
 	return addresses
+}
+
+func listMemberIDs(members []member) (memberIDs []types.ID) {
+	for _, m := range members {
+		memberIDs = append(memberIDs, m.ID)
+	}
+	return memberIDs
 }
 
 // getLabel returns the member's node name or, if that is unknown, its address.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 )
@@ -14,6 +16,12 @@ import (
 type coldStart struct {
 	// starters lists the endpoints of the processes that may start on their own disks.
 	starters []string
+	// memberIDs maps the endpoint of each starter to the voter that it starts. Any other
+	// process in it first copies the database at seedSource, once that is not empty.
+	memberIDs  map[string]types.ID
+	seedSource string
+	// runningLearner is a member that must stop before the plan can compare its log, or zero.
+	runningLearner types.ID
 	// waitingFor names the nodes that block the start, and message explains why.
 	waitingFor []string
 	message    string
@@ -30,37 +38,30 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 		return coldStart{waitingFor: silent, message: fmt.Sprintf(
 			"the catalog has no quorum and waits to compare logs with %s; start each, or run `varve node remove NODE --destroyed` if its disk is lost", text)}
 	}
-	voters := s.newest.listVoters()
-	missingCount, hasMovedMember := computeQuorum(len(voters)), s.hasMovedMember()
-	var candidates []report
-	var lost, survivors []member
-	var startedLogs []*logPosition
-	for _, voter := range voters {
-		r, _ := s.findReport(voter)
-		switch hasLog := s.hasLog(r) && r.Log.MemberID == voter.ID; {
-		case r.hasStarted(voter):
-			missingCount--
-			if hasLog {
-				startedLogs = append(startedLogs, r.Log)
-			}
-		case hasLog:
-			if hasMovedMember && !r.StatesIdentity {
-				r.StartFailure = "release 0.1.0 does not find voters that have changed their addresses; upgrade it"
-			}
-			candidates = append(candidates, r)
-		default:
-			lost = append(lost, voter)
-			continue
+	replicas := s.buildInventory()
+	// The voters may have committed a removal that no survivor has applied.
+	holdsAllCommits := len(replicas.lost) < computeQuorum(min(len(initialVoters), len(s.newest.listVoters())))
+	if len(replicas.candidates) < replicas.missingCount && !holdsAllCommits {
+		return s.planAfterLoss(replicas.lost, replicas.survivors)
+	}
+	if learner, exists := s.newest.findLearner(); exists && replicas.missingCount > 0 {
+		r, _ := s.findReport(learner)
+		if r.StatesIdentity && r.hasStarted(learner) {
+			return coldStart{runningLearner: learner.ID, message: "the catalog has no quorum and waits to compare logs with " + learner.getLabel()}
 		}
-		survivors = append(survivors, voter)
+		s.addLearnerReplica(&replicas, r)
 	}
-	if len(candidates) < missingCount {
-		return s.planAfterLoss(lost, survivors)
+	if len(replicas.candidates) < replicas.missingCount {
+		return s.planReseeding(replicas)
 	}
-	rankCandidates(candidates, startedLogs)
-	plan := coldStart{message: "the voters are electing a leader"}
-	for _, starter := range candidates[:max(0, missingCount)] {
-		plan.starters = append(plan.starters, starter.endpoint)
+	rankCandidates(replicas.candidates, s.listLogs(replicas.started))
+	return planStarters(replicas.candidates[:replicas.missingCount])
+}
+
+func planStarters(starters []report) coldStart {
+	plan := coldStart{message: "the voters are electing a leader", memberIDs: map[string]types.ID{}}
+	for _, starter := range starters {
+		plan.starters, plan.memberIDs[starter.endpoint] = append(plan.starters, starter.endpoint), starter.MemberID
 		if name := string(starter.Process.Node); starter.StartFailure != "" {
 			plan.waitingFor = append(plan.waitingFor, name)
 			plan.message = fmt.Sprintf("the catalog needs the intact replica of %s, which cannot start: %s; "+
@@ -72,6 +73,20 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 }
 
 func (s *survey) hasLog(r report) bool { return r.Log != nil && r.Log.ClusterID == s.newest.ClusterID }
+
+func (s *survey) listLogs(reports []report) (logs []*logPosition) {
+	for _, r := range reports {
+		if s.hasLog(r) {
+			logs = append(logs, r.Log)
+		}
+	}
+	return logs
+}
+
+// isLogCovered reports whether one of others is at least as complete as position.
+func isLogCovered(position *logPosition, others []*logPosition) bool {
+	return slices.ContainsFunc(others, func(other *logPosition) bool { return compareLogs(other, position) >= 0 })
+}
 
 func (s *survey) hasMovedMember() bool {
 	return slices.ContainsFunc(s.newest.Members, func(m member) bool {
@@ -102,8 +117,7 @@ func rankCandidates(candidates []report, startedLogs []*logPosition) {
 		return compareLogs(b.Log, a.Log)
 	})
 	for index, candidate := range candidates {
-		isCovered := slices.ContainsFunc(startedLogs, func(started *logPosition) bool { return compareLogs(started, candidate.Log) >= 0 })
-		if !isCovered && compareLogs(candidate.Log, candidates[0].Log) > 0 {
+		if !isLogCovered(candidate.Log, startedLogs) && compareLogs(candidate.Log, candidates[0].Log) > 0 {
 			copy(candidates[1:], candidates[:index])
 			candidates[0] = candidate
 		}

@@ -146,13 +146,19 @@ func (s *Service) announceCatalog(ctx context.Context) {
 	}
 }
 
-// followPeers keeps a running member's routes current. It returns when ctx ends,
-// another process has taken over the member, or a restore has replaced its group.
+// followPeers keeps a running member's routes current. It returns when ctx ends, another process has taken
+// over the member, a restore has replaced its group, or a cold start needs the log of this learner.
 func (s *Service) followPeers(ctx context.Context, running *server) {
 	for retry.SleepAligned(ctx, electionTimeout) == nil {
 		hasFailedRequest := running.hasFailedRequest.Swap(false)
-		if hasFailedRequest || running.etcd.Lead() == 0 || s.addresses.hasRoutes() {
-			s.pollVoters(ctx, false)
+		learner, _ := s.getState().Configuration.findLearner()
+		// A learner never campaigns, so it does not notice the loss of its leader.
+		if hasFailedRequest || running.etcd.Lead() == 0 || learner.ID == running.etcd.MemberID() || s.addresses.hasRoutes() {
+			result := s.pollVoters(ctx, false)
+			if _, hasLeader := result.findLeader(); !hasLeader && result.planColdStart(s.config.InitialVoters).runningLearner == running.etcd.MemberID() {
+				s.config.Logger.Info("stopping the catalog learner for a cold start")
+				return
+			}
 		}
 		newest := s.getState().Configuration
 		s.isSuperseded.Store(s.getIdentity().isSupersededIn(newest))

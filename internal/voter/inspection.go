@@ -11,20 +11,18 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
@@ -120,32 +118,20 @@ func inspectReplica(directory string, logger *slog.Logger) (summary replicaSumma
 
 // readLog returns the end of the log, and its entries since the last Raft snapshot.
 func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Entry, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
+	content, err := readLogContent(directory)
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(snapshots) == 0 {
-		return nil, nil, wal.ErrSnapshotNotFound
-	}
-	snapshot := snapshots[len(snapshots)-1]
+	snapshot, entries := content.snapshot, content.entries
 	if appliedIndex < snapshot.GetIndex() {
 		if _, err := findReceivedDatabase(directory, snapshot.GetIndex()); err != nil {
 			return nil, nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
 		}
 	}
-	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(directory), snapshot)
-	if err != nil {
-		return nil, nil, err
-	}
-	encodedMetadata, hardState, entries, err := log.ReadAll()
-	_ = log.Close() // Closing a read-only log always fails, after it has closed the files.
-	var metadata etcdserverpb.Metadata
-	if err := errors.Join(err, proto.Unmarshal(encodedMetadata, &metadata)); err != nil {
-		return nil, nil, err
-	}
 	position := &logPosition{
-		ClusterID: types.ID(metadata.GetClusterID()), MemberID: types.ID(metadata.GetNodeID()),
-		Term: snapshot.GetTerm(), Index: snapshot.GetIndex(), CurrentTerm: hardState.GetTerm(),
+		ClusterID: content.clusterID, MemberID: content.memberID,
+		Term: snapshot.GetTerm(), Index: snapshot.GetIndex(), CurrentTerm: content.hardState.GetTerm(),
+		HasPendingPromotion: slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() > appliedIndex && isPromotion(entry) }),
 	}
 	if len(entries) > 0 {
 		last := entries[len(entries)-1]

@@ -28,7 +28,7 @@ func (h *learnerHistory) hasTimedOut(now time.Time) bool {
 
 // recordPlan starts the timeout of a new learner in current, and clears the history once no replacement is due.
 func (h *learnerHistory) recordPlan(current configuration, next change, now time.Time) {
-	switch learner, hasLearner := current.findMember(func(m member) bool { return m.IsLearner }); {
+	switch learner, hasLearner := current.findLearner(); {
 	case !hasLearner && next.kind == noChange:
 		*h = learnerHistory{}
 	case !hasLearner:

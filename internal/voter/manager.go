@@ -47,8 +47,8 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 			isReady = m.confirmReady(ctx, running)
 		}
 		current := m.service.adoptMemberState(running)
-		// Until its promotion, the replica of a learner counts for no quorum.
-		learner, _ := current.findMember(func(m member) bool { return m.IsLearner })
+		// A running quorum does not count a learner until its promotion.
+		learner, _ := current.findLearner()
 		if !isReady || running.isLeader() && slices.Contains(running.streams.listConnectedMembers(), learner.ID) {
 			interval = minPollInterval
 		}

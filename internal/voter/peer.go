@@ -24,10 +24,11 @@ import (
 )
 
 const (
-	reportPath     = "/varve/v1/report"
-	databasePath   = "/varve/v1/database"
-	heartbeatsPath = "/varve/v1/heartbeats"
-	destroyedPath  = "/varve/v1/destroyed"
+	reportPath          = "/varve/v1/report"
+	databasePath        = "/varve/v1/database"
+	appliedDatabasePath = "/varve/v1/applied-database"
+	heartbeatsPath      = "/varve/v1/heartbeats"
+	destroyedPath       = "/varve/v1/destroyed"
 
 	credentialFileName = "credential.pem"
 	authorityFileName  = "authority.pem"
@@ -87,6 +88,8 @@ func (s *Service) newPeerHandler() http.Handler {
 			http.Error(writer, "no catalog member is running", http.StatusServiceUnavailable)
 		case request.URL.Path == databasePath:
 			s.serveDatabase(running, writer, request)
+		case request.URL.Path == appliedDatabasePath:
+			running.sendDatabase(writer)
 		case request.URL.Path == heartbeatsPath:
 			running.serveHeartbeats(writer, request)
 		default:
@@ -128,19 +131,28 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 	// A process that has registered under the node's name replaces a predecessor that is only paused.
 	// A superseded one can still be registered, but its successor runs and acknowledges entries after the barrier.
 	node, _ := s.getNodes().GetNode(caller.Process.Node)
-	if slices.Contains(running.streams.listConnectedMembers(), caller.MemberID) && (node.Boot != caller.Process.Boot || caller.IsSuperseded) {
+	isConnected := slices.Contains(running.streams.listConnectedMembers(), caller.MemberID)
+	if caller.MemberID == running.etcd.MemberID() || isConnected && (node.Boot != caller.Process.Boot || caller.IsSuperseded) {
 		http.Error(writer, fmt.Sprintf("another process still runs the member of node %s", caller.Process.Node), http.StatusConflict)
 		return
 	}
 	ctx, cancel := running.limitToOwnLeadership(request.Context())
 	defer cancel()
+	if err := s.checkSubstitutes(ctx, running); err != nil {
+		http.Error(writer, err.Error(), http.StatusConflict)
+		return
+	}
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	defer running.escalatePanic() // Snapshot commits the database.
-	snapshot := running.etcd.Backend().Snapshot()
+	running.sendDatabase(writer)
+}
+
+func (s *server) sendDatabase(writer http.ResponseWriter) {
+	defer s.escalatePanic() // Snapshot commits the database.
+	snapshot := s.etcd.Backend().Snapshot()
 	defer func() { _ = snapshot.Close() }()
 	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
 	_, _ = snapshot.WriteTo(writer) // The requester detects a truncated reply.
@@ -156,7 +168,8 @@ func (s *Service) buildReport() report {
 	defer s.mutex.Unlock()
 	result := report{
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
-		Log: s.log, StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints,
+		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
+		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints,
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running != nil {

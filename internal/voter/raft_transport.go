@@ -130,6 +130,7 @@ func (s *Service) checkRaftPeer(ctx context.Context, running *server, header htt
 	if peer.isSupersededIn(running.getConfiguration()) {
 		return fmt.Errorf("another process of node %s has taken over member %s", peer.Process.Node, peer.MemberID)
 	}
+	running.memberProcesses.Store(peer.MemberID, peer.Process)
 	return nil
 }
 

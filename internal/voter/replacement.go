@@ -53,7 +53,7 @@ type planInput struct {
 func (p planInput) planChange() change {
 	voters := p.current.listVoters()
 	isShort := len(voters) < p.targetCount
-	learner, hasLearner := p.current.findMember(func(m member) bool { return m.IsLearner })
+	learner, hasLearner := p.current.findLearner()
 	outgoing, hasOutgoing := p.selectOutgoingVoter(voters, learner)
 	if hasLearner {
 		switch {
@@ -74,7 +74,7 @@ func (p planInput) planChange() change {
 	if candidate, exists := p.selectCandidate(outgoing); exists && (isShort || hasOutgoing && len(voters) == p.targetCount) {
 		return change{addLearner, candidate}
 	}
-	if hasOutgoing && (len(voters) > p.targetCount || !isShort && p.isRetired(outgoing)) {
+	if hasOutgoing && (len(voters) > p.targetCount || !isShort && p.isLeaving(outgoing)) {
 		return change{removeMember, outgoing}
 	}
 	return change{}
@@ -187,11 +187,13 @@ func (p planInput) hasMoved(m member) bool {
 	return isRegistered && node.Address != m.Address && (!p.isConnected(m) || p.now.Sub(p.leaderSince) >= registrationTimeout)
 }
 
-// isRetired reports whether the member's node is draining, destroyed or at another address.
-func (p planInput) isRetired(m member) bool {
+// isLeaving reports whether the member's node is draining or destroyed.
+func (p planInput) isLeaving(m member) bool {
 	node, isRegistered := p.nodes.GetNode(m.Process.Node)
-	return isRegistered && node.State != membership.Active || p.hasMoved(m)
+	return isRegistered && node.State != membership.Active
 }
+
+func (p planInput) isRetired(m member) bool { return p.isLeaving(m) || p.hasMoved(m) }
 
 // isLost reports whether the member has been down for replacementDelay, or another node runs at its address.
 func (p planInput) isLost(m member) bool {

@@ -9,19 +9,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -95,11 +90,27 @@ func (s *Service) renewReplicaFiles() error {
 	})
 }
 
-// copyReplica replaces this member's replica with the leader's state after a barrier.
-func (s *Service) copyReplica(ctx context.Context, leaderAddress string, current configuration, self member) error {
+// reassignReplica changes the member ID of the stopped replica in parent. It keeps every log entry, the term and the vote.
+func reassignReplica(parent string, incarnation clock.Timestamp, memberID types.ID) error {
+	source := filepath.Join(parent, replicaDirectoryName)
+	content, err := readLogContent(source)
+	if err != nil {
+		return err
+	}
+	content.memberID = memberID
+	return replaceReplica(parent, incarnation, func(directory string) error {
+		if _, err := vfs.Clone(vfs.Default, vfs.Default, datadir.ToSnapDir(source), datadir.ToSnapDir(directory), vfs.CloneSync); err != nil {
+			return err
+		}
+		return writeLogContent(datadir.ToWALDir(directory), content)
+	})
+}
+
+// copyReplica replaces the replica with the database that address serves at requestPath, for the member that matches isSelf.
+func (s *Service) copyReplica(ctx context.Context, address, requestPath string, current configuration, isSelf func(member) bool) error {
 	return replaceReplica(s.config.Directory, current.Incarnation, func(directory string) error {
 		path := datadir.ToBackendFileName(directory)
-		if err := s.downloadDatabase(ctx, leaderAddress, path); err != nil {
+		if err := s.downloadDatabase(ctx, address, requestPath, path); err != nil {
 			return err
 		}
 		summary, err := inspectDatabase(path, func(catalog.Entry) {})
@@ -107,18 +118,19 @@ func (s *Service) copyReplica(ctx context.Context, leaderAddress string, current
 			return err
 		}
 		if summary.catalogID != s.GetCatalogID() {
-			return fmt.Errorf("the leader at %s has catalog %q, expected %q", leaderAddress, summary.catalogID, s.GetCatalogID())
+			return fmt.Errorf("the voter at %s has catalog %q, expected %q", address, summary.catalogID, s.GetCatalogID())
 		}
 		// Member IDs differ between incarnations, so this also verifies the cluster ID.
-		if !slices.ContainsFunc(summary.members, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) }) {
-			return fmt.Errorf("member %s is not in the configuration of the leader at %s", self.ID, leaderAddress)
+		self, isMember := configuration{Members: summary.members}.findMember(isSelf)
+		if !isMember {
+			return fmt.Errorf("the member of node %s is not in the configuration of the voter at %s", s.config.Self.Name, address)
 		}
 		s.databaseBytes = summary.sizeBytes
 		return createLog(datadir.ToWALDir(directory), current.ClusterID, self.ID, summary)
 	})
 }
 
-func (s *Service) downloadDatabase(ctx context.Context, address, path string) error {
+func (s *Service) downloadDatabase(ctx context.Context, address, requestPath, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -127,7 +139,7 @@ func (s *Service) downloadDatabase(ctx context.Context, address, path string) er
 	defer cancel(nil)
 	stallTimer := time.AfterFunc(copyStallTimeout+s.replyTimeoutExtension, func() { cancel(os.ErrDeadlineExceeded) })
 	defer stallTimer.Stop()
-	err = s.callPeer(ctx, http.MethodPost, address, databasePath, nil, func(body io.Reader) error {
+	err = s.callPeer(ctx, http.MethodPost, address, requestPath, nil, func(body io.Reader) error {
 		for {
 			stallTimer.Reset(copyStallTimeout)
 			if copiedBytes, err := io.Copy(file, io.LimitReader(body, copyChunkBytes)); err != nil || copiedBytes == 0 {
@@ -145,10 +157,6 @@ func (s *Service) downloadDatabase(ctx context.Context, address, path string) er
 
 // createLog writes the log of a member that has just installed a Raft snapshot.
 func createLog(directory string, clusterID, memberID types.ID, summary databaseSummary) error {
-	metadata, err := proto.Marshal(&etcdserverpb.Metadata{ClusterID: new(uint64(clusterID)), NodeID: new(uint64(memberID))})
-	if err != nil {
-		return err
-	}
 	confState := &raftpb.ConfState{}
 	for _, m := range summary.members {
 		if m.IsLearner {
@@ -157,14 +165,11 @@ func createLog(directory string, clusterID, memberID types.ID, summary databaseS
 			confState.Voters = append(confState.Voters, uint64(m.ID))
 		}
 	}
-	log, err := wal.Create(zap.NewNop(), directory, metadata)
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		log.SaveSnapshot(&walpb.Snapshot{Index: &summary.index, Term: &summary.term, ConfState: confState}),
-		log.Save(&raftpb.HardState{Term: &summary.term, Commit: &summary.index}, nil),
-		log.Close())
+	return writeLogContent(directory, logContent{
+		clusterID: clusterID, memberID: memberID,
+		snapshot:  &walpb.Snapshot{Index: &summary.index, Term: &summary.term, ConfState: confState},
+		hardState: &raftpb.HardState{Term: &summary.term, Commit: &summary.index},
+	})
 }
 
 // prepareCreation configures etcdConfig for a new group. A log from an interrupted

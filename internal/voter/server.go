@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,6 +68,8 @@ type server struct {
 	clients     *handoffListener
 	heartbeats  heartbeatRelay
 	streams     streamTracker
+	// memberProcesses maps a types.ID to the catalog.Member that has last exchanged Raft messages as that member.
+	memberProcesses sync.Map
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex uint64
 	// confirmedIndex is peerIdentity.ConfirmedIndex.
@@ -126,6 +129,7 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	}
 	firstIndex, err := (*getPrivateField[*raft.MemoryStorage](etcd, "r", "raftStorage")).FirstIndex()
 	running.firstSnapshotIndex = firstIndex - 1
+	running.memberProcesses.Store(etcd.MemberID(), s.getProcess())
 	s.setPhase(PhaseJoining, etcd.MemberID())
 	if err := errors.Join(err, raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
 		running.raftNode.Stop()

@@ -90,10 +90,10 @@ func (s *Service) setPhase(phase Phase, memberID types.ID) {
 	s.phase, s.memberID = phase, memberID
 }
 
-func (s *Service) setWaiting(position *logPosition) {
+func (s *Service) setWaiting(replica replicaSummary) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.phase, s.log = PhaseWaiting, position
+	s.phase, s.replica = PhaseWaiting, replica
 }
 
 // recordFailure sets the reported start failure, or clears it if err is nil.
@@ -128,7 +128,7 @@ func (s *Service) inspectOwnReplica() error {
 	}
 	s.databaseBytes = summary.database.sizeBytes
 	s.adoptConfiguration(summary.configuration)
-	s.setWaiting(summary.log)
+	s.setWaiting(summary)
 	return nil
 }
 
@@ -183,7 +183,7 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 // idleAsNonVoter requires a leader of this node's catalog whose configuration does not name the node.
 func (s *Service) idleAsNonVoter(ctx context.Context) {
 	s.markReady()
-	s.setWaiting(nil)
+	s.setWaiting(replicaSummary{})
 	s.recordFailure(nil)
 	s.supervisorState = supervisorState{}
 	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName)
@@ -225,7 +225,7 @@ func (s *Service) startFromLeader(ctx context.Context, leaderAddress string, cur
 	err := s.checkStartable(ctx, false)
 	if err == nil {
 		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
-		err = s.copyReplica(ctx, leaderAddress, current, self)
+		err = s.copyReplica(ctx, leaderAddress, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })
 	}
 	if err != nil {
 		s.setPhase(PhaseStarting, 0)
@@ -253,11 +253,15 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	if err != nil {
 		return nil, err
 	}
+	memberID, isAssigned := plan.memberIDs[own.endpoint]
+	if isAssigned && !isStarter && plan.seedSource != "" {
+		return nil, s.reseedReplica(ctx, plan.seedSource, result.newest, memberID)
+	}
 	if !isStarter || isCreation && own.State.SeedDigest == "" && time.Now().Before(*s.earliestCreation.Load()) {
 		return nil, errors.New(plan.message)
 	}
 	etcdConfig := s.buildEtcdConfig()
-	s.setPhase(PhaseJoining, cmp.Or(own.Log, &logPosition{}).MemberID)
+	s.setPhase(PhaseJoining, cmp.Or(memberID, cmp.Or(own.Log, &logPosition{}).MemberID))
 	if isCreation {
 		incarnation, err := s.prepareCreation(result, &etcdConfig)
 		if err != nil {
@@ -266,19 +270,38 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 		}
 		return s.startMember(etcdConfig, incarnation, minHardState{})
 	}
-	if !s.confirmColdStart(ctx, own) {
+	if !s.confirmColdStart(ctx, own, memberID) {
 		s.setPhase(PhaseWaiting, 0)
 		return nil, errors.New("another voter has changed its phase during the cold start")
+	}
+	if isAssigned && memberID != own.Log.MemberID {
+		s.config.Logger.Info("starting the catalog replica as another member", "previous", own.Log.MemberID, "member", memberID)
+		if err := reassignReplica(s.config.Directory, result.newest.Incarnation, memberID); err != nil {
+			s.setPhase(PhaseStarting, 0)
+			s.recordFailure(err)
+			return nil, fmt.Errorf("assign the catalog replica to member %s: %w", memberID, err)
+		}
 	}
 	return s.startMember(etcdConfig, result.newest.Incarnation, minHardState{term: result.findUnusedTerm(), commitIndex: result.newest.findCommitIndex(own.Log)})
 }
 
+// reseedReplica gives this node a replica of the voter memberID, which the next plan compares like any other.
+func (s *Service) reseedReplica(ctx context.Context, sourceAddress string, current configuration, memberID types.ID) error {
+	if err := s.copyReplica(ctx, sourceAddress, appliedDatabasePath, current, func(m member) bool { return m.ID == memberID }); err != nil {
+		return fmt.Errorf("copy the replica of a surviving voter: %w", err)
+	}
+	s.config.Logger.Info("copied the catalog replica of a surviving voter", "source", sourceAddress)
+	s.setPhase(PhaseStarting, 0)
+	return nil
+}
+
 // confirmColdStart repeats the survey once this node reports PhaseJoining. Of any members that
 // start, the last to do so then counts all the others, however the first surveys interleaved.
-func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report) bool {
+func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report, memberID types.ID) bool {
 	result := s.pollVoters(ctx, true)
 	result.addReport(ownWaiting)
-	return slices.Contains(result.planColdStart(s.config.InitialVoters).starters, ownWaiting.endpoint)
+	plan := result.planColdStart(s.config.InitialVoters)
+	return slices.Contains(plan.starters, ownWaiting.endpoint) && plan.memberIDs[ownWaiting.endpoint] == memberID
 }
 
 func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {

@@ -49,6 +49,8 @@ type report struct {
 	StatesIdentity bool
 	// MemberID is the member that the process runs or is about to start, or zero.
 	MemberID types.ID
+	// ReplicaMembers lists the members in the database that belongs to Log. The replica can start as any of them.
+	ReplicaMembers []types.ID
 	// IsFollowing means that the member has a leader and applies its commits.
 	IsFollowing bool
 	// Hints lists addresses from which members have polled this node.
@@ -57,9 +59,11 @@ type report struct {
 
 func (r report) isRunning() bool { return r.Phase == PhaseRunning || r.Phase == PhaseLeader }
 
+func (r report) hasStartedAnyMember() bool { return r.isRunning() || r.Phase == PhaseJoining }
+
 // hasStarted reports whether the process runs m or is about to.
 func (r report) hasStarted(m member) bool {
-	return (r.isRunning() || r.Phase == PhaseJoining) && cmp.Or(r.MemberID, m.ID) == m.ID
+	return r.hasStartedAnyMember() && cmp.Or(r.MemberID, m.ID) == m.ID
 }
 
 type logPosition struct {
@@ -67,6 +71,8 @@ type logPosition struct {
 	Term, Index         uint64
 	// CurrentTerm is the last term that the member entered, with or without an entry.
 	CurrentTerm uint64
+	// HasPendingPromotion means that the log has a learner's promotion which the database lacks.
+	HasPendingPromotion bool `json:",omitempty"`
 }
 
 func compareLogs(a, b *logPosition) int {

@@ -9,6 +9,8 @@
 //   - Without a quorum, a voter starts only after hearing from every member that is not
 //     declared destroyed, and only as part of a minimal quorum that includes the most
 //     complete log. That log's vote is then necessary for any election.
+//   - Two lost machines never cost a commit or the quorum, at any step of a replacement. A cold start
+//     then runs the learner's replica as a voter, or gives a lost voter a copy of a survivor's database.
 //   - The group never differs from its initial size by more than one voter.
 //   - A member is a catalog ID and a node name. An address is a hint: a report, a log or a Raft
 //     message counts only for the identity that sent it, and one process runs a member at a time.
@@ -97,7 +99,8 @@ type Service struct {
 	phase           Phase
 	// memberID is zero unless this process runs a member or is about to.
 	memberID types.ID
-	log      *logPosition
+	// replica is the result of the last inspection.
+	replica replicaSummary
 	// startFailure is the error that keeps the member from starting, or empty.
 	startFailure string
 }

@@ -1,0 +1,183 @@
+package voter
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+// moveVoterUntil restarts node 0 at a new address, together with otherRestarted. It suspends
+// the replacement after lastChange, with a running learner, until resume is called.
+func (c *testCluster) moveVoterUntil(lastChange changeKind, otherRestarted ...int) (resume func()) {
+	require.NoError(c.t, os.WriteFile(c.settings[0].BreakpointPath, []byte(lastChange), 0o600))
+	c.killNodes(0)
+	c.createVolume("before")
+	c.killNodes(otherRestarted...)
+	c.changeAddresses(newAddress)
+	c.startNodes(append(otherRestarted, 0)...)
+	c.waitUntil("the learner runs after the change", func() bool {
+		result := c.service.pollVoters(c.ctx, false)
+		learner, exists := result.newest.findLearner()
+		r, _ := result.findReport(learner)
+		return exists && r.IsFollowing && (lastChange == addLearner || len(result.newest.listVoters()) == 4)
+	})
+	return func() { require.NoError(c.t, os.Remove(c.settings[0].BreakpointPath)) }
+}
+
+func (c *testCluster) declareDestroyed(indexes ...int) {
+	for _, index := range indexes {
+		c.waitUntil("a voter has recorded the declaration", func() bool {
+			return c.service.DeclareDestroyed(c.ctx, c.settings[index].Name, c.agent.GetSnapshot()) == nil
+		})
+	}
+}
+
+func TestTwoMachinesAreLostWhileAMovedVoterIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, lastChange := range []changeKind{addLearner, removeMember} {
+		for name, test := range map[string]struct{ isDestroyed, restartsSurvivors bool }{
+			"empty disks":             {},
+			"empty disks, cold start": {restartsSurvivors: true},
+			"destroyed":               {isDestroyed: true},
+			"destroyed, cold start":   {isDestroyed: true, restartsSurvivors: true},
+		} {
+			t.Run(fmt.Sprintf("%s/%s", lastChange, name), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 5, 5, time.Hour)
+				resume := c.moveVoterUntil(lastChange)
+				c.createVolume("during")
+				leader := c.findLeader()
+				lost := []int{leader, c.listIndexes(0, leader)[0]}
+				survivors := c.listIndexes(lost...)
+				c.killNodes(lost...)
+				c.eraseDisks(lost...)
+				resume()
+				if test.restartsSurvivors {
+					c.killNodes(survivors...)
+					c.startNodes(survivors...)
+				}
+				if test.isDestroyed {
+					c.declareDestroyed(lost...)
+					c.requireVolumes("before", "during")
+				}
+				c.startNodes(lost...)
+				c.waitUntilUp(lost...)
+				c.waitForVoters(c.listIndexes()...)
+				c.waitUntilRedundant()
+				c.killNodes(survivors[1:]...)
+				c.createVolume("after")
+				c.requireVolumes("before", "during", "after")
+			})
+		}
+	}
+}
+
+func TestTwoOfFourVotersLoseTheirDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[4].Name, membership.Draining))
+	c.waitForVoters(0, 1, 2, 3)
+	c.killNodes(3)
+	c.createVolume("committed")
+	c.killNodes(0, 1, 2)
+	c.eraseDisks(0, 1)
+	mountDisk := c.copyDisks(2)
+	c.eraseDisks(2)
+	c.startNodes(2, 3)
+	c.declareDestroyed(0, 1)
+	c.waitUntilBlockedBy(0, 1, 2) // Node 3 alone lacks the commit.
+
+	c.killNodes(2)
+	mountDisk()
+	c.startNodes(2)
+	c.waitUntilBlockedBy(0, 1)
+	c.startNodes(0)
+	c.createVolume("after")
+	c.requireVolumes("committed", "after")
+}
+
+// The leader, a voter and the promoted learner commit an entry. The first two then lose it, and no disk records the promotion as committed.
+func TestColdStartKeepsACommitThatOnlyThePromotedLearnerHolds(t *testing.T) {
+	t.Parallel()
+	for name, erased := range map[string][]int{"older disks": nil, "an empty and an older disk": {1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 5, 5, time.Hour)
+			resume := c.moveVoterUntil(removeMember)
+			learner, _ := c.service.getState().Configuration.findLearner()
+			c.killNodes(c.listIndexes()...)
+			resume()
+
+			promotion, err := json.Marshal(etcdmembership.ConfigChangeContext{Member: etcdmembership.Member{ID: learner.ID}, IsPromote: true})
+			require.NoError(t, err)
+			c.completeLog(0)
+			entry := c.appendConfigurationChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner.ID)), Context: promotion})
+			c.appendDeletionOfVolumes(0, entry)
+			c.eraseDisks(erased...)
+
+			c.startNodes(c.listIndexes()...)
+			c.waitUntilUp(c.listIndexes()...)
+			c.requireVolumes()
+			c.waitForVoters(c.listIndexes()...)
+			c.waitUntilRedundant()
+		})
+	}
+}
+
+// completeLog gives the stopped node at index the entries that only others have received from the last leader.
+func (c *testCluster) completeLog(index int) {
+	source := slices.MaxFunc(c.listIndexes(), func(a, b int) int { return compareLogs(c.readLogPosition(a), c.readLogPosition(b)) })
+	content, err := readLogContent(filepath.Join(c.settings[source].Directory, replicaDirectoryName))
+	require.NoError(c.t, err)
+	lastIndex := c.readLogPosition(index).Index
+	for _, entry := range content.entries {
+		if entry.GetIndex() > lastIndex {
+			appendLogEntry(c.t, filepath.Join(c.settings[index].Directory, replicaDirectoryName), entry)
+		}
+	}
+}
+
+// appendDeletionOfVolumes extends the log of the stopped node at index, which ends with previous.
+func (c *testCluster) appendDeletionOfVolumes(index int, previous *raftpb.Entry) {
+	deletion, err := proto.Marshal(&etcdserverpb.InternalRaftRequest{
+		Header: &etcdserverpb.RequestHeader{ID: 1}, DeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte("volume/"), RangeEnd: []byte("volume0")},
+	})
+	require.NoError(c.t, err)
+	appendLogEntry(c.t, filepath.Join(c.settings[index].Directory, replicaDirectoryName),
+		&raftpb.Entry{Term: previous.Term, Index: new(previous.GetIndex() + 1), Data: deletion})
+}
+
+// A node that has waited in a cold start and then joined as a learner still reports the log of its old member.
+func TestColdStartDoesNotWaitForAVoterWhoseNodeRunsTheLearner(t *testing.T) {
+	learner := newMember(0)
+	learner.ID, learner.IsLearner = 6, true
+	state := storedState{Configuration: configuration{Index: 1, Members: []member{learner}}}
+	var reports []report
+	for index, phase := range []Phase{PhaseRunning, PhaseRunning, PhaseRunning, PhaseWaiting, PhaseWaiting} {
+		voter := newMember(index)
+		state.Configuration.Members = append(state.Configuration.Members, voter)
+		reports = append(reports, report{Phase: phase, MemberID: voter.ID, Log: &logPosition{MemberID: voter.ID, Index: uint64(9 - index)}})
+	}
+	reports[0].State, reports[0].MemberID = state, learner.ID
+	initialVoters := listAddresses(state.Configuration.listVoters())
+	plan := newSurvey(reports...).planColdStart(initialVoters)
+	require.Empty(t, plan.starters)
+	require.Equal(t, learner.ID, plan.runningLearner)
+
+	reports[0] = report{Phase: PhaseWaiting, State: state, Log: &logPosition{MemberID: learner.ID, Index: 20}, ReplicaMembers: listMemberIDs(state.Configuration.Members)}
+	plan = newSurvey(reports...).planColdStart(initialVoters)
+	require.Equal(t, []string{"0"}, plan.starters)
+	require.Equal(t, newMember(0).ID, plan.memberIDs["0"])
+}
