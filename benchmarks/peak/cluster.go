@@ -46,7 +46,7 @@ func (r *run) runOnNewCluster(parentCtx context.Context) (err error) {
 	}
 	if err = r.startCluster(ctx); err == nil {
 		err = r.measureScenario(ctx)
-		err = errors.Join(err, r.cluster.Close())
+		err = errors.Join(err, r.cluster.Close(), r.saveNodeLogs())
 	}
 	if err != nil {
 		err = cmp.Or(context.Cause(ctx), err)

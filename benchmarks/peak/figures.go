@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/block"
 )
 
 // firstBinary, as a reference, is the same scenario with the first binary.
@@ -51,6 +52,12 @@ var (
 	lowRateP99 = measure{"low-rate volumes' p99 ms", func(r record) float64 { return float64(r.Result.LowRateCommit.ComputePercentiles().P99) / 1000 }}
 )
 
+// conditions are reported for every scenario, because they can explain a p99.
+var conditions = []measure{
+	{"cores busy, %", func(r record) float64 { return 100 * r.Processors.Busy }},
+	{"steal time, %", func(r record) float64 { return 100 * r.Processors.Steal }},
+}
+
 var figures = []figure{
 	{scenario: "1x", measure: commitP99, reference: firstBinary},
 	{scenario: "1x", measure: cpuPerWrite, reference: firstBinary, maximum: 1.0 / 3},
@@ -60,6 +67,7 @@ var figures = []figure{
 	{scenario: "10x", measure: diskBytes, maximum: 5.5},
 	{scenario: "10x", measure: drainTime},
 	{scenario: "bursts", measure: commitP99, reference: "1x", maximum: 2},
+	{scenario: "bursts", measure: measure{"disk bytes per byte in a burst", computeBurstDiskBytes}, maximum: 3.5},
 	{scenario: "step", measure: commitP99, reference: "1x", maximum: 3},
 	{scenario: "step", measure: drainTime},
 	{scenario: "capped", measure: commitP99, reference: "2.5x", maximum: 3},
@@ -103,6 +111,21 @@ func newCostMeasure(name string, selectValue func(bench.Cost) float64) measure {
 		}
 		return selectValue(r.Result.Cost)
 	}}
+}
+
+func computeBurstDiskBytes(r record) float64 {
+	secondCount, diskBytes := int(r.Result.WarmupSeconds+r.Result.DurationSeconds), 0.0
+	for _, usage := range r.Result.NodeUsage {
+		for end := burstPeriodSeconds; end <= min(secondCount, len(usage.DiskBytes)-1); end += burstPeriodSeconds {
+			diskBytes += usage.DiskBytes[end] - usage.DiskBytes[end-1]
+		}
+	}
+	if diskBytes == 0 {
+		return math.NaN()
+	}
+	burstCount := secondCount / burstPeriodSeconds
+	burstShare := float64(burstFactor*burstCount) / float64(secondCount+(burstFactor-1)*burstCount)
+	return diskBytes / (burstShare * float64(r.Result.AllWrites.BlockCount) * block.Size)
 }
 
 func appendDistinct[T comparable](list []T, item T) []T {

@@ -34,6 +34,7 @@ type options struct {
 	dataDirectory, outputDirectory  string
 	dataMiB, diskCapMiB, minFreeGiB uint64
 	prefill, measuresReferences     bool
+	savesProfiles                   bool
 
 	p99Limit                  time.Duration
 	capacityLoads, capacities []float64
@@ -78,7 +79,8 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.warmup, "warmup", 5*time.Second, "load before each measurement")
 	flags.DurationVar(&o.drainTimeout, "drain-timeout", time.Minute, "longest wait for the backlog and for background work; 0 skips the costs")
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "directory on the disk under test")
-	command.PersistentFlags().StringVar(&o.outputDirectory, "output", "", "directory for each run's JSON record and each scenario's SVG plot")
+	command.PersistentFlags().StringVar(&o.outputDirectory, "output", "", "directory for each run's JSON record and node logs, and each scenario's SVG plot")
+	flags.BoolVar(&o.savesProfiles, "profile", false, "also save a CPU profile of this machine's first node in --output")
 	flags.Uint64Var(&o.dataMiB, "data-mib", 512, "data per writing node that move, gc, scrub and repair work on")
 	flags.Uint64Var(&o.diskCapMiB, "disk-cap-mib", 20, "MiB/s per node in the row capped; 0 if another tool caps the disks")
 	flags.Uint64Var(&o.minFreeGiB, "min-free-gib", 4, "fail a run when --dir has less space")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -70,4 +71,11 @@ func TestMachinesShareTheLoadOfTheCluster(t *testing.T) {
 		require.NoError(t, config.Validate(), name)
 		require.InEpsilon(t, max(s.load*10*bench.WriteRatePerNode, smallVolumeWriteRate), config.WriteRate*float64(s.countWritingNodes(o)), 1e-9, name)
 	}
+}
+
+func TestBurstDiskBytesOmitTheOtherSeconds(t *testing.T) {
+	usage := bench.NodeUsage{DiskBytes: make([]float64, 12)}
+	usage.DiskBytes[9], usage.DiskBytes[10], usage.DiskBytes[11] = 100*block.Size, 130*block.Size, 500*block.Size
+	result := bench.Result{DurationSeconds: 10, AllWrites: bench.WriteTotals{BlockCount: 9 + burstFactor}, NodeUsage: map[string]bench.NodeUsage{"a-0": usage}}
+	require.InEpsilon(t, 3, computeBurstDiskBytes(record{Result: &result}), 1e-9)
 }

@@ -48,6 +48,8 @@ type record struct {
 	Error              string        `json:"error,omitempty"`
 	Disturbance        *interval     `json:"disturbance,omitempty"`
 	BulkBytesPerSecond float64       `json:"bulk_bytes_per_second,omitempty"`
+	// Processors has the highest values among the machines.
+	Processors processorUsage `json:"processors"`
 	// Result is nil for a machine without volumes, and for a load that did not complete.
 	Result *bench.Result `json:"result,omitempty"`
 }
@@ -82,17 +84,11 @@ func (r record) summarizeRun() string {
 }
 
 func (r record) saveFile(directory string) error {
-	if directory == "" {
-		return nil
-	}
 	content, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-machine%d%s", r.runKey, r.MachineIndex, recordSuffix)), content, 0o644)
+	return saveOutput(directory, fmt.Sprintf("%s-machine%d%s", r.runKey, r.MachineIndex, recordSuffix), content)
 }
 
 // loadRecords returns the records in directories and their subdirectories, in the order of their runs.
@@ -132,6 +128,7 @@ func mergeMachines(parts []record, requiresAllMachines bool) record {
 		merged.Error = cmp.Or(merged.Error, part.Error)
 		merged.Disturbance = cmp.Or(merged.Disturbance, part.Disturbance)
 		merged.BulkBytesPerSecond = max(merged.BulkBytesPerSecond, part.BulkBytesPerSecond)
+		merged.Processors = processorUsage{max(merged.Processors.Busy, part.Processors.Busy), max(merged.Processors.Steal, part.Processors.Steal)}
 		if part.Result != nil {
 			results = append(results, *part.Result)
 		}

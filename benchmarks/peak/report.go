@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -43,7 +44,13 @@ func writeReport(w io.Writer, records []record, plotDirectory string, requiresAl
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ROW\tFIGURE\tBINARY\tEACH ROUND\tREFERENCE\tRATIO\tGOAL")
-	for _, f := range figures {
+	reported := slices.Clone(figures)
+	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		for _, condition := range conditions {
+			reported = append(reported, figure{scenario: name, measure: condition})
+		}
+	}
+	for _, f := range reported {
 		for _, binary := range r.binaries {
 			if slices.ContainsFunc(keys, func(key runKey) bool { return key.Scenario == f.scenario && key.Binary == binary }) {
 				r.writeFigure(table, f, binary)

@@ -43,6 +43,10 @@ func (r *run) measureScenario(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	r.config.OnSchedule = func(measurementStart time.Time) {
 		r.measurementStart = measurementStart
+		group.Go(func() error { return r.measureProcessorUsage(ctx) })
+		if r.savesProfiles && len(r.writingNodes) > 0 {
+			group.Go(func() error { return r.saveProfile(ctx, r.writingNodes[0]) })
+		}
 		if r.disturb != nil {
 			group.Go(func() error { return r.runDisturbance(ctx) })
 		}

@@ -14,6 +14,8 @@ const (
 	scenarioMove     = "move"
 
 	smallVolumeWriteRate = 200
+	// A burst is the last second of its period.
+	burstFactor, burstPeriodSeconds = 10, 10
 )
 
 // scenario is a load, and what happens beside it.
@@ -33,7 +35,7 @@ var scenarios = map[string]scenario{
 	"1x":     {load: 1},
 	"2.5x":   {load: 2.5},
 	"10x":    {load: 10},
-	"bursts": {load: 1, adjustConfig: func(c *bench.Config) { c.BurstFactor = 10 }},
+	"bursts": {load: 1, adjustConfig: func(c *bench.Config) { c.BurstFactor = burstFactor }},
 	"step": {load: 1, disturb: (*run).waitForStep, adjustConfig: func(c *bench.Config) {
 		c.Phases = []bench.Phase{{Factor: 1, Duration: computeDisturbanceDelay(c.Duration)}, {Factor: 10, Duration: c.Duration * 4 / 3}}
 		c.Duration = bench.SumDurations(c.Phases)
@@ -74,7 +76,7 @@ func (s scenario) buildConfig(o *options, round int) bench.Config {
 	config := bench.Config{
 		VolumeCount: int(bench.VolumesPerNode * nodeShare), VolumeSize: 16 << 20, Shapes: bench.DefaultShapes,
 		WriteRate: s.load * bench.WriteRatePerNode * nodeShare, ReadRatio: 0.25,
-		BurstFactor: 1, BurstPeriod: 10 * time.Second, BurstLength: time.Second,
+		BurstFactor: 1, BurstPeriod: burstPeriodSeconds * time.Second, BurstLength: time.Second,
 		Warmup: o.warmup, Duration: o.duration, DrainTimeout: o.drainTimeout,
 		Prefill: o.prefill && !o.isSeparate(), Seed: uint64(round*o.getNodeCount() + o.machineIndex),
 	}

@@ -28,6 +28,8 @@ type NodeUsage struct {
 	// BacklogBytes is the log that waits for destage, and PoolBytes the size of the pool files.
 	BacklogBytes []float64 `json:"backlog_bytes_by_second"`
 	PoolBytes    []float64 `json:"pool_bytes_by_second"`
+	// DiskBytes is the increase of MetricDiskBytes until the start of each second.
+	DiskBytes []float64 `json:"disk_bytes_by_second"`
 	// DrainSeconds counts the samples after the last reply that found a backlog.
 	DrainSeconds int `json:"drain_seconds"`
 
@@ -53,6 +55,7 @@ func (u *NodeUsage) addSample(metrics Metrics, hasLoadEnded bool) {
 	}
 	u.BacklogBytes = append(u.BacklogBytes, u.latest[metricBacklogBytes])
 	u.PoolBytes = append(u.PoolBytes, u.latest[metricPoolBytes])
+	u.DiskBytes = append(u.DiskBytes, u.Counters[MetricDiskBytes])
 	if hasLoadEnded && u.hasBacklog() {
 		u.DrainSeconds++
 	}
