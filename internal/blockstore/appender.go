@@ -49,8 +49,7 @@ type appender struct {
 type appendRequest struct {
 	records []record
 	size    uint64
-	// keepFreeBytes is the part of the reserve that the request must not use.
-	keepFreeBytes uint64
+	access  reserveAccess
 	// minimumPack is the newest pack with a record that these records update. Replay must reach them after it.
 	minimumPack packID
 
@@ -87,7 +86,7 @@ func (a *appender) dequeueGroup() (group []*appendRequest, size uint64) {
 	defer a.queueMutex.Unlock()
 	limit := min(maxGroupSize, a.engine.limits.packBytes)
 	for _, request := range a.queue {
-		if size >= limit || request.keepFreeBytes != a.queue[0].keepFreeBytes {
+		if size >= limit || request.access != a.queue[0].access {
 			break
 		}
 		group, size = append(group, request), size+request.size
@@ -106,7 +105,7 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 	var err error
 	for range len(a.engine.disks) + 1 {
 		var target *disk
-		target, err = a.selectDisk(size, group[0].keepFreeBytes)
+		target, err = a.selectDisk(size, group[0].access.keepFreeBytes)
 		if err != nil && len(group) > 1 && size > sparePackBytes/8 { // A large group would leave much of a spare pack unused.
 			for index, request := range group {
 				a.commitGroup(group[index:index+1], request.size)
@@ -114,7 +113,7 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 			return
 		}
 		if err != nil {
-			target = a.selectSparePack(size, group[0].keepFreeBytes)
+			target = a.selectSparePack(size, group[0].access)
 		}
 		if target == nil {
 			break
@@ -137,8 +136,16 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 // selectDisk returns the disk for the next size bytes, and seals the active pack if they do not belong in it.
 func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 	e := a.engine
-	if p := a.active; p != nil && uint64(p.size.Load()) < e.getPackLimit() && e.hasSpace(p.disk, size, keepFreeBytes) {
-		return p.disk, nil
+	if p := a.active; p != nil && e.hasSpace(p.disk, size, keepFreeBytes) {
+		if e.holdsLastReserve(p) { // The records bring their own space.
+			if err := p.extendAllocation(size); err != nil {
+				return nil, e.recordWriteFailure(p.disk, err)
+			}
+			return p.disk, nil
+		}
+		if uint64(p.size.Load()) < e.getPackLimit() {
+			return p.disk, nil
+		}
 	}
 	for _, d := range e.rankDisks(a.diskIndex) {
 		if e.hasSpace(d, size, keepFreeBytes) {

@@ -40,13 +40,18 @@ func (s *appenderSet) appendRecords(request *appendRequest) (location, error) {
 	return selected.appendRecords(request)
 }
 
-// sealPacks ensures that nothing more is appended to packs.
-func (s *appenderSet) sealPacks(packs []*pack) {
+// sealPacks ensures that nothing more is appended to packs, and returns them. It omits an active pack that holds the last reserve.
+func (s *appenderSet) sealPacks(packs []*pack) []*pack {
 	for _, a := range s.appenders {
 		a.turn <- struct{}{}
-		if slices.Contains(packs, a.active) {
+		switch index := slices.Index(packs, a.active); {
+		case index < 0:
+		case a.engine.holdsLastReserve(a.active):
+			packs = slices.Delete(packs, index, index+1)
+		default:
 			a.active = nil
 		}
 		<-a.turn
 	}
+	return packs
 }

@@ -53,7 +53,11 @@ func (s *Store) EraseGarbage(ctx context.Context) error {
 		}
 		for _, usage := range usages {
 			if usage.garbageBytes > 0 && e.getPack(usage.pack.id) != nil {
-				return fmt.Errorf("%w: %s was not rewritten", errCopyUnreadable, usage.pack.getPath())
+				cause := errCopyUnreadable
+				if e.holdsLastReserve(usage.pack) {
+					cause = ErrFull
+				}
+				return fmt.Errorf("%w: %s was not rewritten", cause, usage.pack.getPath())
 			}
 		}
 		for _, d := range s.disks {
@@ -111,8 +115,7 @@ func (e *engine) compactPacks(task *backgroundTask, toleratedGarbageBytes uint64
 func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64, shouldContinue func() bool) error {
 	// The barrier keeps records that the index does not have yet from counting as garbage.
 	e.checkpointBarrier.Lock()
-	selected := e.selectPacks(toleratedGarbageBytes)
-	e.appenders.sealPacks(selected)
+	selected := e.appenders.sealPacks(e.selectPacks(toleratedGarbageBytes))
 	e.checkpointBarrier.Unlock()
 
 	var emptied, damaged []*pack
@@ -199,7 +202,7 @@ func (e *engine) relocateRecords(scanned []scannedRecord) error {
 			}
 		}
 		e.metrics.relocatedBlocks.Add(float64(len(records)))
-		return e.commitChanges(records, changes, 0)
+		return e.commitChanges(records, changes, compactionAccess)
 	})
 }
 

@@ -92,8 +92,22 @@ func (d *disk) readHeaderFile(name string) (fileHeader, error) {
 
 func (d *disk) writeLabel(header fileHeader) error { return d.writeHeaderFile(labelName, header) }
 
+// writeHeaderFile replaces the file. On a full disk it overwrites an existing one, which allocates nothing and changes one sector.
 func (d *disk) writeHeaderFile(name string, header fileHeader) error {
-	return fileio.ReplaceFile(d.fs, d.getPath(name), appendFileHeader(nil, header))
+	path, content := d.getPath(name), appendFileHeader(nil, header)
+	replaceErr := fileio.ReplaceFile(d.fs, path, content)
+	if !isOutOfSpace(replaceErr) {
+		return replaceErr
+	}
+	if _, err := d.fs.Stat(path); err != nil { // An empty label would hide that the disk was emptied.
+		return replaceErr
+	}
+	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func readFileHeader(file vfs.File) (fileHeader, error) {

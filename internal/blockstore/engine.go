@@ -220,13 +220,13 @@ func (e *engine) applyChanges(changes []indexChange) {
 
 // commitChanges makes records[i] durable and then applies changes[i], pointing
 // it at the record if that has a payload. The caller holds the hash locks.
-func (e *engine) commitChanges(records []record, changes []indexChange, keepFreeBytes uint64) error {
+func (e *engine) commitChanges(records []record, changes []indexChange, access reserveAccess) error {
 	if len(records) == 0 {
 		return nil
 	}
 	e.checkpointBarrier.RLock()
 	defer e.checkpointBarrier.RUnlock()
-	request := &appendRequest{records: records, keepFreeBytes: keepFreeBytes, done: make(chan struct{})}
+	request := &appendRequest{records: records, access: access, done: make(chan struct{})}
 	for i := range records {
 		request.size += uint64(records[i].getSize())
 		request.minimumPack = max(request.minimumPack, changes[i].before.location.pack)

@@ -34,8 +34,8 @@ type pack struct {
 	salt uint32
 	disk *disk // nil if the index references the pack but no disk has it
 	size atomic.Uint32
-	// wasSpare means that sparePackBytes of the file are allocated.
-	wasSpare bool
+	// allocatedBytes is the size up to which a former spare pack grows without free space.
+	allocatedBytes atomic.Uint64
 
 	// state is guarded by engine.stateMutex.
 	state packState

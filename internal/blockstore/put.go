@@ -47,7 +47,7 @@ func (s *Store) RaiseStamps(ctx context.Context, entries []Entry) (missing []blo
 	for i, entry := range entries {
 		items[i].Entry = entry
 	}
-	return s.putItems(ctx, items, PutOptions{})
+	return s.putItems(ctx, items, PutOptions{Reserve: BackgroundReserve})
 }
 
 // putItem has no payload if it only raises a stamp.
@@ -144,12 +144,11 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 			}
 		}
 	}
-	if storedCount == 0 {
+	if storedCount == 0 && options.Reserve != BackgroundReserve {
 		options.Reserve = IndexReserve
 	}
-	keepFreeBytes := e.limits.getKeepFreeBytes(options.Reserve)
 	e.discardEntries(corrupt)
-	if err := e.commitChanges(records, changes, keepFreeBytes); err != nil {
+	if err := e.commitChanges(records, changes, e.getReserveAccess(options.Reserve)); err != nil {
 		return nil, err
 	}
 	e.metrics.storedBlocks.Add(float64(storedCount))

@@ -35,7 +35,9 @@ func (e *engine) resizeReserveFiles(*backgroundTask) (err error) {
 	}
 	defer e.compactionLock.Release(1)
 	for _, d := range e.disks {
-		err = errors.Join(err, d.resizeReserveFile(packsPerReserveFile*e.getScaledPackBytes()))
+		if diskErr := d.resizeReserveFile(packsPerReserveFile * e.getScaledPackBytes()); !isOutOfSpace(diskErr) {
+			err = errors.Join(err, diskErr)
+		}
 	}
 	return err
 }
@@ -49,8 +51,7 @@ func (e *engine) retryWithReserveFiles(write func() error) error {
 	}
 	for _, d := range e.disks {
 		// The reserve file of a small store is smaller than a pack.
-		keptCount := max(d.spares.countPacks()-1, minIndexSpareCount-1)
-		if removeError := errors.Join(d.removeSparePacks(keptCount), d.removeReserveFile()); removeError != nil {
+		if removeError := errors.Join(e.releaseSparePack(d), d.removeReserveFile()); removeError != nil {
 			return errors.Join(err, removeError)
 		}
 	}
@@ -71,15 +72,15 @@ func (d *disk) resizeReserveFile(size uint64) error {
 	if err != nil {
 		return err
 	}
-	if err = allocateSpace(file, int64(size)); err == nil {
+	if err = allocateSpace(file, 0, int64(size)); err == nil {
 		d.reservedBytes, err = size, nil
 	}
 	return errors.Join(err, file.Close())
 }
 
 // allocateSpace does nothing on a file system without fallocate.
-func allocateSpace(file vfs.File, size int64) error {
-	if err := file.Preallocate(0, size); !errors.Is(err, errors.ErrUnsupported) {
+func allocateSpace(file vfs.File, offset, length int64) error {
+	if err := file.Preallocate(offset, length); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
 	return nil

@@ -40,11 +40,24 @@ func (l spaceLimits) getKeepFreeBytes(reserve Reserve) uint64 {
 	switch reserve {
 	case TailReserve:
 		return l.reserveBytes * 5 / 8
-	case IndexReserve:
+	case IndexReserve, BackgroundReserve:
 		return l.reserveBytes / 2
 	default:
 		return l.reserveBytes
 	}
+}
+
+// reserveAccess is what an append must leave to others: free bytes on all disks together, and spare packs on each.
+type reserveAccess struct {
+	keepFreeBytes  uint64
+	keptSpareCount int
+}
+
+// compactionAccess may use all free space, and no spare pack.
+var compactionAccess = reserveAccess{keptSpareCount: allSparePacks}
+
+func (e *engine) getReserveAccess(reserve Reserve) reserveAccess {
+	return reserveAccess{e.limits.getKeepFreeBytes(reserve), e.countKeptSpares(reserve)}
 }
 
 func (d *disk) getUsage() vfs.DiskUsage {

@@ -3,10 +3,12 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -17,10 +19,11 @@ const (
 	sparePackPrefix    = "SPARE-"
 	sparePackTemporary = "SPARE.tmp"
 	sparePackBytes     = 4 << 20
-	// Only index pages may use the last spare packs of a disk: minIndexSpareCount, plus one
-	// per storedBytesPerIndexSpare, up to maxIndexSpareCount.
+	// For index pages, a disk has minIndexSpareCount spare packs, plus one per storedBytesPerIndexSpare,
+	// up to maxIndexSpareCount. Only IndexReserve may use the last half of them.
 	minIndexSpareCount, maxIndexSpareCount = 2, 64
 	storedBytesPerIndexSpare               = 256 << 20
+	allSparePacks                          = math.MaxInt
 )
 
 // sparePacks lists the spare packs of one disk.
@@ -31,6 +34,9 @@ type sparePacks struct {
 
 	mutex sync.Mutex
 	names []string
+
+	// wasReleased is set from the removal of a spare pack for a compaction until the creation of the next.
+	wasReleased atomic.Bool
 }
 
 func (s *sparePacks) countPacks() int {
@@ -59,6 +65,32 @@ func (e *engine) countIndexSpares() int {
 	return min(minIndexSpareCount+int(e.packBytes.Load()/storedBytesPerIndexSpare)/len(e.disks), maxIndexSpareCount)
 }
 
+// countKeptSpares returns the spare packs of a disk that a put with access to reserve must not use.
+func (e *engine) countKeptSpares(reserve Reserve) int {
+	switch reserve {
+	case TailReserve, BackgroundReserve:
+		return e.countIndexSpares() / 2
+	case IndexReserve:
+		return 0
+	default:
+		return allSparePacks
+	}
+}
+
+// holdsLastReserve reports whether p has allocated space that only IndexReserve may use, and may still grow.
+func (e *engine) holdsLastReserve(p *pack) bool {
+	return uint64(p.size.Load()) < min(p.allocatedBytes.Load(), sparePackBytes+e.limits.packBytes) &&
+		p.disk.spares.countPacks() < e.countKeptSpares(BackgroundReserve)
+}
+
+func (p *pack) extendAllocation(byteCount uint64) error {
+	err := allocateSpace(p.file, int64(p.allocatedBytes.Load()), int64(byteCount))
+	if err == nil {
+		p.allocatedBytes.Add(byteCount)
+	}
+	return err
+}
+
 // getTailSpareBytes returns the size of the spare packs on d that log tails may use.
 func (e *engine) getTailSpareBytes(d *disk) uint64 {
 	return uint64(max(0, d.spares.countPacks()-e.countIndexSpares())) * sparePackBytes
@@ -83,7 +115,7 @@ func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
 		if !hasSpace && (count >= indexCount || d.getUsage().AvailBytes < 2*sparePackBytes) {
 			break
 		}
-		if err := d.createSparePack(); err != nil {
+		if err := errors.Join(d.createSparePack(), d.createPlaceholders()); err != nil {
 			return err
 		}
 	}
@@ -96,14 +128,24 @@ func (d *disk) createSparePack() error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(allocateSpace(file, sparePackBytes), file.Close()); err == nil {
+	if err = errors.Join(allocateSpace(file, 0, sparePackBytes), file.Close()); err == nil {
 		err = d.fs.Rename(temporaryPath, d.getPath(name))
 	}
 	if err != nil {
 		return errors.Join(err, d.fs.Remove(temporaryPath))
 	}
 	d.spares.addPacks(name)
+	d.spares.wasReleased.Store(false)
 	return nil
+}
+
+// releaseSparePack gives compaction the space of one spare pack. It gives no second one, because another program may have taken the first.
+func (e *engine) releaseSparePack(d *disk) error {
+	wasReleased := d.spares.wasReleased.Swap(true)
+	if wasReleased {
+		return nil
+	}
+	return d.removeSparePacks(max(d.spares.countPacks()-1, e.countKeptSpares(BackgroundReserve)))
 }
 
 func (d *disk) removeSparePacks(keptCount int) error {
@@ -119,16 +161,12 @@ func (d *disk) removeSparePacks(keptCount int) error {
 }
 
 // selectSparePack is selectDisk for disks without free space. It returns nil if there is no spare pack either.
-func (a *appender) selectSparePack(size, keepFreeBytes uint64) *disk {
-	e := a.engine
-	if keepFreeBytes > e.limits.getKeepFreeBytes(TailReserve) || size > e.limitToCapacity(sparePackBytes-fileHeaderSize, keepFreeBytes) {
+func (a *appender) selectSparePack(size uint64, access reserveAccess) *disk {
+	e, keptCount := a.engine, access.keptSpareCount
+	if size > e.limitToCapacity(sparePackBytes-fileHeaderSize, access.keepFreeBytes) {
 		return nil
 	}
-	keptCount := 0
-	if keepFreeBytes > e.limits.getKeepFreeBytes(IndexReserve) {
-		keptCount = e.countIndexSpares()
-	}
-	if p := a.active; p != nil && p.wasSpare && uint64(p.size.Load())+size <= sparePackBytes && p.disk.spares.countPacks() >= keptCount {
+	if p := a.active; p != nil && uint64(p.size.Load())+size <= p.allocatedBytes.Load() && p.disk.spares.countPacks() >= keptCount {
 		return p.disk
 	}
 	for _, d := range e.rankDisks(a.diskIndex) {
@@ -146,10 +184,14 @@ func (a *appender) createPackFile(p *pack) (vfs.File, error) {
 	if a.spareName == "" {
 		return p.disk.fs.Create(p.getPath(), vfs.WriteCategoryUnspecified)
 	}
-	sparePath := p.disk.getPath(a.spareName)
-	a.spareName, p.wasSpare = "", true
-	if err := p.disk.fs.Rename(sparePath, p.getPath()); err != nil {
+	name := a.spareName
+	a.spareName = ""
+	if err := p.renameSparePack(name); err != nil {
+		if isOutOfSpace(err) {
+			p.disk.spares.addPacks(name)
+		}
 		return nil, err
 	}
+	p.allocatedBytes.Store(sparePackBytes)
 	return p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified)
 }

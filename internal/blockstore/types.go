@@ -64,8 +64,10 @@ const (
 	NoReserve Reserve = iota
 	// TailReserve is for writes that were acknowledged before the pool became full.
 	TailReserve
-	// IndexReserve is for index pages. It exceeds TailReserve, so that trimming, which frees space, always has room.
+	// IndexReserve is for index pages. It exceeds TailReserve, so that a restore always has room.
 	IndexReserve
+	// BackgroundReserve is IndexReserve without the last spare packs, for work that repeats by itself, such as trimming.
+	BackgroundReserve
 )
 
 // StampedBlock is a block with the GC stamp to store it under.

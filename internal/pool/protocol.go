@@ -61,7 +61,7 @@ func appendPutBlock(message []byte, added block.Block) []byte {
 
 // decodePut returns blocks that alias message.
 func decodePut(message []byte) (putHeader, []block.Block, error) {
-	if len(message) < putHeaderSize || blockstore.Reserve(message[putHeaderSize-1]) > blockstore.IndexReserve {
+	if len(message) < putHeaderSize || blockstore.Reserve(message[putHeaderSize-1]) > blockstore.BackgroundReserve {
 		return putHeader{}, nil, fmt.Errorf("%w: invalid put header", errMalformed)
 	}
 	header := putHeader{

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
@@ -68,6 +70,15 @@ func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pac
 	}
 }
 
+// selectReserve is GetReserve, limited to the values that all nodes accept.
+func (c *Client) selectReserve(ctx context.Context) blockstore.Reserve {
+	reserve := GetReserve(ctx)
+	if reserve == blockstore.BackgroundReserve && c.config.Members.GetSnapshot().GetClusterVersion() < version.Cluster2 {
+		return blockstore.IndexReserve
+	}
+	return reserve
+}
+
 func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pacing) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
@@ -78,7 +89,7 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pa
 	}
 	attempt := &putAttempt{
 		client: c, routing: routing, blocks: blocks,
-		header:          putHeader{version: routing.table.Version, generation: generation, reserve: GetReserve(ctx)},
+		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(ctx)},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),
 		failures:        map[placement.NodeIndex]targetFailure{},

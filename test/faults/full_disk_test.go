@@ -180,6 +180,8 @@ func TestRestoreWorksAfterAnotherProgramFillsTheDisks(t *testing.T) {
 	group.cluster.FillDisks(nodes...)
 	group.waitForRefusalStatus()
 	overwriteUntilRefused(t, group.connections, block.Size, 1)
+	group.cluster.CLI.Run(t, "cluster", "gc") // Later puts have a new generation, which each disk label must record.
+	group.cluster.FillDisks(nodes...)
 	group.requireRecovery(instant, inTail)
 	group.cluster.FreeDisks(nodes...)
 	group.waitUntilWritable(0)

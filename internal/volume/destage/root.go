@@ -40,7 +40,11 @@ func (s *Service) CreateRoot(
 // updateIndex prepares change, and installs it in index if commit succeeds. After
 // catalog.ErrBelowFloor, later puts have the current generation.
 func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, change timeindex.Change, commit func(*timeindex.Update) error) error {
-	update, err := callWithReserveFallback(ctx, s, blockstore.IndexReserve, func(ctx context.Context) (*timeindex.Update, error) {
+	reserve := blockstore.IndexReserve
+	if change.TrimBefore != 0 {
+		reserve = blockstore.BackgroundReserve
+	}
+	update, err := callWithReserveFallback(ctx, s, reserve, func(ctx context.Context) (*timeindex.Update, error) {
 		return index.Prepare(ctx, change)
 	})
 	if err != nil {
