@@ -86,6 +86,8 @@ type WriteRate struct {
 	ExcessBytes float64
 	// Refused is set while writes are refused. It has the rate at the first refusal, and the Time of the last.
 	Refused *WriteRate `cbor:",omitempty"`
+	// WasExceeded means that the rate was a cause of those refusals.
+	WasExceeded bool `cbor:",omitempty"`
 }
 
 // WriteLimits are the highest write rates of a volume. Zero means no limit.

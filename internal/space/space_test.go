@@ -72,13 +72,14 @@ func TestReservationsNeverExceedTheSpaceAndAllEnd(t *testing.T) {
 	}
 }
 
-func TestVolumesAreRefusedInTheOrderOfTheirExcess(t *testing.T) {
-	addWrites := func(rate catalog.WriteRate, bytesPerSecond int64, secondCount int) catalog.WriteRate {
-		for range secondCount {
-			rate = AdvanceRate(rate, bytesPerSecond, time.Second)
-		}
-		return rate
+func addWrites(rate catalog.WriteRate, bytesPerSecond int64, secondCount int) catalog.WriteRate {
+	for range secondCount {
+		rate = AdvanceRate(rate, bytesPerSecond, time.Second)
 	}
+	return rate
+}
+
+func TestVolumesAreRefusedInTheOrderOfTheirExcess(t *testing.T) {
 	database, quiet := addWrites(catalog.WriteRate{}, 100<<20, 86400), addWrites(catalog.WriteRate{}, 10<<10, 86400)
 	require.InEpsilon(t, 100<<20, database.UsualBytesPerSecond, 0.01)
 	require.InEpsilon(t, 100<<20, database.RecentBytesPerSecond, 0.1)
@@ -88,7 +89,19 @@ func TestVolumesAreRefusedInTheOrderOfTheirExcess(t *testing.T) {
 	for refusedCount, freeBytes := range []int64{2 * protectedBytes, protectedBytes/2 + 2<<30, protectedBytes / 3, 500 << 20} {
 		level.FreeBytes = freeBytes
 		for index, rate := range ordered {
-			require.Equal(t, index < refusedCount, level.CheckRate(rate) != nil, "volume %d at %d bytes", index, freeBytes)
+			require.Equal(t, index < refusedCount, level.CheckRate(rate, false) != nil, "volume %d at %d bytes", index, freeBytes)
 		}
+	}
+}
+
+func TestBusyVolumeWithAnInheritedRateIsNotRefused(t *testing.T) {
+	const bytesPerSecond = 100 << 20
+	level := Level{IsKnown: true, CapacityBytes: 1 << 40}
+	level.FreeBytes = level.getProtectedBytes() / 3
+	require.ErrorIs(t, level.CheckRate(addWrites(catalog.WriteRate{}, bytesPerSecond, 10), false), ErrRateExceeded)
+	withHistory := AddHistory(catalog.WriteRate{}, 3600*bytesPerSecond, time.Hour)
+	for _, rate := range []catalog.WriteRate{withHistory, *InheritRate(&withHistory)} {
+		require.NoError(t, level.CheckRate(addWrites(rate, bytesPerSecond, 10), false))
+		require.ErrorIs(t, level.CheckRate(addWrites(rate, 10*bytesPerSecond, 10), false), ErrRateExceeded)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -59,7 +60,7 @@ func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info,
 		volume := catalog.Volume{
 			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin:  fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot),
-			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At),
+			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At), WriteRate: space.InheritRate(source.volume.WriteRate),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
 		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))

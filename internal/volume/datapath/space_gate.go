@@ -42,6 +42,8 @@ type spaceGate struct {
 	// refusedRate replaces rate while the volume keeps trying, because the refusals themselves lower its rate.
 	refusedRate  catalog.WriteRate
 	refusedBytes int64
+	// wasRateExceeded means that some refusal since refusedRate was set had that cause.
+	wasRateExceeded bool
 	// isTailRefused means that even the pool's reserve had no room for the last put.
 	isTailRefused bool
 }
@@ -64,7 +66,7 @@ func (g *spaceGate) checkWrite(t *ticket) error {
 	case g.refusal != nil && time.Since(g.firstRefusal) < refusalDuration:
 		return g.refusal
 	default:
-		return g.checkLevel(t.spaceBytes)
+		return g.checkLevel(g.account.GetLevel(), t.spaceBytes)
 	}
 }
 
@@ -76,15 +78,12 @@ func (g *spaceGate) checkWaitingWrite(t *ticket) error {
 	return g.checkWrite(t)
 }
 
-func (g *spaceGate) checkLevel(byteCount int64) error {
-	level, rate := g.account.GetLevel(), g.rate
+func (g *spaceGate) checkLevel(level space.Level, byteCount int64) error {
+	rate, wasRateExceeded := g.rate, false
 	if g.hasRecentRefusal() {
-		rate = g.refusedRate
+		rate, wasRateExceeded = g.refusedRate, g.wasRateExceeded
 	}
-	if g.hasRecentRefusal() && errors.Is(g.refusal, space.ErrRateExceeded) {
-		return cmp.Or(level.CheckSize(byteCount), level.CheckRefusedRate(rate))
-	}
-	return cmp.Or(level.CheckSize(byteCount), level.CheckRate(rate))
+	return cmp.Or(level.CheckSize(byteCount), level.CheckRate(rate, wasRateExceeded))
 }
 
 func (g *spaceGate) hasRecentRefusal() bool {
@@ -93,10 +92,10 @@ func (g *spaceGate) hasRecentRefusal() bool {
 
 func (g *spaceGate) recordRefusal(t *ticket, err error) {
 	if !g.hasRecentRefusal() {
-		g.refusedRate = g.rate
+		g.refusedRate, g.wasRateExceeded = g.rate, false
 		g.logger.Warn("writes are refused", "error", err)
 	}
-	g.lastRefusal = time.Now()
+	g.lastRefusal, g.wasRateExceeded = time.Now(), g.wasRateExceeded || errors.Is(err, space.ErrRateExceeded)
 	if g.refusal == nil || g.lastRefusal.Sub(g.firstRefusal) >= refusalDuration {
 		g.refusal, g.firstRefusal, g.refusedBytes = err, g.lastRefusal, t.spaceBytes
 	}
@@ -107,7 +106,7 @@ func (g *spaceGate) recordRefusal(t *ticket, err error) {
 }
 
 func (g *spaceGate) recordAdmission(t *ticket) {
-	if t.needsPoolSpace {
+	if t.needsPoolSpace && t.refusalCount == g.refusalCount { // Otherwise t passed the gate before the refusal.
 		g.refusal = nil
 	}
 	g.unratedBytes += int64(t.dataBytes)
@@ -131,8 +130,9 @@ func (g *spaceGate) loadRate(volume catalog.Volume) {
 		g.rate.RecentBytesPerSecond, g.rate.ExcessBytes = 0, 0
 	} else if saved.Refused != nil {
 		g.refusal, g.refusedRate, g.lastRefusal = space.ErrRateExceeded, *saved.Refused, g.rateTime.Add(-elapsed-saved.Time.Sub(saved.Refused.Time))
+		g.wasRateExceeded = saved.WasExceeded
 	}
-	g.rate.Refused = nil
+	g.rate.Refused, g.rate.WasExceeded = nil, false
 }
 
 // saveRate runs in the transaction of a publish, without the mutex.
@@ -147,7 +147,7 @@ func (g *spaceGate) saveRate(volume *catalog.Volume) {
 	volume.WriteRate = new(g.rate)
 	if g.hasRecentRefusal() {
 		g.refusedRate.Time = g.rate.Time.Add(-time.Since(g.lastRefusal))
-		volume.WriteRate.Refused = new(g.refusedRate)
+		volume.WriteRate.Refused, volume.WriteRate.WasExceeded = new(g.refusedRate), g.wasRateExceeded
 	}
 }
 
@@ -186,5 +186,5 @@ func (g *spaceGate) releaseUnused(byteCount int64) {
 func (w *Writer) IsRefusingWrites() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.space.hasRecentRefusal() && (w.space.isTailRefused || w.space.checkLevel(max(1, w.space.refusedBytes)) != nil)
+	return w.space.hasRecentRefusal() && (w.space.isTailRefused || w.space.checkLevel(w.space.account.GetLevel(), max(1, w.space.refusedBytes)) != nil)
 }

@@ -83,6 +83,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 	}
 	config.Budget.addTail(w.destager.reclaimNeeded)
 	w.workers.Go(w.loadHeat)
+	w.workers.Go(func() { w.space.loadRateHistory(volume) })
 	w.workers.Go(w.destager.runFlusher)
 	w.workers.Go(w.sequencer.runCommitWaiter)
 	w.workers.Go(w.hold.runHoldUpdater)

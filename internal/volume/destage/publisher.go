@@ -170,7 +170,9 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 // RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
-		if err := p.retryOnNewRoot(ctx, func(ctx context.Context) error { return p.index.Merge(pool.WithReserve(ctx, blockstore.BackgroundReserve)) }); err != nil {
+		if err := p.retryOnNewRoot(ctx, func(ctx context.Context) error {
+			return p.index.Merge(pool.WithReserve(ctx, blockstore.BackgroundReserve))
+		}); err != nil {
 			return err
 		}
 		if err := p.PublishMerges(ctx, nil); err != nil {
