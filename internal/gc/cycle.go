@@ -219,7 +219,11 @@ func (c *cycle) endSessions(ctx context.Context) {
 func (c *cycle) compactNodes(ctx context.Context) error {
 	request := compactRequest{IsFull: c.isFullCompaction, MustErase: len(c.erasure.requests) > 0}
 	err := callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
-		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
+		response, err := callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
+		if response.LacksSpace {
+			c.addProblem(fmt.Sprintf("node %s has no space to compact its packs; delete other files from its disks", node))
+		}
+		return response, err
 	}, func(node id.Node, response compactResponse) {
 		c.report.FreedBytes += response.FreedBytes
 		c.report.GarbageBytes += response.GarbageBytes

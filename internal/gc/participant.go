@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
@@ -143,9 +145,11 @@ func (p *participant) handleCompact(ctx context.Context, _ id.Node, request comp
 		compact = p.config.Store.Compact
 	}
 	before := p.config.Store.GetUsage().GarbageBytes
-	if err := compact(ctx); err != nil {
+	err := compact(ctx)
+	lacksSpace := errors.Is(err, blockstore.ErrFull)
+	if err != nil && !lacksSpace {
 		return compactResponse{}, fmt.Errorf("compact packs: %w", err)
 	}
 	after := p.config.Store.GetUsage().GarbageBytes
-	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after, HasErased: request.MustErase}, nil
+	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after, HasErased: request.MustErase && !lacksSpace, LacksSpace: lacksSpace}, nil
 }

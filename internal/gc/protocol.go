@@ -76,6 +76,8 @@ type compactResponse struct {
 	FreedBytes, GarbageBytes uint64
 	// HasErased confirms MustErase, which release 0.1.0 ignores.
 	HasErased bool `cbor:",omitempty"`
+	// LacksSpace means that the compaction stopped at a full disk.
+	LacksSpace bool `cbor:",omitempty"`
 }
 
 // callWhileUp is a call without a deadline that ends early if the node is declared down.
