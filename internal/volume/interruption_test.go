@@ -92,7 +92,7 @@ func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {
 	}
 	require.NoError(t, f.manager.ApplyRetention(f.ctx))
 	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
-		if pool.GetReserve(ctx) == blockstore.IndexReserve {
+		if pool.GetReserve(ctx) >= blockstore.IndexReserve {
 			return nil
 		}
 		return pool.ErrFull
