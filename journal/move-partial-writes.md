@@ -2,8 +2,8 @@
 
 The index names whole blocks by hash, so the destage of a 512-byte write needs the other 3,584 bytes. With the link down, one such
 write stopped its volume's destage. After 128 MiB the log budget was full and every write waited, as did snapshots and detaches from
-the start. The first outage test missed it, because it wrote only whole blocks. Kernel devices have 4 KiB sectors and never send a
-partial write; QEMU and other NBD clients do.
+the start. The first outage test missed it, because it wrote only whole blocks. QEMU and other NBD clients send
+partial writes, and so do devices with [512-byte sectors](sector-size.md).
 
 | Option | Objection |
 | --- | --- |

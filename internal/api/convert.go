@@ -94,7 +94,7 @@ func parseID[ID id.Volume | id.Attachment | id.Move](fieldName, text string) (ID
 
 func formatVolume(info volume.Info) *varvev1.Volume {
 	return &varvev1.Volume{
-		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes,
+		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes, SectorSize: uint32(info.SectorSize),
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
 		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
 		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,

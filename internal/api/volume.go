@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/paging"
@@ -30,6 +31,7 @@ func (s *volumeService) CreateVolume(ctx context.Context, request *varvev1.Creat
 	}
 	return formatVolumeResult(s.Volumes.Create(ctx, volume.CreateRequest{
 		Name: request.Name, SizeBytes: request.SizeBytes, Retention: retention, Labels: request.Labels, IsExclusive: request.Exclusive,
+		SectorSize:  block.SectorSize(request.SectorSize),
 		WriteLimits: catalog.WriteLimits{WritesPerSecond: request.MaxWritesPerSecond, BytesPerSecond: request.MaxWriteBytesPerSecond},
 	}))
 }

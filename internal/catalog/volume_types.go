@@ -19,6 +19,8 @@ type Volume struct {
 	Retention time.Duration
 	Labels    map[string]string `cbor:",omitempty"`
 	CreatedAt clock.Timestamp
+	// Has512ByteSectors needs cluster version 2, and never changes.
+	Has512ByteSectors bool `cbor:",omitempty"`
 	// Origin describes the source of a clone, so that a repeated request recognizes its result.
 	Origin string `cbor:",omitempty"`
 	// OriginAge is positive if a client computed the time in Origin from it.
@@ -66,6 +68,14 @@ type Volume struct {
 	Leaving id.Move `cbor:",omitempty"`
 	// ClaimedName is the name that a volume with UnconfirmedMove gets if this cluster is its owner.
 	ClaimedName string `cbor:",omitempty"`
+}
+
+// GetSectorSize returns the logical sector size of the volume's block devices.
+func (v Volume) GetSectorSize() block.SectorSize {
+	if v.Has512ByteSectors {
+		return block.SectorSize512
+	}
+	return block.SectorSize4096
 }
 
 // Attachment names the writer of a volume.

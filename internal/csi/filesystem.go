@@ -22,6 +22,7 @@ const (
 	xfs      Filesystem = "xfs"
 )
 
+// filesystemProfiles select blocks and XFS sectors of 4 KiB, so that a file system never writes part of a block itself.
 var filesystemProfiles = map[Filesystem]struct {
 	minSizeBytes  uint64
 	formatOptions []string
@@ -30,7 +31,7 @@ var filesystemProfiles = map[Filesystem]struct {
 	// Zeroing the inode tables takes one synchronous request per 128 MiB, so the kernel does it after the mount.
 	ext4: {minSizeBytes: 16 << 20, formatOptions: []string{"-q", "-F", "-b", "4096", "-m", "0", "-E", "lazy_itable_init=1"}},
 	// A clone has the UUID of its source, which may be mounted on the same machine.
-	xfs: {minSizeBytes: 300 << 20, formatOptions: []string{"-q", "-f"}, mountOptions: []string{"nouuid"}},
+	xfs: {minSizeBytes: 300 << 20, formatOptions: []string{"-q", "-f", "-s", "size=4096"}, mountOptions: []string{"nouuid"}},
 }
 
 // ParseFilesystem accepts ext4 and xfs in any letter case.

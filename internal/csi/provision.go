@@ -122,7 +122,7 @@ func (s *controllerService) createEmptyVolume(ctx context.Context, name string, 
 		return nil, err
 	}
 	return s.Cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{
-		Name: name, SizeBytes: sizeBytes, Retention: request.retention, Labels: request.labels, Exclusive: true,
+		Name: name, SizeBytes: sizeBytes, SectorSize: uint32(request.sectorSize), Retention: request.retention, Labels: request.labels, Exclusive: true,
 	})
 }
 

@@ -19,7 +19,8 @@ import (
 const (
 	defaultSizeBytes = 1 << 30
 
-	retentionParameter = "retention"
+	retentionParameter  = "retention"
+	sectorSizeParameter = "sectorSize"
 	// The sidecars add parameters with this prefix.
 	sidecarPrefix      = "csi.storage.k8s.io/"
 	namespaceParameter = sidecarPrefix + "pvc/namespace"
@@ -72,6 +73,7 @@ func (d *driver) parseCapability(capability *spec.VolumeCapability, unsupportedC
 // volumeParameters are the parsed parameters of CreateVolume. Each field may be unset.
 type volumeParameters struct {
 	retention        *durationpb.Duration
+	sectorSize       block.SectorSize
 	namespace, claim string
 }
 
@@ -84,7 +86,13 @@ func parseVolumeParameters(parameters map[string]string) (volumeParameters, erro
 		}
 		parsed.retention = durationpb.New(retention)
 	}
-	return parsed, rejectUnknownParameters(parameters, retentionParameter)
+	if text, isSet := parameters[sectorSizeParameter]; isSet {
+		var err error
+		if parsed.sectorSize, err = units.ParseSectorSize(text); err != nil {
+			return parsed, status.Errorf(codes.InvalidArgument, "parameter %s: %v", sectorSizeParameter, err)
+		}
+	}
+	return parsed, rejectUnknownParameters(parameters, retentionParameter, sectorSizeParameter)
 }
 
 func rejectUnknownParameters(parameters map[string]string, knownKeys ...string) error {

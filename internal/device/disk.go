@@ -17,7 +17,7 @@ var errOutsidePartition = fmt.Errorf("write outside the volume's partition: %w",
 // zero except for a partition table with the present size, so that a rescan by any program finds the same partition.
 type partitionedDisk struct {
 	nbd.Backend
-	label string
+	device kernel.Device
 }
 
 // GetSize implements nbd.Backend.
@@ -60,7 +60,7 @@ func (d *partitionedDisk) Read(ctx context.Context, offset block.Offset, buffer 
 	}
 	clear(buffer)
 	sizeBytes := d.Backend.GetSize()
-	for regionStart, content := range encodePartitionTable(d.label, sizeBytes) {
+	for regionStart, content := range encodePartitionTable(d.device, sizeBytes) {
 		overlap, contentOffset := findOverlap(regionStart, uint64(len(content)))
 		copy(overlap, content[contentOffset:])
 	}

@@ -20,15 +20,20 @@ import (
 )
 
 func TestLargestVolumeFitsPartitionedDisk(t *testing.T) {
-	require.LessOrEqual(t, uint64(kernel.PartitionOffset+volume.MaxSizeBytes), uint64(backupEntriesLBA*block.Size))
+	for _, sectorSize := range sectorSizes {
+		for offset, content := range encodePartitionTable(kernel.Device{SectorSize: sectorSize}, volume.MaxSizeBytes) {
+			require.True(t, int(offset)+len(content) <= kernel.PartitionOffset || offset >= kernel.PartitionOffset+volume.MaxSizeBytes, "offset %d", offset)
+		}
+	}
 }
 
 func TestPartitionedDiskMatchesItsImage(t *testing.T) {
 	const sizeBytes, maxBlockCount = 64 * block.Size, 16
 	const partitionEnd = kernel.PartitionOffset + sizeBytes
 	backend, random := nbdtest.NewMemory(sizeBytes), rand.New(rand.NewPCG(1, 1))
-	disk, image := &partitionedDisk{Backend: backend, label: "label"}, make([]byte, partitionEnd+2*maxBlockCount*block.Size)
-	for offset, content := range encodePartitionTable(disk.label, sizeBytes) {
+	disk := &partitionedDisk{Backend: backend, device: kernel.Device{Label: "label", SectorSize: block.SectorSize512}}
+	image := make([]byte, partitionEnd+2*maxBlockCount*block.Size)
+	for offset, content := range encodePartitionTable(disk.device, sizeBytes) {
 		copy(image[min(offset, block.Offset(len(image))):], content)
 	}
 	for range 3000 {
@@ -80,17 +85,18 @@ func TestNBDResizeWaitsForNoRequest(t *testing.T) {
 	require.Equal(t, data, successor.CopyContent()[testOffset:][:block.Size])
 }
 
-func TestRescanKeepsNBDPartition(t *testing.T) {
+func TestRescanKeepsNBDPartition(t *testing.T) { runForSectorSizes(t, testRescanKeepsNBDPartition) }
+
+func testRescanKeepsNBDPartition(t *testing.T, s *Set, backend *testBackend) {
 	runProgram := func(name string, arguments ...string) []string {
 		output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return strings.Fields(string(output))
 	}
-	s, backend := newTestSet(t), newTestBackend()
 	file := attachAndOpen(t, s, testKey, backend)
 	requireKernelNBD(t, file)
 	diskPath := strings.TrimSuffix(file.Name(), "p1")
-	// The volume has its own table, with a Linux partition of 256 blocks at block 256.
+	// The volume has its own table, with a Linux partition of 256 sectors at sector 256.
 	ownTable := generateBlocks(t, 1)
 	clear(ownTable)
 	copy(ownTable[mbrEntryOffset:], "\x00\x00\x00\x00\x83\x00\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00")

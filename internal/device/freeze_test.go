@@ -32,7 +32,7 @@ func isFreezingQueue(s *Set) bool {
 func startAttach(t *testing.T, s *Set, backend *testBackend) (waitForResult func() error) {
 	result := make(chan error, 1)
 	go func() {
-		_, err := s.Attach(testKey, backend)
+		_, err := s.Attach(testKey, backend, backend.sectorSize)
 		result <- err
 	}()
 	require.Eventually(t, func() bool { return len(result) > 0 || isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)

@@ -10,7 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/device/kernel"
 )
 
-// Values from chapter 5 of the UEFI specification. A logical block address (LBA) counts blocks of block.Size.
+// Values from chapter 5 of the UEFI specification. A logical block address (LBA) counts sectors.
 const (
 	gptSignature  = "EFI PART"
 	gptRevision   = 0x10000
@@ -27,20 +27,19 @@ const (
 	// protectiveEntryStart has the boot indicator, the first CHS address, the type 0xEE and the last CHS address.
 	protectiveEntryStart = "\x00\x00\x02\x00\xee\xff\xff\xff"
 
-	entryArrayBlockCount = gptEntryCount * gptEntrySize / block.Size
-	primaryHeaderLBA     = 1
-	primaryEntriesLBA    = 2
-	backupHeaderLBA      = kernel.DiskSizeBytes/block.Size - 1
-	backupEntriesLBA     = backupHeaderLBA - entryArrayBlockCount
+	primaryHeaderLBA  = 1
+	primaryEntriesLBA = 2
 )
 
 // encodePartitionTable returns the parts of a GUID partition table with one partition of sizeBytes, by their offset on the disk.
-func encodePartitionTable(label string, sizeBytes uint64) map[block.Offset][]byte {
-	guids, order := sha256.Sum256([]byte(label)), binary.LittleEndian
+func encodePartitionTable(device kernel.Device, sizeBytes uint64) map[block.Offset][]byte {
+	guids, order, sectorSize := sha256.Sum256([]byte(device.Label)), binary.LittleEndian, uint64(device.SectorSize)
+	entryArraySectorCount, backupHeaderLBA := gptEntryCount*gptEntrySize/sectorSize, kernel.DiskSizeBytes/sectorSize-1
+	backupEntriesLBA := backupHeaderLBA - entryArraySectorCount
 
 	entry := append([]byte(linuxDataType), guids[guidSize:]...)
-	entry = order.AppendUint64(entry, kernel.PartitionOffset/block.Size)
-	entry = order.AppendUint64(entry, (kernel.PartitionOffset+sizeBytes)/block.Size-1)
+	entry = order.AppendUint64(entry, kernel.PartitionOffset/sectorSize)
+	entry = order.AppendUint64(entry, (kernel.PartitionOffset+sizeBytes)/sectorSize-1)
 	entries := make([]byte, gptEntryCount*gptEntrySize)
 	copy(entries, entry)
 
@@ -48,7 +47,7 @@ func encodePartitionTable(label string, sizeBytes uint64) map[block.Offset][]byt
 		header := order.AppendUint32(order.AppendUint32([]byte(gptSignature), gptRevision), gptHeaderSize)
 		checksumOffset := len(header)
 		header = order.AppendUint64(header, 0) // The checksum and a reserved field.
-		for _, lba := range []uint64{ownLBA, otherLBA, primaryEntriesLBA + entryArrayBlockCount, backupEntriesLBA - 1} {
+		for _, lba := range []uint64{ownLBA, otherLBA, primaryEntriesLBA + entryArraySectorCount, backupEntriesLBA - 1} {
 			header = order.AppendUint64(header, lba)
 		}
 		header = order.AppendUint64(append(header, guids[:guidSize]...), entriesLBA)
@@ -59,11 +58,11 @@ func encodePartitionTable(label string, sizeBytes uint64) map[block.Offset][]byt
 		return header
 	}
 	return map[block.Offset][]byte{
-		mbrEntryOffset:                 order.AppendUint32(order.AppendUint32([]byte(protectiveEntryStart), primaryHeaderLBA), math.MaxUint32),
-		mbrSignatureOffset:             []byte(mbrSignature),
-		primaryHeaderLBA * block.Size:  encodeHeader(primaryHeaderLBA, backupHeaderLBA, primaryEntriesLBA),
-		primaryEntriesLBA * block.Size: entries,
-		backupEntriesLBA * block.Size:  entries,
-		backupHeaderLBA * block.Size:   encodeHeader(backupHeaderLBA, primaryHeaderLBA, backupEntriesLBA),
+		mbrEntryOffset:     order.AppendUint32(order.AppendUint32([]byte(protectiveEntryStart), primaryHeaderLBA), math.MaxUint32),
+		mbrSignatureOffset: []byte(mbrSignature),
+		block.Offset(primaryHeaderLBA * sectorSize):  encodeHeader(primaryHeaderLBA, backupHeaderLBA, primaryEntriesLBA),
+		block.Offset(primaryEntriesLBA * sectorSize): entries,
+		block.Offset(backupEntriesLBA * sectorSize):  entries,
+		block.Offset(backupHeaderLBA * sectorSize):   encodeHeader(backupHeaderLBA, primaryHeaderLBA, backupEntriesLBA),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/nbd"
@@ -104,8 +105,8 @@ func (s *Set) loadEntries() error {
 	return nil
 }
 
-func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
-	if err := s.replayJournal(key, backend); err != nil {
+func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend, sectorSize block.SectorSize) error {
+	if err := s.replayJournal(key, backend, sectorSize); err != nil {
 		return err
 	}
 	driver, l := kernel.SelectDriver(s.ctx), layoutWholeDisk
@@ -114,7 +115,7 @@ func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend) error {
 	}
 	label := s.formatLabel(l, key)
 	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), driver, label)
-	device.IsPartitioned = l == layoutPartitioned
+	device.SectorSize, device.IsPartitioned = sectorSize, l == layoutPartitioned
 	if err == nil {
 		backend, err = e.applyOverlay(label, backend)
 	}

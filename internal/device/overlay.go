@@ -25,10 +25,11 @@ const (
 )
 
 // overlay is a Backend that keeps the blocks written to it in a file, and reads the others from a read-only one.
-// It accepts only whole blocks, as a device sends them.
 type overlay struct {
 	nbd.Backend
 	file *os.File
+	// ctx limits the reads that complete a partly written block. It is nil in a read-only overlay.
+	ctx context.Context
 	// maxFileBytes is zero in a read-only overlay.
 	maxFileBytes int64
 
@@ -40,7 +41,7 @@ type overlay struct {
 }
 
 // createOverlay returns an empty, writable overlay. It takes at most half of the free space, which is usually memory.
-func createOverlay(path string, base nbd.Backend) (*overlay, error) {
+func createOverlay(ctx context.Context, path string, base nbd.Backend) (*overlay, error) {
 	var usage unix.Statfs_t
 	if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), unix.Statfs(filepath.Dir(path), &usage)); err != nil {
 		return nil, err
@@ -49,7 +50,9 @@ func createOverlay(path string, base nbd.Backend) (*overlay, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &overlay{Backend: base, file: file, maxFileBytes: max(1, int64(usage.Bavail)*usage.Bsize/2), positions: map[block.Index]int64{}}, nil
+	return &overlay{
+		Backend: base, file: file, ctx: ctx, maxFileBytes: max(1, int64(usage.Bavail)*usage.Bsize/2), positions: map[block.Index]int64{},
+	}, nil
 }
 
 // openOverlay returns a read-only overlay of a complete file.
@@ -86,9 +89,12 @@ func (o *overlay) recordResult(err error) error {
 	return err
 }
 
-func checkWholeBlocks(offset block.Offset, length uint64) error {
-	if offset%block.Size != 0 || length%block.Size != 0 {
-		return fmt.Errorf("offset %d or length %d is not a multiple of %d", offset, length, block.Size)
+// visitBlockParts calls visit for the part of a range in each block, until it fails.
+func visitBlockParts(offset block.Offset, length uint64, visit func(offset block.Offset, length uint64) error) error {
+	for end := offset + block.Offset(length); offset < end; offset = (offset.Index() + 1).Offset() {
+		if err := visit(offset, uint64(min(end, (offset.Index()+1).Offset())-offset)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -102,41 +108,50 @@ func (o *overlay) ReserveWrite(*scheduling.Client, int) (release func(), err err
 }
 
 // StartWrite implements nbd.Backend.
-func (o *overlay) StartWrite(_ *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
-	done(o.recordResult(o.writeBlocks(offset, uint64(len(data)), func(start uint64) []byte { return data[start:][:block.Size] })))
+func (o *overlay) StartWrite(_ *scheduling.Client, start block.Offset, data []byte, done func(error)) {
+	done(o.recordResult(visitBlockParts(start, uint64(len(data)), func(offset block.Offset, length uint64) error {
+		return o.writeInBlock(offset, data[offset-start:][:length])
+	})))
 }
 
 // StartZero implements nbd.Backend.
-func (o *overlay) StartZero(_ *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
+func (o *overlay) StartZero(_ *scheduling.Client, start block.Offset, length uint64, done func(error)) {
 	zeros := make([]byte, block.Size)
-	done(o.recordResult(o.writeBlocks(offset, length, func(uint64) []byte { return zeros })))
+	done(o.recordResult(visitBlockParts(start, length, func(offset block.Offset, length uint64) error {
+		return o.writeInBlock(offset, zeros[:length])
+	})))
 }
 
-func (o *overlay) writeBlocks(offset block.Offset, length uint64, getContent func(start uint64) []byte) error {
-	if err := checkWholeBlocks(offset, length); err != nil {
-		return err
-	}
+func (o *overlay) writeInBlock(offset block.Offset, data []byte) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	record := make([]byte, 0, overlayRecordSize)
-	for start := uint64(0); start < length; start += block.Size {
-		index := (offset + block.Offset(start)).Index()
-		position := cmp.Or(o.positions[index], int64(len(o.positions))*overlayRecordSize+overlayHeaderSize)
-		if position+block.Size > o.maxFileBytes {
-			return fmt.Errorf("%s would exceed %d bytes, half of the free space: %w", o.file.Name(), o.maxFileBytes, unix.ENOSPC)
-		}
-		record = append(binary.LittleEndian.AppendUint64(record[:0], uint64(index)), getContent(start)...)
-		if _, err := o.file.WriteAt(record, position-overlayHeaderSize); err != nil {
+	index := offset.Index()
+	if position, isWritten := o.positions[index]; isWritten {
+		_, err := o.file.WriteAt(data, position+int64(offset%block.Size))
+		return err
+	}
+	fileBytes := int64(len(o.positions)) * overlayRecordSize
+	if fileBytes+overlayRecordSize > o.maxFileBytes {
+		return fmt.Errorf("%s would exceed %d bytes, half of the free space: %w", o.file.Name(), o.maxFileBytes, unix.ENOSPC)
+	}
+	record := make([]byte, overlayRecordSize)
+	binary.LittleEndian.PutUint64(record, uint64(index))
+	if len(data) < block.Size {
+		if err := o.Backend.Read(o.ctx, index.Offset(), record[overlayHeaderSize:]); err != nil {
 			return err
 		}
-		o.positions[index] = position
 	}
+	copy(record[overlayHeaderSize+offset%block.Size:], data)
+	if _, err := o.file.WriteAt(record, fileBytes); err != nil {
+		return err
+	}
+	o.positions[index] = fileBytes + overlayHeaderSize
 	return nil
 }
 
 // Read implements nbd.Backend.
 func (o *overlay) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
-	err := cmp.Or(checkWholeBlocks(offset, uint64(len(buffer))), o.Backend.Read(ctx, offset, buffer))
+	err := o.Backend.Read(ctx, offset, buffer)
 	if err == nil {
 		err = o.readWrittenBlocks(offset, buffer)
 	}
@@ -146,17 +161,15 @@ func (o *overlay) Read(ctx context.Context, offset block.Offset, buffer []byte) 
 	return o.recordResult(err)
 }
 
-func (o *overlay) readWrittenBlocks(offset block.Offset, buffer []byte) error {
+func (o *overlay) readWrittenBlocks(start block.Offset, buffer []byte) error {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
-	for start := 0; start < len(buffer); start += block.Size {
-		if position, isWritten := o.positions[(offset + block.Offset(start)).Index()]; isWritten {
-			if _, err := o.file.ReadAt(buffer[start:][:block.Size], position); err != nil {
-				return err
-			}
+	return visitBlockParts(start, uint64(len(buffer)), func(offset block.Offset, length uint64) (err error) {
+		if position, isWritten := o.positions[offset.Index()]; isWritten {
+			_, err = o.file.ReadAt(buffer[offset-start:][:length], position+int64(offset%block.Size))
 		}
-	}
-	return nil
+		return err
+	})
 }
 
 // TryRead always leaves the read to Read.

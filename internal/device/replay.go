@@ -47,7 +47,7 @@ func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
 
 // replayJournal writes the overlay file of a new read-only device, if its file system has an unreplayed journal.
 // Without one, a mount would fail, or skip the journal and hide synced files.
-func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
+func (s *Set) replayJournal(key Key, backend nbd.Backend, sectorSize block.SectorSize) error {
 	if !backend.IsReadOnly() || !s.config.canUseFormat2() {
 		return nil
 	}
@@ -60,11 +60,11 @@ func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
 		return nil
 	}
 	path := getOverlayPath(s.formatLabel(layoutWholeDisk, key))
-	writable, err := createOverlay(path, backend)
+	writable, err := createOverlay(s.ctx, path, backend)
 	if err != nil {
 		return err
 	}
-	isReplayed, err := s.replayOnTemporaryDevice(key.Volume, writable, fileSystem)
+	isReplayed, err := s.replayOnTemporaryDevice(key.Volume, writable, sectorSize, fileSystem)
 	if err = cmp.Or(writable.close(), err); err != nil {
 		err = fmt.Errorf("replay the %s journal: %w; use `varve volume clone`, or attach without --device", fileSystem, err)
 	}
@@ -74,10 +74,12 @@ func (s *Set) replayJournal(key Key, backend nbd.Backend) error {
 	return nil
 }
 
-func (s *Set) replayOnTemporaryDevice(volume id.Volume, writable *overlay, fileSystem kernel.FileSystem) (isReplayed bool, err error) {
+func (s *Set) replayOnTemporaryDevice(
+	volume id.Volume, writable *overlay, sectorSize block.SectorSize, fileSystem kernel.FileSystem,
+) (isReplayed bool, err error) {
 	// No attachment has this key, so Prune removes the device after a crash.
 	key := Key{Volume: volume, Attachment: id.NewRandom[id.Attachment]()}
-	e, device, err := s.attachEntry(key, writable)
+	e, device, err := s.attachEntry(key, writable, sectorSize)
 	if err == nil {
 		isReplayed, err = device.ReplayJournal(s.ctx, fileSystem)
 	}

@@ -196,7 +196,7 @@ func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) er
 	}
 	var backend nbd.Backend = s
 	if s.device.IsPartitioned {
-		backend = &partitionedDisk{Backend: s, label: s.device.Label}
+		backend = &partitionedDisk{Backend: s, device: s.device}
 	}
 	server := nbd.NewServer(backend, nbd.Options{Logger: s.logger, Metrics: s.config.Metrics, Memory: s.config.Memory, SkipHandshake: true})
 	s.replaceServer(server)

@@ -24,6 +24,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
@@ -94,9 +95,9 @@ func NewSet(config Config) *Set {
 }
 
 // Attach serves the device of key from backend, with the backend's present size, and returns
-// its path. It creates the device if there is none.
-func (s *Set) Attach(key Key, backend nbd.Backend) (path string, err error) {
-	_, device, err := s.attachEntry(key, backend)
+// its path. If there is no device, it creates one with sectorSize.
+func (s *Set) Attach(key Key, backend nbd.Backend, sectorSize block.SectorSize) (path string, err error) {
+	_, device, err := s.attachEntry(key, backend, sectorSize)
 	if errors.Is(err, fs.ErrPermission) {
 		err = fmt.Errorf("%w; run the node as root, or attach without --device", err)
 	}
@@ -107,7 +108,7 @@ func (s *Set) Attach(key Key, backend nbd.Backend) (path string, err error) {
 }
 
 // attachEntry returns the entry of key also with an error, if it has added one.
-func (s *Set) attachEntry(key Key, backend nbd.Backend) (e *entry, _ kernel.Device, err error) {
+func (s *Set) attachEntry(key Key, backend nbd.Backend, sectorSize block.SectorSize) (e *entry, _ kernel.Device, err error) {
 	if err := s.useEntries(func() {
 		e = cmp.Or(s.entries[key], new(entry))
 		s.entries[key], e.isAttached = e, true
@@ -124,7 +125,7 @@ func (s *Set) attachEntry(key Key, backend nbd.Backend) (e *entry, _ kernel.Devi
 	case e.hasDevice():
 		err = s.resumeDevice(e, backend)
 	default:
-		err = s.createDevice(e, key, backend)
+		err = s.createDevice(e, key, backend, sectorSize)
 	}
 	return e, e.device, err
 }

@@ -58,11 +58,14 @@ type testBackend struct {
 	*nbdtest.Memory
 	addedBytes atomic.Uint64
 	readOnly   bool
+	sectorSize block.SectorSize
 	// intercept, if set, can delay or fail the reads and writes of the MiB at testOffset.
 	intercept func() error
 }
 
-func newTestBackend() *testBackend { return &testBackend{Memory: nbdtest.NewMemory(2 * testSize)} }
+func newTestBackend() *testBackend {
+	return &testBackend{Memory: nbdtest.NewMemory(2 * testSize), sectorSize: block.SectorSize512}
+}
 
 func (b *testBackend) GetSize() uint64  { return testSize + b.addedBytes.Load() }
 func (b *testBackend) IsReadOnly() bool { return b.readOnly }
@@ -120,7 +123,7 @@ func newTestSet(t *testing.T) *Set {
 }
 
 func attachAndOpen(t *testing.T, s *Set, key Key, backend *testBackend) *os.File {
-	path, err := s.Attach(key, backend)
+	path, err := s.Attach(key, backend, backend.sectorSize)
 	require.NoError(t, err)
 	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
 	require.NoError(t, err)

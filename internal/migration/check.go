@@ -19,8 +19,9 @@ const maxClockSkew = 500 * time.Millisecond
 
 // getRequiredVersion returns the checkRequest.Version of a volume. Below version.Cluster2, a
 // destination may drop the expired ranges from the record, and return another state for their instants.
+// It would also change the sector size, and so hide the volume's partitions.
 func getRequiredVersion(record catalog.Volume) int {
-	if len(record.ExpiredTimes) > 0 {
+	if len(record.ExpiredTimes) > 0 || record.Has512ByteSectors {
 		return int(version.Cluster2)
 	}
 	return protocolVersion
@@ -30,6 +31,12 @@ func getRequiredVersion(record catalog.Volume) int {
 func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
 	sent := s.Clock.ReadInterval()
 	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
+	if errors.Is(err, ErrRefused) && request.Version > protocolVersion {
+		request.Version = protocolVersion
+		if s.checkDestination(ctx, peer, request) == nil { // Only the version was refused, and release 0.1.0 cannot say why.
+			return fmt.Errorf("a volume with 512-byte sectors or expired history cannot move to cluster %q before its upgrade: %w", peer, err)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -19,7 +20,7 @@ func TestExpiryDuringTheWarmUpStopsAMoveToClusterVersion1(t *testing.T) {
 		f := newFleet(t)
 		source := f.startCluster(&testCluster{name: "a"})
 		f.pairClusters(source, f.startCluster(&testCluster{name: "b", clusterVersion: version.Cluster1}))
-		created, err := source.Volumes.Create(f.ctx, volume.CreateRequest{Name: "data", SizeBytes: 1 << 20})
+		created, err := source.Volumes.Create(f.ctx, volume.CreateRequest{Name: "data", SizeBytes: 1 << 20, SectorSize: block.SectorSize4096})
 		require.NoError(t, err)
 		moves, err := source.Prepare(f.ctx, PrepareRequest{Names: []string{"data"}, Peer: "b"})
 		require.NoError(t, err)

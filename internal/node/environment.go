@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/device"
@@ -89,7 +90,7 @@ type SocketDirectory interface {
 
 // DeviceSet is the part of device.Set that a node uses.
 type DeviceSet interface {
-	Attach(key device.Key, backend nbd.Backend) (path string, err error)
+	Attach(key device.Key, backend nbd.Backend, sectorSize block.SectorSize) (path string, err error)
 	Suspend(key device.Key)
 	FindUser(ctx context.Context, key device.Key) (string, error)
 	Prune(hasEnded func(device.Key) (bool, error)) error

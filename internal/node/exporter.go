@@ -41,7 +41,7 @@ func (e *exporter) Export(request volume.Export, backend volume.Backend) (volume
 	if err != nil || !request.Device {
 		return info, err
 	}
-	if info.Device, err = e.devices.Attach(getDeviceKey(request), backend); err != nil {
+	if info.Device, err = e.devices.Attach(getDeviceKey(request), backend, request.SectorSize); err != nil {
 		return volume.ExportInfo{}, fmt.Errorf("%w: %w", volume.ErrDeviceUnavailable, err)
 	}
 	return info, nil

@@ -53,6 +53,18 @@ func ParseSize(text string) (uint64, error) {
 	return (count + block.Size - 1) / block.Size * block.Size, nil
 }
 
+// ParseSectorSize parses a supported sector size. "4k" can only mean 4,096 here.
+func ParseSectorSize(text string) (block.SectorSize, error) {
+	sizeBytes, isValid := parseQuantity(bytesPattern, text)
+	switch {
+	case !isValid:
+		return 0, fmt.Errorf("sector size %q is not a number; use %d or %d", text, block.SectorSize512, block.SectorSize4096)
+	case sizeBytes == 4e3 && strings.ContainsAny(text, "kK"):
+		return block.SectorSize4096, nil
+	}
+	return block.NewSectorSize(sizeBytes)
+}
+
 // ParseRate parses a positive rate such as "10Gbit" and returns bits per second.
 func ParseRate(text string) (uint64, error) {
 	bitsPerSecond, ok := parseQuantity(ratePattern, text)

@@ -32,6 +32,11 @@ func TestParseSize(t *testing.T) {
 	}, "", "0", "-1G", "G", "10 apples", "1,5G", "1e9", "8Ei", "18446744073709555712", "10Gbit", "1 0G")
 }
 
+func TestParseSectorSize(t *testing.T) {
+	checkParser(t, ParseSectorSize, map[string]block.SectorSize{"512": 512, " 512B\r\n": 512, "4096": 4096, "4k": 4096, "4 KiB": 4096},
+		"", "0", "-512", "1024", "4000", "512k", "4294967808", "large")
+}
+
 func TestParseRate(t *testing.T) {
 	checkParser(t, ParseRate, map[string]uint64{"10Gbit": 1e10, "200mbit": 2e8, "2.5 Gbit/s": 25e8, "100Mbps": 1e8},
 		"", "0Gbit", "10G", "10GB", "100MBps", "1000")

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -63,6 +64,7 @@ func (d *volumeDriver) prepareVolume(ctx context.Context) error {
 	_, err := callUntilSuccess(ctx, d, Request{Kind: KindCreate, SectorCount: growthSectorCount}, d.cluster.Client.CreateVolume,
 		&varvev1.CreateVolumeRequest{
 			Name: d.name, SizeBytes: growthSectorCount * sectorSize, Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
+			SectorSize: uint32(block.SectorSize4096), // It does not affect the socket, and can move to a cluster of any version.
 		})
 	if err != nil {
 		return err

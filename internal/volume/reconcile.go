@@ -119,7 +119,10 @@ func (w *Writers) claimVolume(ctx context.Context, volume catalog.Volume, mutate
 	attachment := &localAttachment{
 		name: volume.Name, node: w.config.Self, epoch: taken.volume.Epoch, exporter: w.config.Exporter, cancel: cancel,
 		predecessorStopped: make(chan struct{}), attempted: make(chan struct{}), stopped: make(chan struct{}), removed: make(chan struct{}),
-		export: Export{Volume: volume.ID, Attachment: taken.volume.Attachment.ID, Name: volume.Name, Device: taken.volume.Attachment.Device},
+		export: Export{
+			Volume: volume.ID, Attachment: taken.volume.Attachment.ID, Name: volume.Name,
+			Device: taken.volume.Attachment.Device, SectorSize: taken.volume.GetSectorSize(),
+		},
 	}
 	predecessor := w.attachments[volume.ID]
 	isStarted := w.tasks.startTask(func() {

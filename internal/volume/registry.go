@@ -19,7 +19,7 @@ type Registry struct {
 // DescribeRecord describes a volume record.
 func (r *Registry) DescribeRecord(volume catalog.Volume) Info {
 	info := Info{
-		ID: volume.ID, Name: volume.Name, SizeBytes: volume.SizeBytes, Retention: volume.Retention, Labels: volume.Labels,
+		ID: volume.ID, Name: volume.Name, SizeBytes: volume.SizeBytes, SectorSize: volume.GetSectorSize(), Retention: volume.Retention, Labels: volume.Labels,
 		Hold: volume.Hold, CreatedAt: volume.CreatedAt, EarliestTime: volume.EarliestTime, DeletedAt: volume.DeletedAt,
 		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits, SourceInstant: getSourceInstant(volume),
 	}

@@ -50,6 +50,7 @@ type Export struct {
 	Attachment id.Attachment
 	Name       string
 	Device     bool
+	SectorSize block.SectorSize
 }
 
 // ExportInfo tells a client how to reach an attachment.
@@ -63,6 +64,7 @@ type Info struct {
 	ID          id.Volume
 	Name        string
 	SizeBytes   uint64
+	SectorSize  block.SectorSize
 	Retention   time.Duration
 	Labels      map[string]string
 	Hold        bool
@@ -108,6 +110,8 @@ type CreateRequest struct {
 	Name string
 	// SizeBytes is rounded up to a multiple of block.Size.
 	SizeBytes uint64
+	// SectorSize defaults to 512, or to 4,096 below cluster version 2. The default matches any existing volume.
+	SectorSize block.SectorSize
 	// Retention defaults to DefaultRetention.
 	Retention   time.Duration
 	Labels      map[string]string

@@ -172,6 +172,7 @@ func (s *viewSet) attachViewLocally(ctx context.Context, request AttachAtRequest
 	record := viewRecord{
 		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: s.config.Self, Time: state.time},
 		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: id.NewRandom[id.Pin](), IsNewest: state.isNewest,
+		SectorSize: state.volume.GetSectorSize(),
 	}
 	for {
 		existing, err := s.findIdenticalView(ctx, record)

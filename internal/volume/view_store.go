@@ -1,8 +1,10 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
@@ -14,6 +16,8 @@ type viewRecord struct {
 	Volume     id.Volume
 	Name       string
 	Device     bool
+	// SectorSize is zero in a record that release 0.1.0 has written.
+	SectorSize block.SectorSize
 	// Pin has no owner, so that the view survives a restart of its node.
 	Pin      id.Pin
 	IsNewest bool
@@ -24,7 +28,7 @@ func (r viewRecord) getKey() string {
 }
 
 func (r viewRecord) getExport() Export {
-	return Export{Volume: r.Volume, Attachment: r.Attachment.ID, Name: r.Name, Device: r.Device}
+	return Export{Volume: r.Volume, Attachment: r.Attachment.ID, Name: r.Name, Device: r.Device, SectorSize: cmp.Or(r.SectorSize, block.SectorSize4096)}
 }
 
 func getViewPrefix(node id.Node) string { return string(node) + "/" }

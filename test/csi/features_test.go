@@ -165,13 +165,20 @@ func checkParameters(t *testing.T, cluster *harness.Cluster, driver *driverProce
 	request := newCreateRequest("parameters", "XFS")
 	request.Parameters = map[string]string{"retention": "30d", "csi.storage.k8s.io/pvc/namespace": "shop", "csi.storage.k8s.io/pvc/name": "orders"}
 	volume := driver.provisionVolume(t, request)
-	driver.mountVolume(t, volume).unmountVolume()
+	mount := driver.mountVolume(t, volume)
+	require.Regexp(t, `(?s)sectsz=4096 .*bsize=4096 .*sectsz=4096 `, harness.RunProgram(t, "xfs_spaceman", "-c", "info", mount.targetPath))
+	mount.unmountVolume()
 
 	var found []harness.Volume
 	cluster.RunJSON(t, &found, "volume", "list", "--selector", "namespace=shop,claim=orders")
 	require.Len(t, found, 1)
 	require.Equal(t, volume.id, found[0].Name)
 	require.Regexp(t, `Retention:\s+30d`, cluster.Run(t, "volume", "show", volume.id))
+	require.Equal(t, 512, found[0].SectorSize)
+
+	request = newCreateRequest("sectors", rawBlock)
+	request.Parameters = map[string]string{"sectorSize": "4096"}
+	require.Equal(t, 4096, cluster.ShowVolume(t, driver.provisionVolume(t, request).id).SectorSize)
 }
 
 func checkInvalidRequests(t *testing.T, cluster *harness.Cluster, driver *driverProcess) {
@@ -183,6 +190,7 @@ func checkInvalidRequests(t *testing.T, cluster *harness.Cluster, driver *driver
 	}{
 		"misspelled parameter": {codes.InvalidArgument, func(r *request) { r.Parameters = map[string]string{"retain": "30d"} }},
 		"malformed retention":  {codes.InvalidArgument, func(r *request) { r.Parameters = map[string]string{"retention": "long"} }},
+		"odd sector size":      {codes.InvalidArgument, func(r *request) { r.Parameters = map[string]string{"sectorSize": "520"} }},
 		"zero retention":       {codes.InvalidArgument, func(r *request) { r.Parameters = map[string]string{"retention": "0"} }},
 		"unknown file system":  {codes.InvalidArgument, func(r *request) { r.VolumeCapabilities[0] = newCapability("ntfs") }},
 		"several writers": {codes.InvalidArgument, func(r *request) {

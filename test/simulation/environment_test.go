@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
@@ -111,7 +112,7 @@ func (socketDirectory) Remove() error { return nil }
 // emptyDeviceSet is that of a machine without block devices.
 type emptyDeviceSet struct{}
 
-func (emptyDeviceSet) Attach(device.Key, nbd.Backend) (string, error) {
+func (emptyDeviceSet) Attach(device.Key, nbd.Backend, block.SectorSize) (string, error) {
 	return "", errors.ErrUnsupported
 }
 func (emptyDeviceSet) Suspend(device.Key)                                   {}

@@ -16,7 +16,8 @@ func (f fixture) requireRoundTrip(t *testing.T, name string) {
 	clusters := map[string]*harness.Cluster{"a": f.current, "b": f.previous.SelectCluster("b")}
 	past, present := harness.GenerateBytes(sizeBytes), harness.GenerateBytes(sizeBytes)
 	owner := clusters["a"]
-	attachment := owner.CreateAndAttachVolume(t, name, sizeBytes)
+	owner.CreateVolume(t, name, sizeBytes, "--sector-size", "4096")
+	attachment := owner.AttachVolume(t, name)
 	attachment.WriteBytes(t, 0, past)
 	owner.Run(t, "snapshot", "create", name, "past")
 	attachment.WriteBytes(t, 0, present)

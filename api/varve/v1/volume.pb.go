@@ -61,8 +61,10 @@ type Volume struct {
 	// The data that only earlier instants have, without snapshots.
 	HistoryBytes          uint64 `protobuf:"varint,23,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	WrittenBytesPerSecond uint64 `protobuf:"varint,24,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The logical sector size of the block device. Release 0.1.0, which has only 4,096, leaves it zero.
+	SectorSize    uint32 `protobuf:"varint,17,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Volume) Reset() {
@@ -238,6 +240,13 @@ func (x *Volume) GetHistoryBytes() uint64 {
 func (x *Volume) GetWrittenBytesPerSecond() uint64 {
 	if x != nil {
 		return x.WrittenBytesPerSecond
+	}
+	return 0
+}
+
+func (x *Volume) GetSectorSize() uint32 {
+	if x != nil {
+		return x.SectorSize
 	}
 	return 0
 }
@@ -525,7 +534,9 @@ type CreateVolumeRequest struct {
 	MaxWriteBytesPerSecond uint64 `protobuf:"varint,6,opt,name=max_write_bytes_per_second,json=maxWriteBytesPerSecond,proto3" json:"max_write_bytes_per_second,omitempty"`
 	// Fail if another volume that is not deleted has this name, apart from a suffix of a dot and digits.
 	// Also fail if a purged volume had this name.
-	Exclusive     bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Exclusive bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// 512, which needs cluster version 2, or 4,096. Zero selects the smallest that the cluster supports.
+	SectorSize    uint32 `protobuf:"varint,8,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +618,13 @@ func (x *CreateVolumeRequest) GetExclusive() bool {
 		return x.Exclusive
 	}
 	return false
+}
+
+func (x *CreateVolumeRequest) GetSectorSize() uint32 {
+	if x != nil {
+		return x.SectorSize
+	}
+	return 0
 }
 
 type GetVolumeRequest struct {
@@ -2822,7 +2840,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x81\b\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa2\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2848,7 +2866,9 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
 	"live_bytes\x18\x16 \x01(\x04R\tliveBytes\x12#\n" +
 	"\rhistory_bytes\x18\x17 \x01(\x04R\fhistoryBytes\x127\n" +
-	"\x18written_bytes_per_second\x18\x18 \x01(\x04R\x15writtenBytesPerSecond\x1a9\n" +
+	"\x18written_bytes_per_second\x18\x18 \x01(\x04R\x15writtenBytesPerSecond\x12\x1f\n" +
+	"\vsector_size\x18\x11 \x01(\rR\n" +
+	"sectorSize\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
@@ -2871,7 +2891,7 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04_age\"A\n" +
 	"\fPrecondition\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8c\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xad\x03\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2880,7 +2900,9 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2).varve.v1.CreateVolumeRequest.LabelsEntryR\x06labels\x121\n" +
 	"\x15max_writes_per_second\x18\x05 \x01(\x04R\x12maxWritesPerSecond\x12:\n" +
 	"\x1amax_write_bytes_per_second\x18\x06 \x01(\x04R\x16maxWriteBytesPerSecond\x12\x1c\n" +
-	"\texclusive\x18\a \x01(\bR\texclusive\x1a9\n" +
+	"\texclusive\x18\a \x01(\bR\texclusive\x12\x1f\n" +
+	"\vsector_size\x18\b \x01(\rR\n" +
+	"sectorSize\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"&\n" +

@@ -65,6 +65,7 @@ storageClasses:
   varve:
     fsType: ext4
     retention: 7d
+    # sectorSize: 4096
     reclaimPolicy: Delete
     isDefault: false
     # Without discard, deleted files keep their blocks in the pool.

@@ -19,11 +19,14 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/block"
 )
 
 const (
 	sysfsDirectory = "/sys/block"
-	sectorSize     = 512
+	// sysfsSectorSize is the unit of sizes in sysfs, whatever the sector size of the device.
+	sysfsSectorSize = 512
 	// Device indexes lie above those that other programs use, and fit a minor number with 63 partitions.
 	firstIndex = 1000
 	indexCount = 15000
@@ -46,6 +49,8 @@ type Device struct {
 	Index  uint32
 	// Label is the backend identifier of an NBD device, or the name of a loop device's file.
 	Label string
+	// SectorSize is the logical sector size. Both drivers also report it as the physical one.
+	SectorSize block.SectorSize
 	// IsPartitioned means an NBD disk of DiskSizeBytes, of which programs use the only partition.
 	IsPartitioned bool
 }
@@ -76,11 +81,18 @@ func (d Device) HasSize(sizeBytes uint64) bool {
 	if d.IsPartitioned {
 		attribute = filepath.Join(d.getPartitionName(), attribute)
 	}
-	return d.readAttribute(attribute) == strconv.FormatUint(sizeBytes/sectorSize, 10)
+	return d.readAttribute(attribute) == strconv.FormatUint(sizeBytes/sysfsSectorSize, 10)
 }
 
 func (d Device) readLabel() string {
 	return strings.TrimPrefix(d.readAttribute(labelAttributes[d.Driver]), "/")
+}
+
+func (d Device) readSectorSize() block.SectorSize {
+	if d.readAttribute("queue/logical_block_size") == fmt.Sprint(block.SectorSize512) {
+		return block.SectorSize512
+	}
+	return block.SectorSize4096
 }
 
 // readAttribute returns "" for a missing attribute.
@@ -112,6 +124,7 @@ func ListDevices(labelPrefix string) ([]Device, error) {
 				continue
 			}
 			if device.Label = device.readLabel(); strings.HasPrefix(device.Label, labelPrefix) {
+				device.SectorSize = device.readSectorSize()
 				devices = append(devices, device)
 			}
 		}

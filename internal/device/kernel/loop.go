@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -66,7 +65,9 @@ func configureLoop(loop int, request controlRequest) error {
 	if err != nil {
 		return fmt.Errorf("open the FUSE file: %w", err)
 	}
-	config := unix.LoopConfig{Fd: uint32(file), Size: block.Size, Info: unix.LoopInfo64{Sizelimit: request.SizeBytes, Flags: unix.LO_FLAGS_DIRECT_IO}}
+	config := unix.LoopConfig{
+		Fd: uint32(file), Size: uint32(request.SectorSize), Info: unix.LoopInfo64{Sizelimit: request.SizeBytes, Flags: unix.LO_FLAGS_DIRECT_IO},
+	}
 	if request.ReadOnly {
 		config.Info.Flags |= unix.LO_FLAGS_READ_ONLY
 	}

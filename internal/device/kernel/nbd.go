@@ -8,8 +8,6 @@ import (
 
 	"github.com/mdlayher/genetlink"
 	"github.com/mdlayher/netlink"
-
-	"github.com/varve-storage/varve/internal/block"
 )
 
 // Values from include/uapi/linux/nbd-netlink.h and nbd.h.
@@ -127,7 +125,7 @@ func createNBDDevice(request controlRequest) error {
 	attributes.Uint64(nbdAttributeServerFlags, flags)
 	attributes.Uint64(nbdAttributeClientFlags, nbdClientFlagDestroyOnDisconnect)
 	attributes.Uint64(nbdAttributeSizeBytes, diskSizeBytes)
-	attributes.Uint64(nbdAttributeBlockSizeBytes, block.Size)
+	attributes.Uint64(nbdAttributeBlockSizeBytes, uint64(request.SectorSize))
 	addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
 	if err := passSocket(request.Device, nbdCommandConnect, attributes); err != nil || !request.IsPartitioned {
 		return err

@@ -20,6 +20,7 @@ const transferSize = 4 << 20
 type Volume struct {
 	Name         string    `json:"name"`
 	SizeBytes    uint64    `json:"size_bytes"`
+	SectorSize   int       `json:"sector_size"`
 	AttachedNode string    `json:"attached_node"`
 	LogNodes     []string  `json:"log_nodes"`
 	EarliestTime time.Time `json:"earliest_time"`

@@ -21,6 +21,9 @@ mountOptions: {{ dig "mountOptions" (list "discard") $class | toJson }}
 parameters:
   csi.storage.k8s.io/fstype: {{ $class.fsType | default "ext4" | quote }}
   retention: {{ $class.retention | default "7d" | quote }}
+  {{- with $class.sectorSize }}
+  sectorSize: {{ quote . }}
+  {{- end }}
 {{- end }}
 {{- if include "varve.hasSnapshots" . }}
 ---
