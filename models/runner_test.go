@@ -25,6 +25,7 @@ type configuration struct {
 var stateCountPattern = regexp.MustCompile(`\S+ states, stored`)
 
 func checkModel(t *testing.T, fileName string, configurations []configuration) {
+	testenv.SkipIfShort(t)
 	testenv.RequireProgram(t, "spin")
 	testenv.RequireProgram(t, "gcc")
 	t.Parallel()

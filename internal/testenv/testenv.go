@@ -20,6 +20,14 @@ func RequireProgram(t testing.TB, name string) string {
 	return path
 }
 
+// SkipIfShort marks a test that `go test -short` leaves out: one that runs a cluster or a model checker.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("excluded by -short")
+	}
+}
+
 // RequireRoot requires the effective user ID 0.
 func RequireRoot(t testing.TB) {
 	t.Helper()

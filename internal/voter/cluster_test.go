@@ -168,6 +168,7 @@ type testCluster struct {
 
 // newCluster starts only the observer, which has index nodeCount.
 func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.Duration) *testCluster {
+	testenv.SkipIfShort(t)
 	authority, err := pki.NewAuthority("test")
 	require.NoError(t, err)
 	credential, err := authority.Issue(pki.RoleNode, "node", time.Hour)

@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 var (
@@ -48,6 +50,7 @@ const (
 var runtimeSettings = []string{"GOMAXPROCS=1", "GOGC=300", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "GORACE=halt_on_error=1"}
 
 func TestSimulation(t *testing.T) {
+	testenv.SkipIfShort(t)
 	if *seedOutput != "" {
 		simulateSeed(t)
 		return

@@ -13,10 +13,7 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-func TestMain(m *testing.M) {
-	_, _ = harness.BuildPreviousRelease() // The build may need the network, which the tests lack. They report its error.
-	testbed.RunTests(m)
-}
+func TestMain(m *testing.M) { testbed.RunTests(m) }
 
 // fixture is one directory of clusters, with the commands of both releases.
 type fixture struct{ previous, current *harness.Cluster }

@@ -49,6 +49,7 @@ type Node struct {
 
 // StartCluster starts nodeCount nodes, of which the first five are voters, and waits until all are up.
 func StartCluster(t testing.TB, nodeCount int) *Cluster {
+	testenv.SkipIfShort(t)
 	directory, addresses := t.TempDir(), testenv.AllocateAddresses(t, nodeCount)
 	join, configuration, err := config.NewCluster(config.InitOptions{Name: "a", Voters: addresses[:config.VoterCount], PartitionCount: partitionCount})
 	require.NoError(t, err)

@@ -93,6 +93,7 @@ func RunTests(m *testing.M) {
 // GetBinary returns the path of the varve binary, which is built on the first call.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	testenv.SkipIfShort(t)
 	path, err := buildBinary()
 	require.NoError(t, err)
 	return path
@@ -101,6 +102,7 @@ func GetBinary(t testing.TB) string {
 // GetDefectsBinary is GetBinary for a build with the tag "defects". It ignores VARVE_TEST_BINARY.
 func GetDefectsBinary(t testing.TB) string {
 	t.Helper()
+	testenv.SkipIfShort(t)
 	path, err := buildDefectsBinary()
 	require.NoError(t, err)
 	return path

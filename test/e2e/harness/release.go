@@ -61,6 +61,7 @@ var BuildPreviousRelease = sync.OnceValues(func() (string, error) {
 // GetPreviousReleaseBinary is BuildPreviousRelease for a test, which needs the repository's git history.
 func GetPreviousReleaseBinary(t testing.TB) string {
 	t.Helper()
+	testenv.SkipIfShort(t)
 	path, err := BuildPreviousRelease()
 	if errors.Is(err, errNoHistory) {
 		testenv.ReportMissing(t, "the git history of release "+PreviousRelease)

@@ -11,6 +11,7 @@ package testbed
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -41,6 +42,10 @@ func RunTests(m *testing.M) {
 			os.Exit(1)
 		}
 	} else if _, err := exec.LookPath("ip"); err == nil && os.Geteuid() == 0 {
+		flag.Parse()
+		if !testing.Short() {
+			_, _ = harness.BuildPreviousRelease() // The build may need the network, which the tests lack. They report its error.
+		}
 		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
 		child := &exec.Cmd{
 			Path: "/proc/self/exe", Args: append([]string{isolatedProgramName}, os.Args[1:]...), Stdout: os.Stdout, Stderr: os.Stderr,

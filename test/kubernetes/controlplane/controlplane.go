@@ -56,6 +56,7 @@ type ControlPlane struct {
 // a network namespace of its own (testbed.RunTests) and run one control plane at a time.
 func Start(t testing.TB) *ControlPlane {
 	t.Helper()
+	testenv.SkipIfShort(t)
 	testbed.RequireNamespaces(t)
 	for _, program := range []string{"etcd", "kube-apiserver", "kubectl", "helm"} {
 		testenv.RequireProgram(t, program)
