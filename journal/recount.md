@@ -14,7 +14,9 @@ after the rise, counts it as degraded, and then walks the roots.
 Unpublished log records needed no new step. Every segment from before the rise with a 0.1.0 member has a member that has restarted, so the
 status already waits until it is published. Up to two misdirected members of a segment act as lost disks, which a recovery tolerates. With three and
 a dead writer, the log at first counted as lost. But the segment has the boot ID of each real holder, and a seal tells whether a directory has seen a boot ID.
-So a recovery, a read or a salvage searches all nodes for it before it reports or accepts a loss. It misses only a holder that has restarted and is down again.
+So a recovery, a read or a salvage searches all nodes for it before it reports or accepts a loss. That search at first skipped the nodes that are down. If the last holder had restarted and was down
+again, the log was reported as lost, and a salvage discarded it. It now waits for those nodes. Segments opened at cluster version 2 are marked `Verified` and need no
+search, so an unrelated dead node does not delay their salvage.
 
 ## Pausing nodes that cannot be told to pause
 

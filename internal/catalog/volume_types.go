@@ -128,6 +128,8 @@ type Segment struct {
 	Closed  bool `cbor:",omitempty"`
 	// End is the exclusive end of a closed segment.
 	End id.Sequence `cbor:",omitempty"`
+	// Verified means that the writer has checked the identity of each member. It is set from version.Cluster2.
+	Verified bool `cbor:",omitempty"`
 }
 
 // AttachedVolume is an entry of the index of attachments by node.

@@ -74,8 +74,7 @@ const (
 // segmentReader reads one segment from whichever members hold each part.
 type segmentReader struct {
 	client  *Client
-	segment id.Segment
-	members []catalog.Member
+	segment catalog.Segment
 	nodes   []id.Node
 
 	mutex    sync.Mutex
@@ -83,7 +82,7 @@ type segmentReader struct {
 }
 
 func (c *Client) newSegmentReader(segment catalog.Segment) *segmentReader {
-	reader := &segmentReader{client: c, segment: segment.ID, members: segment.Members, outcomes: make(map[id.Node]readOutcome)}
+	reader := &segmentReader{client: c, segment: segment, outcomes: make(map[id.Node]readOutcome)}
 	reader.addNodes(segment.Members)
 	return reader
 }
@@ -106,7 +105,7 @@ func (r *segmentReader) waitForBatches(
 	waits.setNodes(wait, r.nodes)
 	isPublished := func(latest catalog.Volume) bool {
 		// A purge frees a segment without a publish.
-		isListed := slices.ContainsFunc(latest.Segments, func(segment catalog.Segment) bool { return segment.ID == r.segment })
+		isListed := slices.ContainsFunc(latest.Segments, func(segment catalog.Segment) bool { return segment.ID == r.segment.ID })
 		return latest.PublishedSequence >= from || !isListed
 	}
 	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, isPublished)
@@ -131,7 +130,7 @@ func (r *segmentReader) waitForBatches(
 		if isPublished(latest) {
 			return retry.Permanent(ErrPublished)
 		}
-		holders, err := r.client.resolveMembers(ctx, r.members)
+		holders, unsearched, err := r.client.resolveMembers(ctx, r.segment)
 		if err != nil {
 			return err
 		}
@@ -139,6 +138,9 @@ func (r *segmentReader) waitForBatches(
 		if slices.ContainsFunc(r.nodes, mayHold) {
 			waits.setNodes(wait, slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) }))
 			return errNotHeld
+		}
+		if len(unsearched) > 0 {
+			return r.client.reportUnsearchedNodes(wait, unsearched)
 		}
 		return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))
 	})
@@ -155,7 +157,7 @@ func (r *segmentReader) fetchBatches(
 	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.outcomes[a], r.outcomes[b]) })
 	r.mutex.Unlock()
 
-	request := readRequest{Segment: r.segment, From: from, End: end}
+	request := readRequest{Segment: r.segment.ID, From: from, End: end}
 	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: readHedgeDelay}
 	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
 		r.setOutcome(node, readUnanswered)

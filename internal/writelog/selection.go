@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
@@ -84,7 +85,7 @@ func (c *Client) prepareSegment(
 	boots, err := callHedged(ctx, candidates, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
 		return transport.CallTyped[openRequest, id.Boot](ctx, c.endpoint, node, openMethod, request)
 	})
-	segment := catalog.Segment{ID: request.Segment}
+	segment := catalog.Segment{ID: request.Segment, Verified: snapshot.GetClusterVersion() >= version.Cluster2}
 	for _, node := range candidates {
 		if boot, isOpen := boots[node]; isOpen {
 			segment.Members = append(segment.Members, catalog.Member{Node: node, Boot: boot})
