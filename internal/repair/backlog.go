@@ -59,6 +59,8 @@ type workItem struct {
 	notBefore                    time.Time
 	retryDelay                   time.Duration
 	failure                      error
+	// failureDigest is that of the view of the failed task. In another view, its cause may have ended.
+	failureDigest uint64
 	// blockedIn is the view in which a handoff found an owner down.
 	blockedIn *view
 	// isUncounted is set by requestRecount, and cleared by the success of a task that started later.
@@ -239,7 +241,7 @@ func (b *backlog) getProgress() (current progress) {
 		if item.isDegraded || item.isUncounted || hasStrays {
 			current.Degraded = append(current.Degraded, partition)
 		}
-		if item.failure != nil && current.Failure == "" {
+		if item.failure != nil && item.failureDigest == current.ViewDigest && current.Failure == "" {
 			current.Failure = item.failure.Error()
 		}
 	}

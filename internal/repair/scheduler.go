@@ -163,6 +163,6 @@ func (b *backlog) finishTask(finished task, err error) {
 		item.blockedIn = finished.view
 	case !errors.Is(err, context.Canceled):
 		item.retryDelay = min(max(2*item.retryDelay, minRetryDelay), maxRetryDelay)
-		item.failure, item.notBefore = err, time.Now().Add(item.retryDelay)
+		item.failure, item.failureDigest, item.notBefore = err, finished.view.digest, time.Now().Add(item.retryDelay)
 	}
 }
