@@ -132,6 +132,7 @@ func (c *cluster) waitUntilHealthy() {
 		_ = c.retryUntilTimeout(c.scrubOnce)
 	}
 	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
+	applySteps(c.machines, func(m *machine) { m.process.hasJoined = true })
 	c.logEvent("cluster %s: healthy", c.name)
 }
 

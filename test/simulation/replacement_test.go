@@ -35,7 +35,10 @@ func (i *injector) startReplacement(m *machine) (finish func()) {
 			i.destroyNode(m)
 		case m.process != nil:
 			i.requireNoError(err, "drain node "+m.String())
-			m.killNode() // It has exited, unless it was starting, or a catalog restore has returned its record.
+			if m.process.hasJoined { // A process that registers after the removal joins as a new node.
+				m.waitForExit()
+			}
+			m.killNode()
 		}
 		// The disk of a removed node must never return.
 		applySteps([]*machine{m}, (*machine).forbidExit, (*machine).eraseDisk, (*machine).saveDisk, (*machine).startNode)
