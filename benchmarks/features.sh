@@ -2,9 +2,9 @@
 # Times each feature on small and large inputs, through NBD, the block device, the CLI and CSI. Needs root.
 #   benchmarks/features.sh [SYSTEM...]        default: varve
 # SYSTEM is a version of Varve. It and the environment are as for compare.sh; RUN_SECONDS defaults to 2 and VOLUME_GIB to 2.
-# Debian packages: fio jq qemu-utils e2fsprogs xfsprogs postgresql.
+# Debian packages: fio jq qemu-utils e2fsprogs xfsprogs.
 set -euo pipefail
-: "${WORKLOADS:=path_reads path_writes filesystems history mass_restore postgres csi}" "${RUN_SECONDS:=2}" "${VOLUME_GIB:=2}"
+: "${WORKLOADS:=path_reads path_writes filesystems history mass_restore csi}" "${RUN_SECONDS:=2}" "${VOLUME_GIB:=2}"
 (($# > 0)) || set -- varve
 
 # record_duration LABEL COMMAND...
@@ -184,8 +184,6 @@ record_go_benchmark() {
       next
     } { print >"/dev/stderr" }' | record_results
 }
-
-measure_postgres() { record_go_benchmark ./test/devices Postgres 1x; }
 
 measure_csi() { record_go_benchmark ./test/csi Calls 3x; }
 

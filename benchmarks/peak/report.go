@@ -88,9 +88,9 @@ func (r report) writeFigure(w io.Writer, f figure, binary string) {
 				ratios[index] = math.NaN()
 			}
 		}
-		referenceText, ratioText, goalText = label+": "+formatValues(references), formatValues(ratios), r.judgeGoal(f, ratios)
+		referenceText, ratioText, goalText = label+": "+bench.FormatValues(references), bench.FormatValues(ratios), r.judgeGoal(f, ratios)
 	}
-	fmt.Fprintln(w, strings.Join([]string{f.scenario, f.measure.name, binary, formatValues(values), referenceText, ratioText, goalText}, "\t"))
+	fmt.Fprintln(w, strings.Join([]string{f.scenario, f.measure.name, binary, bench.FormatValues(values), referenceText, ratioText, goalText}, "\t"))
 }
 
 // judgeGoal counts the rounds that meet the goal. A round without a value does not.
@@ -113,23 +113,6 @@ func (r report) judgeGoal(f figure, values []float64) string {
 		return fmt.Sprintf(">= %.3g: met in %d of %d", f.minimum, metCount, len(values))
 	}
 	return ""
-}
-
-func formatValues(values []float64) string {
-	texts := make([]string, len(values))
-	for index, value := range values {
-		switch {
-		case math.IsNaN(value):
-			texts[index] = "-"
-		case math.IsInf(value, 1):
-			texts[index] = "undrained"
-		case value >= 100:
-			texts[index] = fmt.Sprintf("%.0f", value)
-		default:
-			texts[index] = fmt.Sprintf("%.3g", value)
-		}
-	}
-	return strings.Join(texts, " ")
 }
 
 // savePlots writes one file per scenario, with one color per binary.

@@ -9,26 +9,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pacer sleeps on a timerfd. Go's own timers wake an idle process at millisecond granularity,
+// Pacer sleeps on a timerfd. Go's own timers wake an idle process at millisecond granularity,
 // and spinning would take a core from the nodes. See journal/load-generator.md.
-type pacer struct {
+type Pacer struct {
 	descriptor  int
 	timer       *os.File
 	stopWatcher func() bool
 }
 
-// newPacer returns a pacer whose sleeps fail once ctx ends.
-func newPacer(ctx context.Context) (*pacer, error) {
+// NewPacer returns a pacer whose sleeps fail once ctx ends.
+func NewPacer(ctx context.Context) (*Pacer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
 	timer := os.NewFile(uintptr(descriptor), "timerfd")
 	interrupt := func() { _ = timer.SetReadDeadline(time.Now()) } // It fails only after Close.
-	return &pacer{descriptor: descriptor, timer: timer, stopWatcher: context.AfterFunc(ctx, interrupt)}, nil
+	return &Pacer{descriptor: descriptor, timer: timer, stopWatcher: context.AfterFunc(ctx, interrupt)}, nil
 }
 
-func (p *pacer) sleepUntil(deadline time.Time) error {
+// SleepUntil returns at once if deadline has passed.
+func (p *Pacer) SleepUntil(deadline time.Time) error {
 	remaining := time.Until(deadline)
 	if remaining <= 0 {
 		return nil
@@ -41,7 +42,8 @@ func (p *pacer) sleepUntil(deadline time.Time) error {
 	return err
 }
 
-func (p *pacer) Close() error {
+// Close releases the timer.
+func (p *Pacer) Close() error {
 	p.stopWatcher()
 	return p.timer.Close()
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/varve-storage/varve/internal/units"
 )
@@ -52,4 +54,22 @@ func writePercentiles(w io.Writer, label string, p Percentiles) {
 		fmt.Fprintf(w, "\t%.3f", float64(microseconds)/1000)
 	}
 	fmt.Fprintln(w)
+}
+
+// FormatValues formats the figures of several runs. NaN is a missing figure, and +Inf a backlog that did not drain.
+func FormatValues(values []float64) string {
+	texts := make([]string, len(values))
+	for index, value := range values {
+		switch {
+		case math.IsNaN(value):
+			texts[index] = "-"
+		case math.IsInf(value, 1):
+			texts[index] = "undrained"
+		case value >= 100:
+			texts[index] = fmt.Sprintf("%.0f", value)
+		default:
+			texts[index] = fmt.Sprintf("%.3g", value)
+		}
+	}
+	return strings.Join(texts, " ")
 }

@@ -193,14 +193,14 @@ func measureLongestPause(ctx context.Context, measurementStart time.Time, durati
 }
 
 func paceOperations(ctx context.Context, config Config, drivers []*driver, startTime time.Time, sendDelay *Histogram) (err error) {
-	timer, err := newPacer(ctx)
+	timer, err := NewPacer(ctx)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, timer.Close()) }()
 	for next := range generateSchedule(config) {
 		deadline := startTime.Add(next.scheduledAt)
-		sleepErr := timer.sleepUntil(deadline)
+		sleepErr := timer.SleepUntil(deadline)
 		if err := cmp.Or(context.Cause(ctx), sleepErr); err != nil {
 			return err
 		}

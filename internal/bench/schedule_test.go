@@ -109,18 +109,18 @@ func TestPercentilesNeverUnderstate(t *testing.T) {
 
 // BenchmarkSleepDelay reports how late a sleep of 100 µs ends.
 func BenchmarkSleepDelay(b *testing.B) {
-	timer, err := newPacer(b.Context())
+	timer, err := NewPacer(b.Context())
 	require.NoError(b, err)
 	defer func() { require.NoError(b, timer.Close()) }()
-	for name, sleepUntil := range map[string]func(time.Time) error{
-		"timerfd":    timer.sleepUntil,
+	for name, SleepUntil := range map[string]func(time.Time) error{
+		"timerfd":    timer.SleepUntil,
 		"time.Sleep": func(deadline time.Time) error { time.Sleep(time.Until(deadline)); return nil },
 	} {
 		b.Run(name, func(b *testing.B) {
 			var delays Histogram
 			for b.Loop() {
 				deadline := time.Now().Add(100 * time.Microsecond)
-				require.NoError(b, sleepUntil(deadline))
+				require.NoError(b, SleepUntil(deadline))
 				delays.RecordLatency(time.Since(deadline))
 			}
 			b.ReportMetric(float64(delays.ComputePercentiles().P50), "p50-µs")

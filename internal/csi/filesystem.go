@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -43,8 +44,14 @@ func ParseFilesystem(text string) (Filesystem, error) {
 	return filesystem, nil
 }
 
-func (f Filesystem) formatDevice(ctx context.Context, devicePath string) error {
-	return runProgram(ctx, "mkfs."+string(f), append([]string{devicePath}, filesystemProfiles[f].formatOptions...)...)
+// FormatDevice runs mkfs with the driver's options, followed by extraOptions.
+func (f Filesystem) FormatDevice(ctx context.Context, devicePath string, extraOptions ...string) error {
+	return runProgram(ctx, "mkfs."+string(f), slices.Concat([]string{devicePath}, filesystemProfiles[f].formatOptions, extraOptions)...)
+}
+
+// ListMountOptions returns the options that the driver adds to each mount.
+func (f Filesystem) ListMountOptions() []string {
+	return slices.Clone(filesystemProfiles[f].mountOptions)
 }
 
 // growToDevice grows a mounted file system, if it is smaller than its device.

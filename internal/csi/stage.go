@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
@@ -114,7 +113,7 @@ func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeSta
 		return err
 	}
 	err := s.mounter.MountSensitive(attachment.GetDevice(), stagedPath, string(filesystem),
-		slices.Clone(filesystemProfiles[filesystem].mountOptions), request.VolumeCapability.GetMount().GetMountFlags())
+		filesystem.ListMountOptions(), request.VolumeCapability.GetMount().GetMountFlags())
 	if err != nil {
 		return fmt.Errorf("cannot mount volume %q as %s, and a volume that has held data is never formatted; "+
 			"check fsType and mountOptions, or roll the volume back: %w", request.VolumeId, filesystem, err)
@@ -128,7 +127,7 @@ func (s *nodeService) formatIfUnused(ctx context.Context, volumeID string, attac
 		return err
 	}
 	s.Logger.Info("formatting a volume that holds no user data", "volume", volumeID, "filesystem", filesystem)
-	if err := filesystem.formatDevice(ctx, attachment.GetDevice()); err != nil {
+	if err := filesystem.FormatDevice(ctx, attachment.GetDevice()); err != nil {
 		return err
 	}
 	_, err := s.Cluster.FinishFormat(ctx, request)

@@ -48,7 +48,7 @@ func newPostgres(t testing.TB) *postgres {
 	if len(programs) == 0 || err != nil {
 		testenv.ReportMissing(t, "the Debian package postgresql")
 	}
-	p := &postgres{t: t, programDirectory: filepath.Dir(programs[len(programs)-1]), workDirectory: createPublicDirectory(t, "/tmp")}
+	p := &postgres{t: t, programDirectory: filepath.Dir(programs[len(programs)-1]), workDirectory: createPublicDirectory(t)}
 	p.userID, err = strconv.Atoi(account.Uid)
 	require.NoError(t, err)
 	p.grantDirectory(p.workDirectory)
@@ -130,7 +130,6 @@ func (p *postgres) waitForTransfers() {
 // commit is a line of pgbench's log: a transaction whose commit the client saw.
 type commit struct {
 	client  int
-	latency time.Duration
 	endTime time.Time
 }
 
@@ -146,7 +145,7 @@ func (p *postgres) takeCommits() (commits []commit) {
 			var client, number, latency, script, seconds, microseconds int64
 			_, err := fmt.Sscan(line, &client, &number, &latency, &script, &seconds, &microseconds)
 			require.NoError(p.t, err, line)
-			commits = append(commits, commit{int(client), time.Duration(latency) * time.Microsecond, time.Unix(seconds, microseconds*1000)})
+			commits = append(commits, commit{int(client), time.Unix(seconds, microseconds*1000)})
 		}
 	}
 	require.NotEmpty(p.t, commits)

@@ -54,7 +54,7 @@ func formatAndMount(t testing.TB, device, fileSystemType string) mountedFileSyst
 
 func mountDevice(t testing.TB, device, options string) mountedFileSystem {
 	t.Helper()
-	f := mountedFileSystem{device: device, directory: createPublicDirectory(t, "/tmp")}
+	f := mountedFileSystem{device: device, directory: createPublicDirectory(t)}
 	harness.RunProgram(t, "mount", "-o", options, device, f.directory)
 	t.Cleanup(func() {
 		// After a failure the device may have no server, and then the call returns only when the cluster is removed.
@@ -82,8 +82,8 @@ func (f mountedFileSystem) unmountAndCheck(t testing.TB) {
 }
 
 // createPublicDirectory is t.TempDir for programs that do not run as root.
-func createPublicDirectory(t testing.TB, parent string) string {
-	directory, err := os.MkdirTemp(parent, "varve-devices-")
+func createPublicDirectory(t testing.TB) string {
+	directory, err := os.MkdirTemp("/tmp", "varve-devices-")
 	require.NoError(t, err)
 	require.NoError(t, os.Chmod(directory, 0o755))
 	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })

@@ -159,7 +159,7 @@ func TestMountSurvivesPartition(t *testing.T) {
 	testenv.RequireBlockDevices(t)
 	testbed.RequireNamespaces(t)
 	cluster := testbed.StartCluster(t, testbed.Options{})
-	writer, socketPath := cluster.AddNode(), filepath.Join(createPublicDirectory(t, "/tmp"), "holder.sock")
+	writer, socketPath := cluster.AddNode(), filepath.Join(createPublicDirectory(t), "holder.sock")
 	startProcess(t, cluster.CLI.NewCommand(t.Context(), t, "device", "hold", "--socket", socketPath))
 	writer.Arguments = []string{"--device-holder", socketPath}
 	cluster.StartNodes(writer)
