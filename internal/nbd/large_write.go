@@ -41,6 +41,7 @@ func (c *connection) receiveLargeWrite(r *request) error {
 			return nil
 		}
 		isStarted, err := write.receivePayload()
+		c.client.IsStalled = !isStarted
 		release()
 		if isStarted || err != nil {
 			return err

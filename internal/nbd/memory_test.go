@@ -75,6 +75,23 @@ func TestStalledReadersYieldTheirMemoryAndStillReceiveTheirReplies(t *testing.T)
 	}
 }
 
+func TestLargeReadPassesTheStalledReadersOfManyExports(t *testing.T) {
+	const exportCount = 60
+	b := startBudgetedServer(t)
+	occupant := b.budget.Replies.NewAccount()
+	require.True(t, occupant.TryReserve(MaxPayloadSize))
+	request := appendRequest(nil, requestHeader{command: commandRead, length: MaxPayloadSize})
+	var last rawClient
+	for index := range exportCount {
+		last = dialSimpleClient(t, nbdtest.StartServer(t, NewServer(b, Options{ExportName: testExportName, Memory: b.budget})))
+		last.writeBytes(request)
+		waitUntil(t, func() bool { return b.budget.Replies.CountWaiting() > index })
+	}
+	occupant.Release(MaxPayloadSize)
+	last.requireSimpleReply(0, 0)
+	require.Greater(t, b.budget.Replies.CountWaiting(), exportCount/4)
+}
+
 func TestStalledReplyIsNeverAMixtureOfTwoStates(t *testing.T) {
 	b := startBudgetedServer(t)
 	expected, stalled, other := b.CopyContent(), dialSimpleClient(t, b.socketPath), dialClient(t, b.socketPath)

@@ -15,7 +15,13 @@ const rereadChunkSize = 32 << 10
 func (c *connection) isMemoryNeeded() bool { return c.memory.budget.Replies.CountWaiting() > 0 }
 
 // setStalled implements stallHandler.
-func (c *connection) setStalled(isStalled bool) { c.reads.setStalled(isStalled) }
+func (c *connection) setStalled(isStalled bool) {
+	if isStalled {
+		c.memory.smallReplies.NoteStall()
+		c.memory.largeReplies.NoteStall()
+	}
+	c.reads.setStalled(isStalled)
+}
 
 // repeatLater implements repeatableReply.
 func (r *request) repeatLater() {

@@ -13,6 +13,8 @@ var ErrClientClosed = errors.New("the connection of the request is closed")
 type Client struct {
 	ctx           context.Context
 	hasPeerClosed func() bool
+	// IsStalled means that the last payload did not arrive in full. It belongs to the goroutine that starts writes.
+	IsStalled bool
 }
 
 // NewClient returns a client whose server cancels ctx when it closes the connection.

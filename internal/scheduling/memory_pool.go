@@ -33,6 +33,8 @@ type MemoryPool struct {
 	virtualTime int64
 	// waiting is ordered by finishTime.
 	waiting []*Reservation
+	// recentArrivals are the last reservations that began to wait since NoteStall.
+	recentArrivals []*Reservation
 }
 
 // MemoryAccount is the usage of a pool by one volume or peer.
@@ -41,6 +43,7 @@ type MemoryAccount struct {
 	// pool.mutex guards these fields.
 	heldBytes      int64
 	lastFinishTime int64
+	hasStalled     bool
 }
 
 // Reservation is a request for bytes that may have to wait.
@@ -116,6 +119,7 @@ func (a *MemoryAccount) StartReservation(byteCount int64) *Reservation {
 	index := sort.Search(len(p.waiting), func(index int) bool { return p.waiting[index].finishTime > added.finishTime })
 	p.waiting = slices.Insert(p.waiting, index, added)
 	p.grantReservations()
+	p.recordArrival(added)
 	return added
 }
 

@@ -96,3 +96,21 @@ func TestLightAccountDoesNotWaitForHeavyOnes(t *testing.T) {
 		require.Equal(t, 1, pool.CountWaiting())
 	})
 }
+
+func TestActiveAccountAlternatesWithAQueueOfStalledOnes(t *testing.T) {
+	pool := NewMemoryPool(testCapacityBytes, testCapacityBytes)
+	var stalled []*Reservation
+	for range 100 {
+		stalled = append(stalled, pool.NewAccount().StartReservation(pool.GetHeavyCapacity()))
+	}
+	for active := pool.NewAccount(); len(stalled) > 0; {
+		next := active.StartReservation(pool.GetHeavyCapacity())
+		index := slices.IndexFunc(stalled, (*Reservation).IsGranted)
+		require.GreaterOrEqual(t, index, 0, "the queue must advance too")
+		stalled[index].account.NoteStall()
+		stalled[index].Cancel()
+		stalled = slices.Delete(stalled, index, index+1)
+		require.True(t, next.IsGranted())
+		next.Cancel()
+	}
+}

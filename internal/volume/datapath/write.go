@@ -26,6 +26,9 @@ func (w *Writer) ReserveWrite(client *scheduling.Client, length int) (release fu
 		return nil, err
 	}
 	return func() {
+		if client.IsStalled {
+			w.admission.payloads.NoteStall()
+		}
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.admission.releaseWrite(reserved)
