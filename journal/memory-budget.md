@@ -44,6 +44,18 @@ data was incompressible, but repeated among volumes. A neighbor volume alternate
 The first load took 6.1 s instead of 2.6 s, because it now waits for destage. Stalled clients on one volume delayed another volume's 32 MiB request by at most 0.2 s
 in the default budget. Spread over many volumes, each takes its turn first: 640 stalled readers delayed it by 25 s, and 64 half payloads by 27 s.
 
+## Passing stalled clients
+
+A stalled client looks like any other until it has had its turn. Shorter timeouts would close the connections of slow clients, and always serving the newest request is unfair under ordinary load.
+Instead, each detected stall moves the last eight arrivals since the previous one to the front, except those of volumes that have stalled. Three consecutive 32 MiB requests of another volume, one run on a loaded machine:
+
+| Load | Before | After |
+| --- | --- | --- |
+| 200 stalled readers on 99 volumes | 6.1, 6.5 and 0.05 s | 0.12, 0.14 and 0.11 s |
+| Half a payload on each of 32 volumes | 33.5, 0.14 and 0.12 s | 2.0, 2.1 and 2.1 s |
+
+A large request that arrives in the middle of such a burst, or from a volume that has stalled since its attach, still waits for one turn per stalled volume.
+
 ## Under a kernel cap
 
 `TestLargeLoadsStayWithinAKernelMemoryCap` ran once in an emulated guest with 8 CPUs: five nodes on one ext4 disk, each in its own cgroup with

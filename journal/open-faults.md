@@ -10,9 +10,3 @@ With seed 7372, `TestOperatorMistakes` left the catalog without a leader for 3 m
 both an old voter and a running learner. The cause is not known.
 
 These campaigns ran without root, which selects other faults for a seed than a run with root does. A seed repeats the faults but not their timing.
-
-## A restore exhausts the reserve of a full XFS
-
-`TestRestoreWorksAfterAnotherProgramFillsTheDisks` failed in two consecutive runs of all of `test/faults`, and passed in a run of the full-disk tests alone.
-A restore, and then a snapshot, found the pool full including its reserve. The cause is not known. One guess, untested: on a full XFS, the rename of a spare pack
-or an append to it fails with `ENOSPC`, and each such failure drops one spare pack from the list.

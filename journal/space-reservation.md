@@ -40,7 +40,7 @@ The write and the count are two system calls, so one error is unavoidable. Count
 64 of 300 immediate discards, with a load of about 100 on 32 cores. The second error loses nothing, so it was chosen.
 
 **On a full XFS, all five catalog members stopped**, and the restore hung. XFS fails `fallocate` without free space even for an allocated range, whereas ext4 and tmpfs succeed.
-The member now checks the file's allocated size after that error. The spare packs needed no change on either file system.
+The member now checks the file's allocated size after that error.
 
 **A reattach could end a refusal.** The catalog held the decayed rate, not the rate at the refusal. A volume is refused exactly at its bound, so a second of decay suffices after a slow fill. Both are now stored.
 
@@ -56,7 +56,29 @@ The pool also became full for 100 ms at intervals of 1 s, the period of the spar
 - Only the 500 ms of a refusal cover other connections, FUSE devices and a client's own queue, and only their data writes.
 - A tail on disk needs no change of the protocol: `Measurement.Free.LogBytes` is already disk space. Only the usage that the writer reports is a memory estimate.
 
+## A restore exhausted the reserve of a full XFS
+
+`TestRestoreWorksAfterAnotherProgramFillsTheDisks` failed only in slow runs. With six copies on two cores, all five that finished failed. A trace of the appender showed:
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| A rename adds its directory entry first, and fails if the directory must grow. Each failure dropped a spare pack. | 26 failed renames, all in directories of eight entries. A script reproduced it on an empty XFS. | Four empty placeholder files are removed one per failure, and the spare pack stays listed. |
+| The first put of a new GC generation replaces the disk label, which needs a new file. Only a slow run has a cycle before the restore. | One traced run failed without any refused index page. With a cycle added to the test, the old code failed in 25 s. | On `ENOSPC` the label, and the serial, are overwritten within their sector. |
+| Compaction could take spare packs, sealed the active one, and deleted one more after each failure. | One such take in the trace; the rest by reading | It takes none, deletes one at most, and extends the allocation of the last one by what it appends. |
+
+Trimming and stamp raises now leave half of the index's spare packs to commands. Tails may use the other half, which makes up for the one that compaction deletes.
+Wrong guess: appends to allocated space fail. All 838 synced appends to each renamed file succeeded. Spare packs with their final names would need no rename, but pack numbers must rise across all disks.
+
+When the other program also took the space that compaction had been given, every node's compaction failed, and with them `cluster gc` (3 of 6 runs). That is now a problem in the cycle's report.
+The test then passed 6 of 6 runs. One limit remains: a restart seals the active pack, so each restart on a full disk wastes the rest of one spare pack.
+
 ## Hysteresis
 
-A volume is refused as soon as it crosses its limit, so any small gain of free space ended the refusal. A test twice saw it write again after a detach, which releases
-its reservations (inferred from the code). A refused volume now needs a quarter of the protected space more.
+A volume is refused as soon as it crosses its bound, so any small gain of free space ended the refusal. A test twice saw it write again after a detach.
+The first guess, released reservations, is wrong: the bounds use measured space. What raised that is not known. A volume that was refused for its rate needs a quarter of the protected space more.
+The first version lost that margin after a refusal for size, and applied it after a reattach whatever the cause. The cause is now kept and stored.
+
+## A rate for a volume without one
+
+A busy volume accumulates up to 7.5 s of its writes as excess in its first 30 s. A reattach or a move keeps the stored rate. A volume of release 0.1.0 now derives one from its time index,
+in the background, and a clone starts with that of its source. A new, empty volume still has none.
