@@ -127,19 +127,20 @@ func (r *run) measureScan(ctx context.Context) error {
 func (r *run) measureCrashRecovery(ctx context.Context) error {
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	loadResult := make(chan error, 1)
+	var loadErr error
+	loadEnded := make(chan struct{})
 	go func() {
-		_, _, err := r.runClosedLoop(loadCtx, r.duration+pollTimeout)
-		loadResult <- err
+		defer close(loadEnded)
+		_, _, loadErr = r.runClosedLoop(loadCtx, r.duration+pollTimeout)
 	}()
 	select {
-	case err := <-loadResult:
-		return err
+	case <-loadEnded:
+		return loadErr
 	case <-time.After(r.getShortDuration()):
 	}
 	err := errors.Join(r.server.stop(ctx, r.database.crashSignal), dropUnsyncedData(r.directory.getMountPath()))
 	stopLoad()
-	<-loadResult
+	<-loadEnded // The clients fail with their server.
 	if err := errors.Join(err, r.stopAndUnmount(ctx)); err != nil {
 		return err
 	}
