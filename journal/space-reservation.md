@@ -78,6 +78,8 @@ A volume is refused as soon as it crosses its bound, so any small gain of free s
 The first guess, released reservations, is wrong: the bounds use measured space. What raised that is not known. A volume that was refused for its rate needs a quarter of the protected space more.
 The first version lost that margin after a refusal for size, and applied it after a reattach whatever the cause. The cause is now kept and stored.
 
+That test also once saw no refusal within its 3 minutes. Five copies on one loaded core all repeated that. Their packs grew by about 0.8 MiB/s per node until the timeout, so the disks were not yet full.
+
 ## A rate for a volume without one
 
 A busy volume accumulates up to 7.5 s of its writes as excess in its first 30 s. A reattach or a move keeps the stored rate. A volume of release 0.1.0 now derives one from its time index,
