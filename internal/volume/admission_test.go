@@ -130,6 +130,8 @@ func TestDelayedWritesOfClosedClientsAreDropped(t *testing.T) {
 		first.closeServer()
 		require.ErrorIs(t, d.fixture.waitForResult(results[0]), scheduling.ErrClientClosed)
 		third.hasPeerClosed.Store(true)
+		// This takes the writer's mutex, so an attempt that began before the close has ended at the closed gate.
+		require.LessOrEqual(t, d.Backend.(*datapath.Writer).CountQueuedWrites(), 1)
 		openGate()
 		require.ErrorIs(t, d.fixture.waitForResult(results[2]), scheduling.ErrClientClosed)
 		require.ErrorIs(t, third.runRequest(generateBlock(2)), scheduling.ErrClientClosed, "no write follows a dropped one")
