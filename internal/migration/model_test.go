@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -37,7 +38,11 @@ type volumeCopy struct {
 
 func (f *fleet) createVolume(c *testCluster) *volumeModel {
 	time.Sleep(time.Millisecond)
-	info, err := c.Volumes.Create(f.ctx, volume.CreateRequest{Name: volumeName, SizeBytes: block.Size})
+	request := volume.CreateRequest{Name: volumeName, SizeBytes: block.Size}
+	if c.clusterVersion == version.Cluster1 { // The fixture sets the version only in the catalog, and not in the view of the members.
+		request.SectorSize = block.SectorSize4096
+	}
+	info, err := c.Volumes.Create(f.ctx, request)
 	require.NoError(f.t, err)
 	m := &volumeModel{fleet: f, createdAt: info.CreatedAt}
 	m.recordInstant()
