@@ -60,6 +60,17 @@ func (c *testCluster) startClone(source int, advertisesOwnAddress bool) (index i
 	return index
 }
 
+func (c *testCluster) postAs(identity peerIdentity, address, path string) (statusCode int) {
+	request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+address+path, nil)
+	require.NoError(c.t, err)
+	identity.writeHeader(request.Header)
+	request.Header.Set("X-Server-From", identity.MemberID.String())
+	response, err := c.service.peerClient.Load().Do(request)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	return response.StatusCode
+}
+
 func TestVotersRestartAtOtherAddresses(t *testing.T) {
 	t.Parallel()
 	for name, sources := range map[string][]int{
@@ -178,16 +189,7 @@ func TestOnlyOneProcessRunsAMember(t *testing.T) {
 	c.waitUntilRedundant()
 	current := c.service.pollVoters(c.ctx, false).newest
 	sender, recipient := current.Members[0], current.Members[1]
-	postAs := func(identity peerIdentity, path string) (statusCode int) {
-		request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+recipient.Address+path, nil)
-		require.NoError(t, err)
-		identity.writeHeader(request.Header)
-		request.Header.Set("X-Server-From", sender.ID.String())
-		response, err := c.service.peerClient.Load().Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		return response.StatusCode
-	}
+	postAs := func(identity peerIdentity, path string) int { return c.postAs(identity, recipient.Address, path) }
 	original := peerIdentity{CatalogID: c.service.GetCatalogID(), Process: sender.Process, MemberID: sender.ID, ConfirmedIndex: 1}
 	other, foreign := original, original
 	other.Process.Boot++

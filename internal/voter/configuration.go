@@ -103,12 +103,18 @@ func parsePeerURL(peerURL string) (address string) { return strings.TrimPrefix(p
 func convertMembers(etcdMembers []*etcdmembership.Member) []member {
 	members := make([]member, len(etcdMembers))
 	for index, m := range etcdMembers {
-		members[index] = member{
-			ID: m.ID, Address: parsePeerURL(m.PeerURLs[0]), IsLearner: m.IsLearner, Process: parseMemberName(m.Name),
-		}
+		members[index] = convertMember(m)
 	}
-	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.Address, b.Address) })
+	sortMembers(members)
 	return members
+}
+
+func convertMember(m *etcdmembership.Member) member {
+	return member{ID: m.ID, Address: parsePeerURL(m.PeerURLs[0]), IsLearner: m.IsLearner, Process: parseMemberName(m.Name)}
+}
+
+func sortMembers(members []member) {
+	slices.SortFunc(members, func(a, b member) int { return cmp.Compare(a.Address, b.Address) })
 }
 
 // formatMemberName returns the etcd member name, which etcd commits at each start.

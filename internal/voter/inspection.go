@@ -101,31 +101,33 @@ func inspectReplica(directory string, logger *slog.Logger) (summary replicaSumma
 		if err := catalog.LoadCacheFile(filepath.Join(directory, incarnationFileName), &incarnation, logger); err != nil {
 			return err
 		}
-		summary.log, _, err = readLog(directory, summary.database.index)
+		var content logContent
+		summary.log, content, err = readLog(directory, summary.database.index)
+		if err != nil || summary.database.term < firstElectedTerm {
+			return err
+		}
+		summary.configuration, err = configuration{
+			Incarnation: incarnation, ClusterID: summary.log.ClusterID, Index: summary.database.index, Term: summary.database.term,
+			Members: summary.database.members,
+		}.replayCommitted(content)
 		return err
 	})
 	if err != nil {
 		return replicaSummary{}, err
 	}
-	if summary.database.term >= firstElectedTerm {
-		summary.configuration = configuration{
-			Incarnation: incarnation, ClusterID: summary.log.ClusterID, Index: summary.database.index, Term: summary.database.term,
-			Members: summary.database.members,
-		}
-	}
 	return summary, nil
 }
 
-// readLog returns the end of the log, and its entries since the last Raft snapshot.
-func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Entry, error) {
+// readLog returns the end of the log, and its content.
+func readLog(directory string, appliedIndex uint64) (*logPosition, logContent, error) {
 	content, err := readLogContent(directory)
 	if err != nil {
-		return nil, nil, err
+		return nil, logContent{}, err
 	}
 	snapshot, entries := content.snapshot, content.entries
 	if appliedIndex < snapshot.GetIndex() {
 		if _, err := findReceivedDatabase(directory, snapshot.GetIndex()); err != nil {
-			return nil, nil, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
+			return nil, logContent{}, fmt.Errorf("database ends at index %d, before the log's start at %d: %w", appliedIndex, snapshot.GetIndex(), err)
 		}
 	}
 	position := &logPosition{
@@ -137,7 +139,7 @@ func readLog(directory string, appliedIndex uint64) (*logPosition, []*raftpb.Ent
 		last := entries[len(entries)-1]
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
-	return position, entries, nil
+	return position, content, nil
 }
 
 // findReceivedDatabase returns the path of a Raft snapshot whose installation was interrupted. etcd completes that at its start.

@@ -21,15 +21,23 @@ type logContent struct {
 	entries             []*raftpb.Entry
 }
 
-func readLogContent(replicaDirectory string) (logContent, error) {
+// readLastSnapshot returns the Raft snapshot from which etcd would start the replica.
+func readLastSnapshot(replicaDirectory string) (*walpb.Snapshot, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(replicaDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if len(snapshots) == 0 {
+		return nil, wal.ErrSnapshotNotFound
+	}
+	return snapshots[len(snapshots)-1], nil
+}
+
+func readLogContent(replicaDirectory string) (logContent, error) {
+	snapshot, err := readLastSnapshot(replicaDirectory)
 	if err != nil {
 		return logContent{}, err
 	}
-	if len(snapshots) == 0 {
-		return logContent{}, wal.ErrSnapshotNotFound
-	}
-	snapshot := snapshots[len(snapshots)-1]
 	log, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(replicaDirectory), snapshot)
 	if err != nil {
 		return logContent{}, err

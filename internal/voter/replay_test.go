@@ -165,3 +165,38 @@ func TestAddressUpdateAppliesAsFirstEntryAfterCopy(t *testing.T) {
 		require.Equal(t, moved.ID, occupant.ID, "node %d has ignored the address update", index)
 	}
 }
+
+func TestInspectionFindsTheConfigurationThatOnlyTheLogHas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	before := c.service.pollVoters(c.ctx, false).newest
+	c.killNodes(0, 1)
+	c.changeAddresses(1, 0) // The replacements include every kind of change.
+	c.startNodes(0, 1)
+	c.waitUntilUp(0, 1)
+	c.waitUntilRedundant()
+	c.killNodes(0, 1)
+	c.createVolume("synced") // All remaining voters store this entry, and with it the commit index.
+	expected := c.service.pollVoters(c.ctx, false).newest
+	c.killNodes(2)
+
+	directory := filepath.Join(c.settings[2].Directory, replicaDirectoryName)
+	content, err := readLogContent(directory)
+	require.NoError(t, err)
+	replayed, err := before.replayCommitted(content)
+	require.NoError(t, err)
+	require.Equal(t, expected.Members, replayed.Members)
+
+	removal, err := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(expected.Members[0].ID))})
+	require.NoError(t, err)
+	end := c.readLogPosition(2)
+	content.entries = append(content.entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &end.Term, Index: new(end.Index + 1), Data: removal})
+	for commitIndex, expectedMembers := range map[uint64][]member{end.Index: expected.Members, end.Index + 1: expected.Members[1:]} {
+		content.hardState.Commit = &commitIndex
+		require.NoError(t, errors.Join(os.RemoveAll(datadir.ToWALDir(directory)), writeLogContent(datadir.ToWALDir(directory), content)))
+		summary, err := inspectReplica(directory, slog.Default())
+		require.NoError(t, err)
+		require.Equal(t, expectedMembers, summary.configuration.Members)
+	}
+}

@@ -57,19 +57,19 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 	if err != nil {
 		return err
 	}
-	end, entries, err := readLog(replica, summary.index)
+	_, content, err := readLog(replica, summary.index)
 	if err != nil && !acceptDamagedLog {
 		return fmt.Errorf("%w: %w", err, errDamagedLog)
 	}
-	if err == nil && summary.index < end.Index-uint64(len(entries)) {
-		if databasePath, err = findReceivedDatabase(replica, end.Index-uint64(len(entries))); err != nil {
+	if err == nil && summary.index < content.snapshot.GetIndex() {
+		if databasePath, err = findReceivedDatabase(replica, content.snapshot.GetIndex()); err != nil {
 			return err
 		}
 		if summary, err = inspectDatabase(databasePath, func(catalog.Entry) {}); err != nil {
 			return err
 		}
 	}
-	transactions, err := listUnappliedTransactions(entries, summary.index)
+	transactions, err := listUnappliedTransactions(content.entries, summary.index)
 	if err != nil {
 		return err
 	}

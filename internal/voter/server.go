@@ -118,20 +118,22 @@ func newEtcdLogger(logger *slog.Logger) *zap.Logger {
 
 func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	defer convertPanic(&err)
+	firstSnapshot, err := readLastSnapshot(etcdConfig.DataDir)
+	if err != nil && !etcdConfig.NewCluster { // A new group has no log yet.
+		return nil, err
+	}
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
 		return nil, err
 	}
 	running = &server{
-		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes,
+		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes, firstSnapshotIndex: firstSnapshot.GetIndex(),
 		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
 	}
-	firstIndex, err := (*getPrivateField[*raft.MemoryStorage](etcd, "r", "raftStorage")).FirstIndex()
-	running.firstSnapshotIndex = firstIndex - 1
 	running.memberProcesses.Store(etcd.MemberID(), s.getProcess())
 	s.setPhase(PhaseJoining, etcd.MemberID())
-	if err := errors.Join(err, raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
+	if err := errors.Join(raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
 		running.raftNode.Stop()
 		etcd.Cleanup()
 		return nil, err

@@ -3,6 +3,7 @@ package voter
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/membership"
 )
 
@@ -26,7 +28,8 @@ func (c *testCluster) moveVoterUntil(lastChange changeKind, otherRestarted ...in
 	c.createVolume("before")
 	c.killNodes(otherRestarted...)
 	c.changeAddresses(newAddress)
-	c.startNodes(append(otherRestarted, 0)...)
+	c.startNodes(otherRestarted...)
+	c.startNodes(0)
 	c.waitUntil("the learner runs after the change", func() bool {
 		result := c.service.pollVoters(c.ctx, false)
 		learner, exists := result.newest.findLearner()
@@ -47,8 +50,11 @@ func (c *testCluster) declareDestroyed(indexes ...int) {
 func TestTwoMachinesAreLostWhileAMovedVoterIsReplaced(t *testing.T) {
 	t.Parallel()
 	for _, lastChange := range []changeKind{addLearner, removeMember} {
-		for name, test := range map[string]struct{ isDestroyed, restartsSurvivors bool }{
-			"empty disks":             {},
+		for name, test := range map[string]struct {
+			isDestroyed, restartsSurvivors bool
+			restartedAtMove                []int
+		}{
+			"moved in a cold start":   {restartedAtMove: []int{1, 2, 3, 4}},
 			"empty disks, cold start": {restartsSurvivors: true},
 			"destroyed":               {isDestroyed: true},
 			"destroyed, cold start":   {isDestroyed: true, restartsSurvivors: true},
@@ -56,7 +62,7 @@ func TestTwoMachinesAreLostWhileAMovedVoterIsReplaced(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/%s", lastChange, name), func(t *testing.T) {
 				t.Parallel()
 				c := startCluster(t, 5, 5, time.Hour)
-				resume := c.moveVoterUntil(lastChange)
+				resume := c.moveVoterUntil(lastChange, test.restartedAtMove...)
 				c.createVolume("during")
 				leader := c.findLeader()
 				lost := []int{leader, c.listIndexes(0, leader)[0]}
@@ -180,4 +186,29 @@ func TestColdStartDoesNotWaitForAVoterWhoseNodeRunsTheLearner(t *testing.T) {
 	plan = newSurvey(reports...).planColdStart(initialVoters)
 	require.Equal(t, []string{"0"}, plan.starters)
 	require.Equal(t, newMember(0).ID, plan.memberIDs["0"])
+}
+
+func TestLeaderGivesNoCopyUntilASubstituteHasCommittedItsName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	vacant, _ := c.service.getState().Configuration.findMemberAt(c.settings[0].Address)
+	c.killNodes(0)
+	owner := peerIdentity{Process: vacant.Process, MemberID: vacant.ID}
+	substitute := peerIdentity{Process: catalog.Member{Node: "substitute", Boot: 1}, MemberID: vacant.ID}
+	waitForCopyStatus := func(expected int) {
+		c.waitUntil(fmt.Sprint("the copy has status ", expected), func() bool {
+			return c.postAs(owner, c.settings[c.findLeader()].Address, databasePath) == expected
+		})
+	}
+	waitForCopyStatus(http.StatusOK)
+	for _, index := range c.listIndexes(0) {
+		c.postAs(substitute, c.settings[index].Address, "/raft")
+	}
+	waitForCopyStatus(http.StatusConflict)
+
+	owner.Process.Boot++
+	for _, index := range c.listIndexes(0) {
+		c.postAs(owner, c.settings[index].Address, "/raft")
+	}
+	waitForCopyStatus(http.StatusOK)
 }
