@@ -76,7 +76,7 @@ func (app *application) connectToCluster(configPath string, selected config.Clus
 		return nil, err
 	}
 	cluster.UseCache(client.CacheOptions{
-		Path: selected.GetCachePath(configPath), AcceptsNewCatalog: true,
+		Path: selected.GetCachePath(configPath), ShowsForeignStatus: true,
 		OnWarning: func(message string) {
 			fmt.Fprintf(app.stderr, "Warning: cluster %s in %s: %s\n", selected.Name, configPath, message)
 		},

@@ -6,11 +6,12 @@
 //   - A request that fences a writer carries a precondition, and every request its
 //     attempt number, so a copy that a paused node executes later undoes nothing.
 //   - A client follows the cluster's membership, and skips the nodes of another catalog than
-//     the first that it reached. CacheOptions.AcceptsNewCatalog is the only exception.
+//     the first that it reached. CacheOptions.ShowsForeignStatus is the only exception.
 package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -155,6 +156,10 @@ func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 
 func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method string, request, response any, options []grpc.CallOption) error {
 	selected, err := c.selectEndpoint(ctx)
+	foreign, isForeign := errors.AsType[foreignCatalogError](err)
+	if clusterStatus, isStatus := response.(*varvev1.ClusterStatus); isForeign && isStatus && c.members.options.ShowsForeignStatus {
+		return fetchForeignStatus(ctx, foreign.ping, request, clusterStatus, options)
+	}
 	if err != nil {
 		return err
 	}

@@ -35,8 +35,8 @@ type pingResult struct {
 	response   *varvev1.PingResponse
 	err        error
 	receivedAt time.Time
-	// foreignResponse is set, instead of response, for a node of another catalog.
-	foreignResponse *varvev1.PingResponse
+	// isForeign means that err describes a node of another catalog.
+	isForeign bool
 }
 
 func (c *Client) pingEndpoint(ctx context.Context, address string) *pingResult {
@@ -48,7 +48,7 @@ func (c *Client) pingEndpoint(ctx context.Context, address string) *pingResult {
 	result.receivedAt = time.Now()
 	catalogErr := c.members.recordPing(result)
 	if catalogErr != nil {
-		result.response, result.foreignResponse, result.err = nil, result.response, catalogErr
+		result.response, result.isForeign, result.err = nil, true, catalogErr
 	}
 	return result
 }
@@ -94,7 +94,7 @@ func (c *Client) searchEndpoints(ctx context.Context, preferred string) (*pingRe
 				return result, nil
 			case code == codes.Unauthenticated || code == codes.PermissionDenied || code == codes.Canceled && result.endpoint == nil:
 				return nil, result.err
-			case result.foreignResponse != nil:
+			case result.isForeign:
 				foreign = append(foreign, result)
 			case code == codes.Unavailable:
 				failure = status.Convert(result.err).Message()
@@ -107,7 +107,7 @@ func (c *Client) searchEndpoints(ctx context.Context, preferred string) (*pingRe
 	case unready != nil:
 		return unready, nil
 	case len(foreign) == cap(results):
-		return c.members.acceptNewCatalog(foreign[0])
+		return nil, foreignCatalogError{foreign[0]}
 	case len(foreign) > 0:
 		return nil, foreign[0].err
 	default:
@@ -133,9 +133,6 @@ func (c *Client) waitForFailover(ctx context.Context, selected *pingResult, stat
 		cancel()
 		if ctx.Err() != nil {
 			return nil
-		}
-		if selected.foreignResponse != nil && current.foreignResponse != nil { // The call has accepted that catalog.
-			current.response, current.err = current.foreignResponse, nil
 		}
 		if state.lastPing.Store(current); current.response.GetReady() {
 			lastReadyAt = current.receivedAt

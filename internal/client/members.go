@@ -11,9 +11,11 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/retry"
@@ -23,8 +25,8 @@ import (
 type CacheOptions struct {
 	// Path is the file that keeps the cluster's catalog ID and endpoints across restarts.
 	Path string
-	// AcceptsNewCatalog lets the client use another catalog, with a warning, while every known endpoint answers for it.
-	AcceptsNewCatalog bool
+	// ShowsForeignStatus lets GetStatus describe another catalog, as unhealthy, while every known endpoint answers for it.
+	ShowsForeignStatus bool
 	// OnWarning receives each distinct warning once.
 	OnWarning func(message string)
 }
@@ -126,16 +128,21 @@ func (m *memberTracker) isOutdated(ping *pingResult) bool {
 	return !isAlias && !isForming && int(ping.response.RemainingEndpointCount) < min(len(m.configured), config.MinEndpointCount)
 }
 
-// acceptNewCatalog turns the ping of a node of another catalog into a successful one, if the options allow that.
-func (m *memberTracker) acceptNewCatalog(ping *pingResult) (*pingResult, error) {
-	if !m.options.AcceptsNewCatalog {
-		return nil, ping.err
+// foreignCatalogError means that every known endpoint belongs to another catalog. It has the code Unavailable.
+type foreignCatalogError struct{ ping *pingResult }
+
+func (e foreignCatalogError) Error() string { return e.ping.err.Error() }
+
+// GRPCStatus implements the interface that status.FromError looks for.
+func (e foreignCatalogError) GRPCStatus() *status.Status { return status.Convert(e.ping.err) }
+
+// fetchForeignStatus is the only request that a node of another catalog receives, apart from pings.
+func fetchForeignStatus(ctx context.Context, ping *pingResult, request any, response *varvev1.ClusterStatus, options []grpc.CallOption) error {
+	if err := ping.endpoint.Invoke(ctx, varvev1.ClusterService_GetStatus_FullMethodName, request, response, options...); err != nil {
+		return err
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.emitWarning("continuing although %s", status.Convert(ping.err).Message())
-	ping.response, ping.err = ping.foreignResponse, nil
-	return ping, nil
+	response.Healthy, response.Problems = false, slices.Insert(response.Problems, 0, status.Convert(ping.err).Message())
+	return nil
 }
 
 // ListEndpoints waits for a ready node and returns the cluster's current addresses, running voters first.

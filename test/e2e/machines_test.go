@@ -144,10 +144,23 @@ func TestClientSkipsEndpointsOfAnotherCatalog(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(cluster.GetNode(t, "a-5").DataDirectory))
 	cluster.StartNode(t, "a-5")
-	harness.WaitUntil(t, "the client accepts the catalog of all known endpoints, with a warning", func() bool {
-		result := cluster.Execute(t, "volume", "list")
-		return result.ExitStatus == 0 && strings.Contains(result.Stderr, "continuing although")
+	harness.WaitUntil(t, "the status describes the second catalog", func() bool {
+		return strings.Contains(cluster.Execute(t, "cluster", "status").Stdout, "another catalog")
 	})
+
+	// Every known endpoint now answers for the second catalog, but the first may have moved or be unmounted.
+	for _, command := range [][]string{{"volume", "create", "db", "--size", "1MiB"}, {"volume", "list"}} {
+		require.Contains(t, cluster.RequireFailure(t, 1, append(command, "--timeout", "3s")...), "another catalog")
+	}
+	require.JSONEq(t, "[]", cluster.Run(t, "--config", otherConfig, "volume", "list", "--json"))
+	status := cluster.GetStatus(t)
+	require.False(t, status.Healthy)
+	cachePaths, err := filepath.Glob(filepath.Join(filepath.Dir(cluster.ConfigPath), ".varve-endpoints-*"))
+	require.NoError(t, err)
+	require.Len(t, cachePaths, 1)
+	require.Contains(t, status.Problems[0], "delete "+cachePaths[0])
+	require.NoError(t, os.Remove(cachePaths[0]))
+	cluster.CreateVolume(t, "db", 1<<20)
 }
 
 func TestOneCommandEndsAllWaitsAfterAPowerLoss(t *testing.T) {
