@@ -44,6 +44,16 @@ starter, and withdrew, without end. A poll now drops the replies of its own proc
 Five reimaged first voters know only each other, so the living catalog has to call them. Its voters poll the retired addresses every 0.5 s, and a new catalog
 waits for 1.5 s of silence, which every first start pays. A partition during that time still gives two catalogs. They never exchange data, and the status warns.
 
+The nodes cannot close that gap. Five empty disks, the join file and silence are exactly the inputs of a first start, and `cluster init` is offline.
+
+| Option | Result |
+| --- | --- |
+| A flag or command that permits the creation | Rejected. Every installation script of 0.1.0 would wait for good, and a flag in an image is reimaged with it. |
+| A mark in the join file, or an expiry | Rejected. The image has an unmarked copy, and an expiry is another timeout. |
+| Clients keep the catalog ID and refuse any other | Chosen. The command line used to accept a second catalog with a warning if all known addresses answered for it, so a script's writes were acknowledged and later gone. It now asks it only for its status. |
+
+What remains is a client that has never reached the first catalog, with outdated addresses, during the partition. It sees a new cluster.
+
 ## Full disks
 
 etcd panics on its own goroutines when a write fails. Stopping the member as soon as the disk is full would be simple, but deleting a volume to free
@@ -116,9 +126,4 @@ Two of 16 campaigns with operator mistakes lost two voters' disks between the re
 so the status asked for a salvage. Promoting first has the same gap, with three of six. The leader now plans every 20 ms instead of 250 ms while a learner is connected. That shortens the gap and does not close it.
 
 With that interval, 2 of 12 further campaigns still ended so. One showed that the gap opens before the removal, when the moved node overwrites its old replica with the learner's.
-The limit is stated in the assumptions of `docs/guarantees.md`. Two ways to close it were considered, and neither was built.
-
-| Option | Obstacle |
-| --- | --- |
-| A moved voter keeps its member ID | The check against a superseded process applies only once the successor's name is committed, and not to open streams. Until then a partitioned original and its clone could both vote. The gap would also remain for a voter that is replaced by another node. |
-| A cold start of four voters starts one lost voter with an empty log, so that both survivors must vote | Once the promotion is committed, the learner and the two lost voters are a quorum. The learner's log must therefore be compared too, and running members report outdated positions. |
+[voter-replacement.md](voter-replacement.md) has the fix.
