@@ -204,7 +204,13 @@ func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time
 }
 
 func (c *testCluster) startObserver() {
-	node, err := openNode(c.settings[len(c.settings)-1], c.t.Output())
+	var node *testNode
+	var err error
+	// A child that a parallel test forks keeps the previous observer's listener bound until its exec.
+	c.waitUntil("the observer's address is free", func() bool {
+		node, err = openNode(c.settings[len(c.settings)-1], c.t.Output())
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

@@ -75,6 +75,20 @@ func TestRestartsDuringColdStartAtSwappedAddresses(t *testing.T) {
 	}, "--log-preallocation", "4MiB")
 }
 
+func TestLostDisksWhileAMovedVoterIsReplaced(t *testing.T) {
+	t.Parallel()
+	runCampaign(t, [2]int{5, 5}, *coldStartCount, func(t *testing.T, cluster *testbed.Cluster, config verify.Config, roundCount int) {
+		config.Retention, config.GCInterval = 30*time.Second, 10*time.Second
+		workload, injector := cluster.StartWorkload(config), cluster.NewInjector(config.Seed)
+		for range roundCount {
+			injector.RunMovedVoterRound()
+			workload.RequireRunning()
+		}
+		workload.RequirePromises()
+		t.Logf("result: %d rounds", roundCount)
+	})
+}
+
 func runRandomFaults(t *testing.T, cluster *testbed.Cluster, injector *testbed.Injector, config verify.Config, faultCount int) {
 	workload := cluster.StartWorkload(config)
 	// A busy writer without failovers has long log tails, and must outlast every fault.

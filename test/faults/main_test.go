@@ -13,7 +13,7 @@ var (
 	faultCount       = flag.Int("faults", 10, "least number of faults in TestRandomFaults, over all clusters")
 	gcCycleCount     = flag.Int("gc-cycles", 10, "least number of collections in TestGarbageCollectionUnderFaults, over all clusters")
 	replacementCount = flag.Int("replacements", 2, "least number of removed nodes in TestNodeReplacementUnderFaults, over all clusters")
-	coldStartCount   = flag.Int("cold-starts", 1, "number of rounds of TestRestartsDuringColdStartAtSwappedAddresses, over all clusters")
+	coldStartCount   = flag.Int("cold-starts", 1, "number of rounds of TestRestartsDuringColdStartAtSwappedAddresses and TestLostDisksWhileAMovedVoterIsReplaced, over all clusters")
 	minDuration      = flag.Duration("duration", 0, "least time from the start of the tests to the last round of faults in each campaign")
 	clusterCount     = flag.Int("clusters", 1, "number of clusters that share a campaign")
 	firstSeed        = flag.Uint64("seed", 1, "seed of the first cluster of a campaign; the others count up from it")

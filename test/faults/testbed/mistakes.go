@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/test/e2e/harness"
@@ -54,6 +56,41 @@ func (i *Injector) RunColdStartRound() {
 	i.cluster.StartNodes(nodes[2])
 	mountDisks()
 	i.cluster.WaitUntilHealthy()
+}
+
+// RunMovedVoterRound erases or reverts the disks of two of five nodes while a third is replaced
+// as a voter, and restarts one node during the recovery. The cluster must become healthy by itself.
+func (i *Injector) RunMovedVoterRound() {
+	nodes := i.selectNodes(i.cluster.Nodes, len(i.cluster.Nodes))
+	moved, lost := nodes[0], nodes[1:3]
+	erased, restarted := lost[i.random.IntN(4)/3:], i.selectNodes(nodes, 1)
+	i.cluster.Logf("%s moves, %v lose data, %v are erased and %v restarts", moved, lost, erased, restarted)
+	i.cluster.KillNodes(lost...)
+	i.cluster.SaveData(lost...)
+	i.cluster.StartNodes(lost...)
+	i.cluster.WaitUntilHealthy()
+
+	previousCount := i.cluster.countMemberStarts(moved)
+	i.changeAddresses([]*Node{moved})()
+	require.Eventually(i.cluster.t, func() bool { return i.cluster.countMemberStarts(moved) > previousCount },
+		3*time.Minute, 5*time.Millisecond, "node %s starts as a learner", moved)
+	i.sleepUpTo(time.Duration(25<<i.random.IntN(5)) * time.Millisecond)
+	i.cluster.KillNodes(lost...)
+	i.cluster.RollBackData(lost...)
+	i.cluster.EraseData(erased...)
+	i.cluster.StartNodes(lost...)
+
+	i.sleepUpTo(3 * time.Second)
+	i.cluster.KillNodes(restarted...)
+	i.cluster.StartNodes(restarted...)
+	i.cluster.RequireCleanScrub()
+	i.cluster.WaitUntilHealthy()
+}
+
+func (c *Cluster) countMemberStarts(node *Node) int {
+	content, err := os.ReadFile(node.getLogPath())
+	assert.NoError(c.t, err)
+	return bytes.Count(content, []byte("catalog member started"))
 }
 
 // rotateField gives each node the value of the next one.
