@@ -34,3 +34,8 @@ The owner must know of every loss that its copying has met:
 
 A node that was released under this rule no longer enters the set. Three owners then had every block, and keeping it there would block the other releases of
 three dead nodes after each walk. A delisted node is not asked again, even if those three owners later all lose their copies.
+
+## Result
+
+With this change and the scrub of older disks, both failed seeds and 205 new ones passed (17,854 faults in the new ones). A seed does not repeat the timing, so
+the evidence is `release_test.go` and `serial_test.go` in `internal/repair`, whose eight cases of these faults failed before.
