@@ -31,6 +31,8 @@ type Method struct {
 	Code uint16
 	Lane Lane
 	Name string
+	// Class is the priority that the handler gets from GetClass.
+	Class scheduling.Class
 	// Match is the least that both ends must match their records. Otherwise the result is ErrUnreachable.
 	Match Match
 	// ReservesMemory makes a request wait for the pool of SetMemoryPool. To exclude a deadlock between

@@ -28,7 +28,7 @@ const (
 	framePong
 )
 
-// callID numbers the requests on one connection.
+// callID numbers the requests on one connection. Its top byte is the request's class.
 type callID uint64
 
 type frameHeader struct {

@@ -118,7 +118,7 @@ func (in *inbound) startHandler(ctx context.Context, handler Handler, body *buff
 	if in.budget.Acquire(ctx, cost) != nil {
 		return // The connection is closing, which fails the call.
 	}
-	handlerContext, cancel := context.WithCancel(ctx)
+	handlerContext, cancel := context.WithCancel(context.WithValue(ctx, classKey{}, responder.GetClass()))
 	in.cancels.Store(responder.call, cancel)
 	reservedBytes := in.memory.takeReservation()
 	in.endpoint.goroutines.Go(func() {

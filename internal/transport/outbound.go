@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -42,7 +43,7 @@ func (o *outbound) sendRequest(method Method, done Callback, parts [][]byte) (ca
 	if err := checkMessageSize(bufferpool.SumLengths(parts)); err != nil {
 		return 0, err
 	}
-	call, err := o.addCallback(done)
+	call, err := o.addCallback(done, method.Class)
 	if err != nil {
 		return 0, err
 	}
@@ -57,7 +58,7 @@ func (o *outbound) sendRequest(method Method, done Callback, parts [][]byte) (ca
 	return call, nil
 }
 
-func (o *outbound) addCallback(done Callback) (callID, error) {
+func (o *outbound) addCallback(done Callback, class scheduling.Class) (callID, error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.failure != nil {
@@ -67,8 +68,9 @@ func (o *outbound) addCallback(done Callback) (callID, error) {
 		return 0, ErrQueueFull
 	}
 	o.lastCall++
-	o.callbacks[o.lastCall] = done
-	return o.lastCall, nil
+	call := o.lastCall | callID(class)<<classShift
+	o.callbacks[call] = done
+	return call, nil
 }
 
 func (o *outbound) takeCallback(call callID) Callback {
