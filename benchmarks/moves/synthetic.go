@@ -12,6 +12,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/clock"
@@ -47,7 +48,7 @@ type memoryBlocks struct {
 	encoded map[block.Hash]block.Encoded
 }
 
-func (m *memoryBlocks) Put(_ context.Context, blocks []block.Block) (id.Generation, error) {
+func (m *memoryBlocks) Put(_ context.Context, blocks []block.Block, _ pool.PutOptions) (id.Generation, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, added := range blocks {
@@ -86,7 +87,7 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 			return root, err
 		}
 		index.Commit(update)
-		if err := index.Merge(ctx); err != nil {
+		if err := index.Merge(ctx, blockstore.NoReserve); err != nil {
 			return root, err
 		}
 		if update, err = index.Prepare(ctx, timeindex.Change{}); err != nil {
@@ -167,7 +168,7 @@ func storeVolume(ctx context.Context, o options, cluster *client.Client, blocks 
 	state, err := metadata.GetGCState(ctx)
 	batches := slices.Collect(slices.Chunk(blocks, blocksPerPut))
 	if err := errors.Join(err, runConcurrently(uint64(len(batches)), 4, func(index uint64) error {
-		_, err := writer.Put(ctx, batches[index])
+		_, err := writer.Put(ctx, batches[index], pool.PutOptions{})
 		return err
 	})); err != nil {
 		return err

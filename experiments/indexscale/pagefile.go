@@ -80,7 +80,7 @@ func (p *pageFile) getSizeBytes() int64 {
 }
 
 // Put implements timeindex.Blocks.
-func (p *pageFile) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+func (p *pageFile) Put(ctx context.Context, blocks []block.Block, _ pool.PutOptions) (id.Generation, error) {
 	generation := p.generation.Load()
 	for _, page := range blocks {
 		if err := p.putPage(page, generation); err != nil {

@@ -94,7 +94,7 @@ func (f *fixture) generateBlocks(count int) []block.Block {
 
 func (f *fixture) putBlocks(blocks []block.Block) id.Generation {
 	require.NoError(f.t, f.getClient().RefreshGeneration(f.ctx))
-	generation, err := f.getClient().Put(f.ctx, blocks)
+	generation, err := f.getClient().Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(f.t, err)
 	return generation
 }

@@ -13,7 +13,7 @@ import (
 func TestRootWhoseLastCopiesAreOnNodesThatAreDownIsNotTakenForCollected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, blocks := pooltest.NewCluster(t, pooltest.ClusterOptions{}), pooltest.GenerateBlocks(1, 1)
-		_, err := cluster.ListNodes()[0].Client.Put(t.Context(), blocks)
+		_, err := cluster.ListNodes()[0].Client.Put(t.Context(), blocks, pool.PutOptions{})
 		require.NoError(t, err)
 		holders := cluster.ListCopies(blocks[0].Hash)
 		for _, name := range holders {

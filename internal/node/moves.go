@@ -21,7 +21,7 @@ func (p *process) openMoves() error {
 	peerLink := link.New(moves, p.environment.Dial, p.readiness.isReady, p.logger)
 	pulls := gateway.New(gateway.Config{
 		Endpoint: p.endpoint, Members: p.members, Registry: moves, Link: peerLink, Pool: p.pool, Index: p.index,
-		Disabled: p.options.DisabledMoveOptimizations, Registerer: p.registry,
+		Disabled: p.options.DisabledMoveOptimizations, Scheduler: p.scheduler, Registerer: p.registry,
 	})
 	p.addInfallibleCleanup(pulls.Close)
 	p.moves = migration.NewService(migration.Config{

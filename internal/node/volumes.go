@@ -45,7 +45,9 @@ func (p *process) openVolumes() error {
 	metrics := nbd.NewMetrics(p.registry)
 	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.memory, p.logger)
 	p.addCleanup(p.exporter.Close)
-	p.index = timeindex.NewStore(timeindex.Config{CacheBytes: p.computeCacheBytes(timeindex.DefaultCacheBytes), Logger: p.logger, Registerer: p.registry})
+	p.index = timeindex.NewStore(timeindex.Config{
+		CacheBytes: p.computeCacheBytes(timeindex.DefaultCacheBytes), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+	})
 	limits := datapath.DefaultLimits
 	if queueBytes := p.options.DirectQueueBytes; queueBytes != nil {
 		limits.DirectQueueBytes = int64(min(*queueBytes, uint64(limits.NodeBytes)))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
@@ -48,7 +49,7 @@ func BenchmarkGet(b *testing.B) {
 	var hashes []block.Hash
 	for seed := range uint64(64) {
 		blocks := pooltest.GenerateBlocks(seed, 1024)
-		_, err := client.Put(b.Context(), blocks)
+		_, err := client.Put(b.Context(), blocks, pool.PutOptions{})
 		require.NoError(b, err)
 		hashes = append(hashes, pooltest.ListHashes(blocks)...)
 	}
@@ -70,7 +71,7 @@ func BenchmarkPut(b *testing.B) {
 	client := pooltest.NewCluster(b, pooltest.NewBenchmarkOptions(b)).GetNode("n0").Client
 	b.SetBytes(blockCount * block.Size)
 	runAtDepth(b, 4, func(index int) error {
-		_, err := client.Put(b.Context(), pooltest.GenerateBlocks(uint64(index), blockCount))
+		_, err := client.Put(b.Context(), pooltest.GenerateBlocks(uint64(index), blockCount), pool.PutOptions{})
 		return err
 	})
 }

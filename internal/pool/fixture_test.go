@@ -96,7 +96,7 @@ func newSinglePartitionFixture(t *testing.T) (*fixture, []id.Node) {
 func (f *fixture) putBlocks(from id.Node, seed uint64, count int) []block.Block {
 	f.t.Helper()
 	blocks := pooltest.GenerateBlocks(seed, count)
-	_, err := f.GetNode(from).Client.Put(f.ctx, blocks)
+	_, err := f.GetNode(from).Client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(f.t, err)
 	return blocks
 }

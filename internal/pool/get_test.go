@@ -95,7 +95,7 @@ func TestGetReturnsPagesOfAnySize(t *testing.T) {
 		blocks = append(blocks, block.New(content))
 	}
 	client := f.GetNode(holders[4]).Client
-	_, err := client.Put(f.ctx, blocks)
+	_, err := client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(t, err)
 	f.requireReadable(holders[0], blocks)
 	require.NoError(t, pooltest.CheckReadable(pool.WithBackground(f.ctx), client, pooltest.ListHashes(blocks)))

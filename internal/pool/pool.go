@@ -17,10 +17,12 @@ package pool
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 var (
@@ -57,27 +59,22 @@ type Writer interface {
 	// Put stores three synced copies of each block and returns the GC
 	// generation that it stamped them with. It retries until ctx ends, or
 	// returns ErrFull.
-	Put(ctx context.Context, blocks []block.Block) (id.Generation, error)
+	Put(ctx context.Context, blocks []block.Block, options PutOptions) (id.Generation, error)
 }
 
-type (
-	reserveKey    struct{}
-	backgroundKey struct{}
-)
-
-// WithReserve lets puts use a part of the space that a full pool reserves.
-func WithReserve(ctx context.Context, reserve blockstore.Reserve) context.Context {
-	return context.WithValue(ctx, reserveKey{}, reserve)
+// PutOptions describes the urgency of a put. The zero value suits one that a request waits for.
+type PutOptions struct {
+	// Flow is charged for the content of the blocks. The holders obey its class.
+	Flow *scheduling.Flow
+	// MaxDelay is how long copies may wait to share a message with those of other puts, unless Flow is expedited.
+	MaxDelay time.Duration
+	// Reserve is the part of the space that a full pool reserves which the put may use.
+	Reserve blockstore.Reserve
 }
 
-// GetReserve returns the argument of WithReserve, or blockstore.NoReserve.
-func GetReserve(ctx context.Context) blockstore.Reserve {
-	reserve, _ := ctx.Value(reserveKey{}).(blockstore.Reserve)
-	return reserve
-}
+type backgroundKey struct{}
 
-// WithBackground marks gets and puts that no user waits for. Such gets use the bulk
-// lane, hedge late and do not fill the cache. Such puts are sent in small windows.
+// WithBackground marks gets that no user waits for. They use the bulk lane, hedge late and do not fill the cache.
 func WithBackground(ctx context.Context) context.Context {
 	return context.WithValue(ctx, backgroundKey{}, true)
 }

@@ -29,19 +29,23 @@ var errRoutingChanged = errors.New("the table changed or a target restarted")
 
 // Put implements Writer. In the background it sends one window of blocks at a time, so concurrent
 // puts alternate whatever their sizes, and log syncs do not queue behind a burst on the disks.
-func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
-	if !IsBackground(ctx) {
-		return c.putWindow(ctx, blocks, Pacing{})
+func (c *Client) Put(ctx context.Context, blocks []block.Block, options PutOptions) (id.Generation, error) {
+	if options.Flow == nil {
+		return c.putWindow(ctx, blocks, Pacing{}, options.Reserve)
 	}
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
 	}
 	windowCount := max(1, len(blocks)/(windowBlocksPerNode*len(routing.routes)))
+	pacing := Pacing{Deadline: time.Now().Add(options.MaxDelay), Expedited: options.Flow.Expedited()}
 	lowest := id.Generation(math.MaxUint64)
 	for index := range windowCount {
 		window := blocks[index*len(blocks)/windowCount : (index+1)*len(blocks)/windowCount]
-		generation, err := c.putWindow(ctx, window, GetPacing(ctx).divideTime(windowCount-index))
+		if err := options.Flow.Acquire(ctx, len(window)*block.Size); err != nil {
+			return 0, err
+		}
+		generation, err := c.putWindow(ctx, window, pacing.divideTime(windowCount-index), options.Reserve)
 		if err != nil {
 			return 0, err
 		}
@@ -50,10 +54,10 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block) (id.Generation, 
 	return lowest, nil
 }
 
-func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pacing) (id.Generation, error) {
+func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pacing, reserve blockstore.Reserve) (id.Generation, error) {
 	start := time.Now()
 	for isRepeated := false; ; {
-		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, pacing)
+		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, pacing, reserve)
 		if err == nil && overlapsRepair && !isRepeated {
 			// Once is enough: the repair of a later loss finds the copies of this attempt.
 			isRepeated = true
@@ -70,16 +74,15 @@ func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pac
 	}
 }
 
-// selectReserve is GetReserve, limited to the values that all nodes accept.
-func (c *Client) selectReserve(ctx context.Context) blockstore.Reserve {
-	reserve := GetReserve(ctx)
+// selectReserve limits reserve to the values that all nodes accept.
+func (c *Client) selectReserve(reserve blockstore.Reserve) blockstore.Reserve {
 	if reserve == blockstore.BackgroundReserve && c.config.Members.GetSnapshot().GetClusterVersion() < version.Cluster2 {
 		return blockstore.IndexReserve
 	}
 	return reserve
 }
 
-func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pacing) (generation id.Generation, overlapsRepair bool, err error) {
+func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pacing, reserve blockstore.Reserve) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
 		return 0, false, err
@@ -89,7 +92,7 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pa
 	}
 	attempt := &putAttempt{
 		client: c, routing: routing, blocks: blocks,
-		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(ctx)},
+		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(reserve)},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),
 		failures:        map[placement.NodeIndex]targetFailure{},

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"time"
 )
 
@@ -28,19 +27,6 @@ type Pacing struct {
 	Deadline time.Time
 	// Expedited, once closed, causes the remaining copies to be sent at once.
 	Expedited <-chan struct{}
-}
-
-type pacingKey struct{}
-
-// WithPacing applies pacing to background puts.
-func WithPacing(ctx context.Context, pacing Pacing) context.Context {
-	return context.WithValue(ctx, pacingKey{}, pacing)
-}
-
-// GetPacing returns the argument of WithPacing, or the zero value, which permits no delay.
-func GetPacing(ctx context.Context) Pacing {
-	pacing, _ := ctx.Value(pacingKey{}).(Pacing)
-	return pacing
 }
 
 // divideTime returns the pacing of the first of windowCount consecutive windows.

@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -23,14 +24,14 @@ const (
 // pacingFixture is a cluster in simulated time that records the calls of its stores.
 type pacingFixture struct {
 	*fixture
-	expedited  chan struct{}
+	flow       *scheduling.Flow
 	mutex      sync.Mutex
 	storeTimes []time.Time
 }
 
 func runWithPacing(t *testing.T, nodeCount int, test func(*testing.T, *pacingFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &pacingFixture{fixture: newFixture(t, pooltest.ClusterOptions{NodeCount: nodeCount, PartitionCount: 64}), expedited: make(chan struct{})}
+		f := &pacingFixture{fixture: newFixture(t, pooltest.ClusterOptions{NodeCount: nodeCount, PartitionCount: 64}), flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassDestage)}
 		f.hooks.Store(&storeHooks{beforePut: func(id.Node) error {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
@@ -43,12 +44,12 @@ func runWithPacing(t *testing.T, nodeCount int, test func(*testing.T, *pacingFix
 
 // startPuts starts one put per element of senders. The result waits for three copies of each block.
 func (f *pacingFixture) startPuts(duration time.Duration, blockCount int, senders ...id.Node) (waitForCopies func()) {
-	ctx := pool.WithPacing(pool.WithBackground(f.ctx), pool.Pacing{Deadline: time.Now().Add(duration), Expedited: f.expedited})
+	options := pool.PutOptions{Flow: f.flow, MaxDelay: duration}
 	blocks := pooltest.GenerateBlocks(1, blockCount*len(senders))
 	var puts errgroup.Group
 	for index, sender := range senders {
 		puts.Go(func() error {
-			_, err := f.GetNode(sender).Client.Put(ctx, blocks[index*blockCount:][:blockCount])
+			_, err := f.GetNode(sender).Client.Put(f.ctx, blocks[index*blockCount:][:blockCount], options)
 			return err
 		})
 	}
@@ -88,7 +89,7 @@ func TestExpeditedPutDoesNotWaitForItsPeriod(t *testing.T) {
 		waitForCopies := f.startPuts(pacingDuration, 1000, "n0")
 		time.Sleep(time.Second)
 		start := time.Now()
-		close(f.expedited)
+		defer f.flow.Expedite()()
 		waitForCopies()
 		require.Less(t, time.Since(start), 2*time.Second)
 	})

@@ -40,7 +40,7 @@ func TestDeduplicatedPutRaisesThreeStamps(t *testing.T) {
 	state, err := f.Catalog.RaiseGeneration(f.ctx)
 	require.NoError(t, err)
 	require.NoError(t, client.RefreshGeneration(f.ctx))
-	generation, err := client.Put(f.ctx, blocks)
+	generation, err := client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(t, err)
 	require.Equal(t, state.Generation, generation)
 	for _, node := range f.ListNodes() {
@@ -70,7 +70,7 @@ func TestUniformlySlowOwnersAreNotHedged(t *testing.T) {
 		var puts errgroup.Group
 		for seed := range uint64(40) {
 			puts.Go(func() error {
-				_, err := f.GetNode("n0").Client.Put(f.ctx, pooltest.GenerateBlocks(seed, 1))
+				_, err := f.GetNode("n0").Client.Put(f.ctx, pooltest.GenerateBlocks(seed, 1), pool.PutOptions{})
 				return err
 			})
 			time.Sleep(100 * time.Millisecond)
@@ -91,10 +91,10 @@ func TestPutWaitsForThirdCopy(t *testing.T) {
 	client, blocks := f.GetNode(holders[2]).Client, pooltest.GenerateBlocks(1, 4)
 	var waiting errgroup.Group
 	waiting.Go(func() error {
-		_, err := client.Put(f.ctx, blocks)
+		_, err := client.Put(f.ctx, blocks, pool.PutOptions{})
 		return err
 	})
-	_, err := client.Put(newTimeoutContext(t, blockedTimeout), blocks)
+	_, err := client.Put(newTimeoutContext(t, blockedTimeout), blocks, pool.PutOptions{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorContains(t, err, string(holders[3]))
 	f.StartNode(holders[3], nil)
@@ -115,9 +115,9 @@ func TestPutFailsOnlyWhenThreeTargetsAreFull(t *testing.T) {
 	setFull(holders[:2])
 	blocks := f.putBlocks("n0", 1, 4)
 	setFull(holders[:3])
-	_, err := f.GetNode("n0").Client.Put(f.ctx, blocks)
+	_, err := f.GetNode("n0").Client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.ErrorIs(t, err, pool.ErrFull)
-	_, err = f.GetNode("n0").Client.Put(pool.WithReserve(f.ctx, blockstore.TailReserve), blocks)
+	_, err = f.GetNode("n0").Client.Put(f.ctx, blocks, pool.PutOptions{Reserve: blockstore.TailReserve})
 	require.NoError(t, err)
 }
 
@@ -125,7 +125,7 @@ func TestPutRejectsContentThatDoesNotMatchItsHash(t *testing.T) {
 	f, _ := newSinglePartitionFixture(t)
 	blocks := pooltest.GenerateBlocks(1, 1)
 	blocks[0].Encoded[100] ^= 1
-	_, err := f.GetNode("n0").Client.Put(f.ctx, blocks)
+	_, err := f.GetNode("n0").Client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.ErrorIs(t, err, pool.ErrInvalidBlock)
 	require.Empty(t, f.ListCopies(blocks[0].Hash))
 }
@@ -142,7 +142,7 @@ func TestConcurrentPutsShareMessages(t *testing.T) {
 	var puts errgroup.Group
 	for index := range blocks {
 		puts.Go(func() error {
-			_, err := f.GetNode("n0").Client.Put(f.ctx, blocks[index:index+1])
+			_, err := f.GetNode("n0").Client.Put(f.ctx, blocks[index:index+1], pool.PutOptions{})
 			return err
 		})
 	}
@@ -157,7 +157,7 @@ func TestPutRepeatsCopyOfNodeThatRestarted(t *testing.T) {
 	blocks := pooltest.GenerateBlocks(1, 1)
 	var put errgroup.Group
 	put.Go(func() error {
-		_, err := f.GetNode("n0").Client.Put(f.ctx, blocks)
+		_, err := f.GetNode("n0").Client.Put(f.ctx, blocks, pool.PutOptions{})
 		return err
 	})
 	require.Eventually(t, func() bool { return len(f.ListCopies(blocks[0].Hash)) == 2 }, testTimeout, 20*time.Millisecond)

@@ -69,7 +69,7 @@ func TestPutThatOverlapsAnUnnoticedDiskLossLeavesThreeCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		blocks := pooltest.GenerateBlocks(1, 1)
 		runAcrossDiskLoss(t, nil, func(ctx context.Context, client *pool.Client) error {
-			_, err := client.Put(ctx, blocks)
+			_, err := client.Put(ctx, blocks, pool.PutOptions{})
 			return err
 		}).requireThreeCopies(blocks)
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
@@ -40,7 +41,7 @@ func (w *workload) run(random *rand.Rand) error {
 		}
 		added := generateShortBlocks(len(w.blocks), 6)
 		batch := append(slices.Clone(added), generateShortBlocks(random.IntN(len(w.blocks)+1), 2)...)
-		generation, err := client.Put(w.ctx, batch)
+		generation, err := client.Put(w.ctx, batch, pool.PutOptions{})
 		if err != nil {
 			return err
 		}

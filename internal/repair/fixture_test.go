@@ -142,7 +142,7 @@ func (f *fixture) killNode(name id.Node) *vfs.MemFS {
 func (f *fixture) putBlocks(seed uint64, count int) []block.Block {
 	f.t.Helper()
 	blocks := pooltest.GenerateBlocks(seed, count)
-	_, err := f.ListNodes()[0].Client.Put(f.ctx, blocks)
+	_, err := f.ListNodes()[0].Client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(f.t, err)
 	return blocks
 }

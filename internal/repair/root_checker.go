@@ -168,7 +168,7 @@ func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, cop
 	}
 	putContext, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if _, err := c.config.Client.Put(putContext, readable); err != nil {
+	if _, err := c.config.Client.Put(putContext, readable, pool.PutOptions{}); err != nil {
 		return err
 	}
 	c.result.RepairedCount += uint64(missingCopyCount)

@@ -131,7 +131,7 @@ func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
 func (f *fixture) copyToSource(hash block.Hash) {
 	content, err := f.ListNodes()[0].Client.Get(pool.WithBackground(f.ctx), hash)
 	require.NoError(f.t, err)
-	_, err = f.source.Put(f.ctx, []block.Block{block.New(content)})
+	_, err = f.source.Put(f.ctx, []block.Block{block.New(content)}, pool.PutOptions{})
 	require.NoError(f.t, err)
 }
 

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
@@ -97,7 +99,7 @@ func (f *fixture) publishChange(change Change) {
 
 func (f *fixture) finishMerges() {
 	for f.index.NeedsMerge() {
-		require.NoError(f.t, f.index.Merge(f.ctx))
+		require.NoError(f.t, f.index.Merge(f.ctx, blockstore.NoReserve))
 		f.publishChange(Change{})
 	}
 }
@@ -156,6 +158,6 @@ func applyEntries(image []block.Hash, entries ...Entry) {
 func (f *fixture) setHooks(hook func(context.Context) error) {
 	f.blocks.SetHooks(pooltest.Hooks{
 		BeforeGet: func(ctx context.Context, _ block.Hash) error { return hook(ctx) },
-		BeforePut: func(ctx context.Context, _ []block.Block) error { return hook(ctx) },
+		BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return hook(ctx) },
 	})
 }

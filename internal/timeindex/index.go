@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // Index is an open time index of one volume. Prepare, Commit and Discard must
@@ -79,7 +80,7 @@ func (s *Store) StoreBlocks(ctx context.Context, blocks Blocks, data []block.Blo
 	for index, stored := range data {
 		change.Entries = append(change.Entries, Entry{Block: block.Index(index), Hash: stored.Hash})
 	}
-	if generation, err = blocks.Put(ctx, data); err != nil {
+	if generation, err = blocks.Put(ctx, data, pool.PutOptions{}); err != nil {
 		return root, 0, err
 	}
 	index, err := s.Open(ctx, blocks, block.Hash{})

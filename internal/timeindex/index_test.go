@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pool"
 )
@@ -188,7 +189,7 @@ func TestPrepareSurvivesFailureOfEachPoolOperation(t *testing.T) {
 		f := newFixture(t, smallGeometry, noCache)
 		entries := f.makeRandomWrites(150, blockCount)
 		f.publishChange(Change{Entries: entries[:100]})
-		require.NoError(t, f.index.Merge(f.ctx))
+		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
 		f.index.sampler.writeCredit = 0 // Cold probes ignore failures.
 
 		operationCount := 0
@@ -229,7 +230,7 @@ func TestWalkFailsOrIsCompleteWithMissingPage(t *testing.T) {
 		f.blocks.Delete(hash)
 		pages, data := hashSet{}, hashSet{}
 		walkErr := f.store.NewWalker(f.blocks, pages.addHash, data.addHash).Walk(f.ctx, f.index.GetRoot())
-		_, err = f.blocks.Put(f.ctx, []block.Block{{Hash: hash, Encoded: encoded}})
+		_, err = f.blocks.Put(f.ctx, []block.Block{{Hash: hash, Encoded: encoded}}, pool.PutOptions{})
 		require.NoError(t, err)
 		if walkErr != nil {
 			require.ErrorIs(t, walkErr, pool.ErrNotFound)

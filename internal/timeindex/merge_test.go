@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
@@ -73,7 +74,7 @@ func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
 func publishAfterMergeOutputIsSwept(t *testing.T) error {
 	f := newFixture(t, smallGeometry, noCache)
 	f.publishChange(Change{Entries: f.makeRandomWrites(100, 1000)})
-	require.NoError(t, f.index.Merge(f.ctx))
+	require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
 	f.collectGarbage()
 	f.publishChange(Change{Entries: f.makeRandomWrites(20, 1000)})
 	return f.index.GetView().Lookup(f.ctx, 0, make([]block.Hash, 1000))
@@ -91,7 +92,7 @@ func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
 	f.publishChange(Change{Entries: f.makeWrites(blockCount/2, func(i int) int { return 2 * i })})
 	image := f.readImage(f.index.GetView(), blockCount)
 	putBytes := 0
-	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block) error {
+	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block, _ pool.PutOptions) error {
 		for _, page := range blocks {
 			putBytes += len(page.Encoded)
 		}
@@ -104,7 +105,7 @@ func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
 	}})
 	for jobCount := 0; f.index.NeedsMerge(); jobCount++ {
 		require.Less(t, jobCount, 500)
-		require.NoError(t, f.index.Merge(f.ctx))
+		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
 		f.publishChange(Change{})
 	}
 	require.Greater(t, int(f.floor), 10)

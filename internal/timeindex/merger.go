@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/pool"
 )
 
@@ -67,7 +68,7 @@ func (x *Index) NeedsMerge() bool { return x.store.geometry.needsMerge(&x.GetVie
 
 // Merge runs one bounded merge job, whose output the next Prepare includes. It
 // serves indexes without background merges, such as those of detached volumes.
-func (x *Index) Merge(ctx context.Context) error {
+func (x *Index) Merge(ctx context.Context, reserve blockstore.Reserve) error {
 	release, err := x.store.mergeSlots.AcquireSlot(ctx, mergeSlotTimeout)
 	if err != nil {
 		return err
@@ -80,7 +81,7 @@ func (x *Index) Merge(ctx context.Context) error {
 	m.mutex.Lock()
 	budgetBytes := m.budgetBytes
 	m.mutex.Unlock()
-	result, err := x.store.runMergeJob(ctx, x.blocks, x.state.Load(), budgetBytes)
+	result, err := x.store.runMergeJob(ctx, x.blocks, reserve, x.state.Load(), budgetBytes)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -152,7 +153,7 @@ func (m *merger) scheduleLocked() {
 
 // runBackgroundJob leaves the retry of a failed job to the next Commit or Discard.
 func (m *merger) runBackgroundJob(ctx context.Context) {
-	err := m.index.Merge(ctx)
+	err := m.index.Merge(ctx, blockstore.NoReserve)
 	if err != nil && ctx.Err() == nil {
 		m.index.store.logger.Warn("index merge failed and is retried after the next publish", "root", m.index.GetRoot(), "error", err)
 	}

@@ -11,7 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // modelStep is an entry, a resize if sizeBytes is set, or a restore if image is set.
@@ -44,7 +46,7 @@ func TestIndexMatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write":          m.writeEntries,
 			"write again":    m.writeEntries,
-			"merge":          func(t *rapid.T) { require.NoError(t, m.index.Merge(m.ctx)) },
+			"merge":          func(t *rapid.T) { require.NoError(t, m.index.Merge(m.ctx, blockstore.NoReserve)) },
 			"finish merges":  func(*rapid.T) { m.finishMerges() },
 			"reopen":         func(*rapid.T) { m.index = m.openIndex(m.index.GetRoot()) },
 			"discard update": m.discardUpdate,
@@ -215,7 +217,7 @@ func (m *model) checkWalk(t *rapid.T) {
 	require.NoError(t, m.store.NewWalker(m.blocks, func(hash block.Hash) {
 		encoded, err := m.blocks.GetEncoded(m.ctx, hash)
 		require.NoError(t, err)
-		_, err = replica.blocks.Put(m.ctx, []block.Block{{Hash: hash, Encoded: encoded}})
+		_, err = replica.blocks.Put(m.ctx, []block.Block{{Hash: hash, Encoded: encoded}}, pool.PutOptions{})
 		require.NoError(t, err)
 	}, data.addHash).WalkLive(m.ctx, m.index.GetRoot()))
 	require.Equal(t, collectHashes(image), data)

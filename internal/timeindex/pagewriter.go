@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // putBatchBytes is the size at which a pageWriter puts its pending pages.
@@ -19,6 +20,7 @@ const putBatchBytes = 2 << 20
 // Reader it reads its own writes.
 type pageWriter struct {
 	blocks        Blocks
+	options       pool.PutOptions
 	byteCounter   prometheus.Counter
 	pending       []block.Block
 	pendingBytes  int
@@ -27,8 +29,8 @@ type pageWriter struct {
 	err           error
 }
 
-func newPageWriter(blocks Blocks, byteCounter prometheus.Counter) *pageWriter {
-	return &pageWriter{blocks: blocks, byteCounter: byteCounter, minGeneration: math.MaxUint64}
+func newPageWriter(blocks Blocks, options pool.PutOptions, byteCounter prometheus.Counter) *pageWriter {
+	return &pageWriter{blocks: blocks, options: options, byteCounter: byteCounter, minGeneration: math.MaxUint64}
 }
 
 // writePage queues content, which it does not retain, and returns its hash.
@@ -48,7 +50,7 @@ func (w *pageWriter) flush(ctx context.Context) error {
 	if w.err != nil || len(pending) == 0 {
 		return w.err
 	}
-	generation, err := w.blocks.Put(ctx, pending)
+	generation, err := w.blocks.Put(ctx, pending, w.options)
 	if err != nil {
 		w.err = fmt.Errorf("put %d index pages: %w", len(pending), err)
 		return w.err

@@ -40,7 +40,7 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	}
 	x.sampler.markOverwrites(ctx, state.view, records)
 
-	d := &draft{x.store.newEditor(x.blocks, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}
+	d := &draft{x.store.newEditor(x.blocks, change.PutOptions, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}
 	d.cachesLeaves = true // The next flush and most lookups read level 0 again.
 	d.root.events = d.appendTimeline(ctx, d.root.events, events, x.store.geometry.inlineEventBytes)
 	if state.hash.IsZero() {

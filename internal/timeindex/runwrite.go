@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // editor makes copy-on-write changes to runs and timelines.
@@ -21,8 +22,8 @@ type subtree struct {
 	isRewritten bool
 }
 
-func (s *Store) newEditor(blocks Blocks, byteCounter prometheus.Counter) editor {
-	writer := newPageWriter(blocks, byteCounter)
+func (s *Store) newEditor(blocks Blocks, options pool.PutOptions, byteCounter prometheus.Counter) editor {
+	writer := newPageWriter(blocks, options, byteCounter)
 	return editor{s.newPageReader(writer), writer}
 }
 

@@ -21,6 +21,8 @@ const (
 type Config struct {
 	// CacheBytes limits the page cache, which allocates on demand. The default is 48 MiB.
 	CacheBytes int
+	// Scheduler paces the puts of merges.
+	Scheduler  *scheduling.Scheduler
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -70,6 +72,7 @@ type Store struct {
 	geometry   geometry
 	cache      *pageCache
 	mergeSlots scheduling.ExpiringSlots
+	mergeFlow  *scheduling.Flow
 	logger     *slog.Logger
 
 	fetchedPages, publishedBytes, mergedBytes, discardedMerges prometheus.Counter
@@ -88,6 +91,7 @@ func NewStore(config Config) *Store {
 		geometry:        defaultGeometry,
 		cache:           cache,
 		mergeSlots:      make(scheduling.ExpiringSlots, mergeConcurrency),
+		mergeFlow:       config.Scheduler.NewFlow(scheduling.ClassDestage),
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		fetchedPages:    newCounter("varve_timeindex_fetched_pages_total", "Index pages read from the pool."),
 		publishedBytes:  newCounter("varve_timeindex_published_bytes_total", "Bytes of index pages put by publishes."),

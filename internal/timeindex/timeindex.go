@@ -25,6 +25,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 var (
@@ -43,10 +44,10 @@ type Reader interface {
 	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
 }
 
-// Blocks fetches and durably stores pages. Put returns the GC generation that it stamped.
+// Blocks fetches and durably stores pages.
 type Blocks interface {
 	Reader
-	Put(ctx context.Context, blocks []block.Block) (id.Generation, error)
+	pool.Writer
 }
 
 // Entry is one written block or one zeroed range. All entries of a request
@@ -113,4 +114,6 @@ type Change struct {
 	Expire clock.OpenInterval
 	// TrimBefore gives up the instants before it.
 	TrimBefore clock.Timestamp
+	// PutOptions applies to the pages that the change writes.
+	PutOptions pool.PutOptions
 }

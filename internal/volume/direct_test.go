@@ -37,11 +37,11 @@ func newDirectOptions() volumetest.Options {
 }
 
 // interceptPuts runs hook before each put of the first block of data.
-func (f *fixture) interceptPuts(data []byte, hook func(context.Context) error) {
+func (f *fixture) interceptPuts(data []byte, hook func(context.Context, pool.PutOptions) error) {
 	hash := block.ComputeHash(data[:block.Size])
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block) error {
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block, options pool.PutOptions) error {
 		if slices.ContainsFunc(blocks, func(added block.Block) bool { return added.Hash == hash }) {
-			return hook(ctx)
+			return hook(ctx, options)
 		}
 		return nil
 	}})
@@ -81,9 +81,9 @@ func TestPublishReleasesHoldOfIdleWriter(t *testing.T) {
 }
 
 func TestFailedDirectPutIsLoggedInOrder(t *testing.T) {
-	for name, hook := range map[string]func(context.Context) error{
-		"timeout":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
-		"full pool": func(context.Context) error { return pool.ErrFull },
+	for name, hook := range map[string]func(context.Context, pool.PutOptions) error{
+		"timeout":   func(ctx context.Context, _ pool.PutOptions) error { <-ctx.Done(); return ctx.Err() },
+		"full pool": func(context.Context, pool.PutOptions) error { return pool.ErrFull },
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := newDirectOptions()
@@ -149,10 +149,10 @@ func TestHoldAdvancesWhileFullPoolPreventsPublish(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, newDirectOptions())
 			garbage, logged := generateBlock(1), generateBlock(2)
-			_, err := f.Pool.Put(f.ctx, []block.Block{block.New(garbage)})
+			_, err := f.Pool.Put(f.ctx, []block.Block{block.New(garbage)}, pool.PutOptions{})
 			require.NoError(t, err)
 			writer := f.createStableDisk("data")
-			f.interceptPuts(logged, func(context.Context) error { return pool.ErrFull })
+			f.interceptPuts(logged, func(context.Context, pool.PutOptions) error { return pool.ErrFull })
 			writer.writeData(0, logged)
 			direct := writer.writeDirectly(block.Size, 3)
 			if isWriterDown {
@@ -180,8 +180,8 @@ func TestHoldAdvancesWhileDirectPutsTimeOut(t *testing.T) {
 
 	late, resume := generateData(2, directWriteBytes), make(chan struct{})
 	var isDestaging atomic.Bool
-	f.interceptPuts(late, func(ctx context.Context) error {
-		if pool.IsBackground(ctx) {
+	f.interceptPuts(late, func(_ context.Context, options pool.PutOptions) error {
+		if options.Flow != nil {
 			isDestaging.Store(true)
 		}
 		<-resume

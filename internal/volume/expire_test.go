@@ -145,7 +145,7 @@ func TestExpireWorksWhileAFullPoolRefusesTheLog(t *testing.T) {
 	target := f.createStableDisk("db")
 	instants := target.writeVersions(3)
 	f.publishVolume("db")
-	f.interceptPuts(generateBlock(3), func(context.Context) error { return pool.ErrFull })
+	f.interceptPuts(generateBlock(3), func(context.Context, pool.PutOptions) error { return pool.ErrFull })
 	target.writeData(0, generateBlock(3))
 	to := f.readTime()
 	require.NoError(t, f.tryExpire("db", instants[0], to))
@@ -161,7 +161,7 @@ func TestRestorePlanThatBeginsDuringAnExpiryRefusesIt(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	target := f.createStableDisk("db")
 	instants := target.writeVersions(3)
-	f.interceptPuts(generateBlock(3), func(ctx context.Context) error {
+	f.interceptPuts(generateBlock(3), func(ctx context.Context, _ pool.PutOptions) error {
 		_, _, err := f.manager.BeginRestorePlan(ctx, volume.RestorePlan{Names: []string{"db"}, To: instants[1]})
 		return err
 	})

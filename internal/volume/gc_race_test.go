@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
@@ -162,7 +163,7 @@ func (f *fixture) armPause(step int) (ctx context.Context, paused <-chan struct{
 	}
 	f.Pool.SetHooks(pooltest.Hooks{
 		BeforeGet: func(ctx context.Context, _ block.Hash) error { return countStep(ctx, false) },
-		BeforePut: func(ctx context.Context, _ []block.Block) error { return countStep(ctx, true) },
+		BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return countStep(ctx, true) },
 	})
 	changesVolume := func(write catalog.Write) bool { return strings.Contains(write.Key, record.ID.String()) }
 	for _, node := range f.Nodes {

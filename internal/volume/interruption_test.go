@@ -91,8 +91,8 @@ func TestSpaceCanBeFreedWhileATailHasNoRoom(t *testing.T) {
 		target.writeData(0, generateBlock(10))
 	}
 	require.NoError(t, f.manager.ApplyRetention(f.ctx))
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
-		if pool.GetReserve(ctx) >= blockstore.IndexReserve {
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.Reserve >= blockstore.IndexReserve {
 			return nil
 		}
 		return pool.ErrFull

@@ -14,10 +14,10 @@ func TestNoRequestWaitsForAPacedPut(t *testing.T) {
 	limits := smallLimits
 	limits.DirectQueueBytes = 0
 	f := newFixture(t, volumetest.Options{Limits: limits})
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
-		if expedited := pool.GetPacing(ctx).Expedited; expedited != nil {
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.MaxDelay > 0 {
 			select {
-			case <-expedited:
+			case <-options.Flow.Expedited():
 			case <-ctx.Done():
 			}
 		}

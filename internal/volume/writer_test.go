@@ -111,7 +111,7 @@ func TestExtentsCombinePublishedAndUnpublishedWrites(t *testing.T) {
 func TestFullBudgetDelaysOnlyItsOwnVolume(t *testing.T) {
 	f := newFixture(t, volumetest.Options{Limits: smallLimits})
 	hot, neighbour, puts := f.createDisk("hot"), f.createDisk("neighbour"), newBreakpoint()
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error { return puts.waitForResume(ctx) }})
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return puts.waitForResume(ctx) }})
 	data := generateData(1, volumeBytes)
 	var (
 		acknowledgedBytes atomic.Int64
@@ -233,8 +233,8 @@ func TestTailAndRestoreUseTheReserveOfAFullPool(t *testing.T) {
 	target := f.createDisk("data")
 	target.writeData(0, generateBlock(1))
 	instant := f.readInstant()
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block) error {
-		if pool.GetReserve(ctx) != blockstore.NoReserve {
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.Reserve != blockstore.NoReserve {
 			return nil
 		}
 		return pool.ErrFull

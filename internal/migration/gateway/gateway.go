@@ -50,6 +50,7 @@ type Config struct {
 	Pool       *pool.Client
 	Index      *timeindex.Store
 	Disabled   Optimizations
+	Scheduler  *scheduling.Scheduler
 	Registerer prometheus.Registerer
 }
 
@@ -66,6 +67,7 @@ type Gateway struct {
 	failover                  link.Failover[id.Node]
 	serveSlots, restampSlots  scheduling.ExpiringSlots
 	prefetchSlots, stampSlots *semaphore.Weighted
+	putFlow                   *scheduling.Flow
 	lookups                   lookupSet
 	shards                    sync.Map // From link.Route to *shard.
 
@@ -81,6 +83,7 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{
 		config:        config,
+		putFlow:       config.Scheduler.NewFlow(scheduling.ClassRepair),
 		serveSlots:    make(scheduling.ExpiringSlots, backgroundServeConcurrency),
 		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
 		stampSlots:    semaphore.NewWeighted(stampConcurrency),

@@ -79,7 +79,7 @@ func (c *testCluster) setMove(t *testing.T, moveID id.Move, move registry.Move) 
 
 func (c *testCluster) putBlocks(t *testing.T, seed uint64, count int) []block.Hash {
 	blocks := pooltest.GenerateBlocks(seed, count)
-	_, err := c.config.Pool.Put(t.Context(), blocks)
+	_, err := c.config.Pool.Put(t.Context(), blocks, pool.PutOptions{})
 	require.NoError(t, err)
 	return pooltest.ListHashes(blocks)
 }

@@ -64,7 +64,7 @@ func (s *shard) runPendingPut() {
 	s.nextPut = nil
 	s.mutex.Unlock()
 
-	generation, err := s.config.Pool.Put(pool.WithBackground(s.lifetime), put.blocks)
+	generation, err := s.config.Pool.Put(s.lifetime, put.blocks, pool.PutOptions{Flow: s.putFlow})
 	for _, pending := range put.fetches {
 		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
 	}

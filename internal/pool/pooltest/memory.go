@@ -33,7 +33,7 @@ type Memory struct {
 // block, and its error fails the operation.
 type Hooks struct {
 	BeforeGet func(ctx context.Context, hash block.Hash) error
-	BeforePut func(ctx context.Context, blocks []block.Block) error
+	BeforePut func(ctx context.Context, blocks []block.Block, options pool.PutOptions) error
 }
 
 // Counters are the totals of the operations of a Memory, in blocks and encoded bytes.
@@ -82,10 +82,10 @@ func (m *Memory) getSettings() (Hooks, id.Generation) {
 
 // Put implements pool.Writer. Like a real client, it reads the generation
 // before Hooks.BeforePut can delay it.
-func (m *Memory) Put(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+func (m *Memory) Put(ctx context.Context, blocks []block.Block, options pool.PutOptions) (id.Generation, error) {
 	hooks, generation := m.getSettings()
 	if hooks.BeforePut != nil {
-		if err := hooks.BeforePut(ctx, blocks); err != nil {
+		if err := hooks.BeforePut(ctx, blocks, options); err != nil {
 			return 0, err
 		}
 	}

@@ -138,25 +138,24 @@ func (d *destager) runFlusher() {
 }
 
 // startStore requires the mutex.
-func (d *destager) startStore(batch *tail.Batch, pacing pool.Pacing) {
-	ctx := pool.WithPacing(d.ctx, pacing)
+func (d *destager) startStore(batch *tail.Batch, options pool.PutOptions) {
 	d.workers.Go(func() {
 		if d.storeSlots.Acquire(d.ctx, 1) != nil {
 			return
 		}
 		defer d.storeSlots.Release(1)
-		d.retryUntilStopped("store batch", func() error { return d.storeBatch(ctx, batch) })
+		d.retryUntilStopped("store batch", func() error { return d.storeBatch(batch, options) })
 	})
 }
 
-func (d *destager) storeBatch(ctx context.Context, batch *tail.Batch) error {
+func (d *destager) storeBatch(batch *tail.Batch, options pool.PutOptions) error {
 	base := d.tail.getImage()
 	position := slices.Index(base.Batches, batch)
 	if position < 0 {
 		return nil // Another node has published the batch.
 	}
 	base.Batches = base.Batches[:position]
-	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(ctx, base.View), batch, base)
+	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(d.ctx, base.View), batch, base, options)
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()
 		d.refusedBatchCount++

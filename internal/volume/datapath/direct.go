@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/record"
 )
 
@@ -198,7 +199,7 @@ func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation
 			}
 		}
 	}
-	generation, err = s.config.Pool.Put(s.ctx, blocks)
+	generation, err = s.config.Pool.Put(s.ctx, blocks, pool.PutOptions{})
 	return references, generation, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
 )
@@ -215,7 +216,7 @@ func (h *holdKeeper) putPendingReferences() (err error) {
 			return err
 		}
 	}
-	_, err = h.config.Destage.PutLogged(h.ctx, blocks)
+	_, err = h.config.Destage.PutLogged(h.ctx, blocks, pool.PutOptions{})
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
 
@@ -19,24 +20,24 @@ const (
 // putSchedule spreads the puts of a volume over time while nothing waits for them.
 type putSchedule struct {
 	lastBatchTime time.Time
-	// expedited is shared by the puts since the last call of expeditePuts. It is nil if there are none.
-	expedited chan struct{}
+	// flow is shared by the puts since the last call of expeditePuts. It is nil if there are none.
+	flow *scheduling.Flow
 }
 
 // planPut returns the pacing of a batch that is frozen at now.
-func (s *putSchedule) planPut(now time.Time) pool.Pacing {
-	if s.expedited == nil {
-		s.expedited = make(chan struct{})
+func (s *putSchedule) planPut(now time.Time) pool.PutOptions {
+	if s.flow == nil {
+		s.flow = scheduling.NewScheduler(nil).NewFlow(scheduling.ClassDestage)
 	}
 	duration := pacedIntervalCount * min(now.Sub(s.lastBatchTime), maxPacingDuration/pacedIntervalCount)
 	s.lastBatchTime = now
-	return pool.Pacing{Deadline: now.Add(duration), Expedited: s.expedited}
+	return pool.PutOptions{Flow: s.flow, MaxDelay: duration}
 }
 
 // expeditePuts ends the pacing of all puts planned so far.
 func (s *putSchedule) expeditePuts() {
-	if s.expedited != nil {
-		close(s.expedited)
-		s.expedited = nil
+	if s.flow != nil {
+		s.flow.Expedite()
+		s.flow = nil
 	}
 }

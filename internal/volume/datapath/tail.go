@@ -16,7 +16,7 @@ import (
 type memoryTail struct {
 	*writerCore
 	// onFrozen starts the destage of a batch. It runs under the mutex.
-	onFrozen func(*tail.Batch, pool.Pacing)
+	onFrozen func(*tail.Batch, pool.PutOptions)
 	// account holds usedBytes, and the reservations of the writes that are not yet acknowledged.
 	account *scheduling.MemoryAccount
 
@@ -99,11 +99,11 @@ func (t *memoryTail) freezeBatch() {
 // addFrozenBatch requires the mutex.
 func (t *memoryTail) addFrozenBatch(batch *tail.Batch) {
 	t.image.Batches = append(slices.Clip(t.image.Batches), batch)
-	pacing := t.schedule.planPut(time.Now())
+	options := t.schedule.planPut(time.Now())
 	if len(t.image.Batches) > maxPacedBatchCount {
 		t.schedule.expeditePuts()
 	}
-	t.onFrozen(batch, pacing)
+	t.onFrozen(batch, options)
 }
 
 // reclaimMemory destages the tail at once, unless it uses less than minBytes.

@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
@@ -23,7 +24,9 @@ import (
 // discardingPool accepts puts and stores nothing.
 type discardingPool struct{ Pool }
 
-func (discardingPool) Put(context.Context, []block.Block) (id.Generation, error) { return 0, nil }
+func (discardingPool) Put(context.Context, []block.Block, pool.PutOptions) (id.Generation, error) {
+	return 0, nil
+}
 
 // BenchmarkDestage measures the writer's work for one unique 4 KiB write to a random
 // block: encoding, indexing in a batch, hashing and publishing. It omits the log and the data puts.
@@ -49,7 +52,7 @@ func BenchmarkDestage(b *testing.B) {
 			b.Fatal(err)
 		}
 		if batch.GetMemoryBytes() >= batchBytes {
-			stored, err := dataService.StoreBatch(ctx, batch, publisher.GetImage())
+			stored, err := dataService.StoreBatch(ctx, batch, publisher.GetImage(), pool.PutOptions{})
 			require.NoError(b, err)
 			require.NoError(b, publisher.Publish(ctx, []*StoredBatch{stored}, Change{}))
 			batch = new(tail.Batch)

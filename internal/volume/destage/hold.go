@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
 )
@@ -25,12 +26,13 @@ func (s *Service) RefreshGeneration(ctx context.Context) (id.Generation, error) 
 }
 
 // PutLogged puts the blocks of writes that are in the log, into the pool's reserve if necessary.
-func (s *Service) PutLogged(ctx context.Context, blocks []block.Block) (id.Generation, error) {
+func (s *Service) PutLogged(ctx context.Context, blocks []block.Block, options pool.PutOptions) (id.Generation, error) {
 	if len(blocks) == 0 {
 		return maxGeneration, nil
 	}
-	return callWithReserveFallback(ctx, s, blockstore.TailReserve, func(ctx context.Context) (id.Generation, error) {
-		return s.config.Pool.Put(ctx, blocks)
+	return callWithReserveFallback(s, blockstore.TailReserve, func(reserve blockstore.Reserve) (id.Generation, error) {
+		options.Reserve = reserve
+		return s.config.Pool.Put(ctx, blocks, options)
 	})
 }
 
@@ -48,7 +50,7 @@ func (s *Service) RenewReferences(ctx context.Context, batches []*tail.Batch, he
 			if err := s.config.Pool.GetMany(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) }); err != nil {
 				return held, err
 			}
-			generation, err := s.PutLogged(ctx, blocks)
+			generation, err := s.PutLogged(ctx, blocks, pool.PutOptions{})
 			if err != nil {
 				return held, err
 			}

@@ -77,7 +77,7 @@ func (p *Publisher) storeBatches(ctx context.Context, batches []*tail.Batch) ([]
 		base := p.GetImage()
 		base.Batches = batches[:index]
 		group.Go(func() (err error) {
-			stored[index], err = p.service.StoreBatch(ctx, batch, base)
+			stored[index], err = p.service.StoreBatch(ctx, batch, base, pool.PutOptions{})
 			return err
 		})
 	}

@@ -171,7 +171,7 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
 		if err := p.retryOnNewRoot(ctx, func(ctx context.Context) error {
-			return p.index.Merge(pool.WithReserve(ctx, blockstore.BackgroundReserve))
+			return p.index.Merge(ctx, blockstore.BackgroundReserve)
 		}); err != nil {
 			return err
 		}

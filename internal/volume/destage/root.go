@@ -44,7 +44,8 @@ func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, chang
 	if change.TrimBefore != 0 {
 		reserve = blockstore.BackgroundReserve
 	}
-	update, err := callWithReserveFallback(ctx, s, reserve, func(ctx context.Context) (*timeindex.Update, error) {
+	update, err := callWithReserveFallback(s, reserve, func(reserve blockstore.Reserve) (*timeindex.Update, error) {
+		change.PutOptions.Reserve = reserve
 		return index.Prepare(ctx, change)
 	})
 	if err != nil {

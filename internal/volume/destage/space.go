@@ -1,7 +1,6 @@
 package destage
 
 import (
-	"context"
 	"errors"
 
 	"github.com/varve-storage/varve/internal/blockstore"
@@ -9,13 +8,13 @@ import (
 )
 
 // callWithReserveFallback repeats put with access to the reserve if the pool is full.
-func callWithReserveFallback[T any](ctx context.Context, s *Service, reserve blockstore.Reserve, put func(context.Context) (T, error)) (T, error) {
-	result, err := put(ctx)
+func callWithReserveFallback[T any](s *Service, reserve blockstore.Reserve, put func(blockstore.Reserve) (T, error)) (T, error) {
+	result, err := put(blockstore.NoReserve)
 	if !errors.Is(err, pool.ErrFull) {
 		return result, err
 	}
 	if s.config.OnPoolFull != nil {
 		s.config.OnPoolFull()
 	}
-	return put(pool.WithReserve(ctx, reserve))
+	return put(reserve)
 }

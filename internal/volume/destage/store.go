@@ -37,20 +37,20 @@ func (b *StoredBatch) GetGeneration() id.Generation {
 }
 
 // StoreBatch hashes the writes of batch and puts their blocks. base is the state before batch.
-func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image) (*StoredBatch, error) {
+func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image, options pool.PutOptions) (*StoredBatch, error) {
 	entries, blocks, err := batch.Resolve(ctx, base)
 	if err != nil {
 		return nil, err
 	}
 	stored := &StoredBatch{entries: entries, blocks: blocks}
-	return stored, s.putBlocks(ctx, stored)
+	return stored, s.putBlocks(ctx, stored, options)
 }
 
-func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch) error {
+func (s *Service) putBlocks(ctx context.Context, stored *StoredBatch, options pool.PutOptions) error {
 	if refusal := s.lastFloorRefusal.Load(); refusal != nil && time.Since(*refusal) < pacingSuspension {
-		ctx = pool.WithPacing(ctx, pool.Pacing{})
+		options.MaxDelay = 0
 	}
-	generation, err := s.PutLogged(pool.WithBackground(ctx), stored.blocks)
+	generation, err := s.PutLogged(ctx, stored.blocks, options)
 	if err == nil {
 		stored.generation = generation
 	}
@@ -67,7 +67,7 @@ func (s *Service) renewBatches(ctx context.Context, batches []*StoredBatch) erro
 	group.SetLimit(StoreConcurrency)
 	for _, stored := range batches {
 		if stored.generation < state.Floor {
-			group.Go(func() error { return s.putBlocks(ctx, stored) })
+			group.Go(func() error { return s.putBlocks(ctx, stored, pool.PutOptions{}) })
 		}
 	}
 	return group.Wait()

@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
@@ -63,7 +64,7 @@ func checkRandomWrites(t *testing.T, source *rand.ChaCha8) (patchedCount int) {
 			var blocks []block.Block
 			payload, blocks, err = record.EncodeReferences(payload, nil)
 			require.NoError(t, err)
-			_, err = reader.Put(ctx, blocks)
+			_, err = reader.Put(ctx, blocks, pool.PutOptions{})
 			require.NoError(t, err)
 		}
 		record.SetTime(payload, clock.Timestamp(len(history)))
@@ -87,7 +88,7 @@ func checkRandomWrites(t *testing.T, source *rand.ChaCha8) (patchedCount int) {
 		reader.isDown = random.IntN(5) > 0
 		entries, blocks, err := batch.Resolve(ctx, image)
 		require.NoError(t, err)
-		_, err = reader.Put(ctx, blocks)
+		_, err = reader.Put(ctx, blocks, pool.PutOptions{})
 		require.NoError(t, err)
 		if batchIndex == 0 {
 			for _, stored := range blocks {
