@@ -31,6 +31,7 @@ type location struct {
 	file         *logFile
 	offset, size int32
 	isContinued  bool
+	summary      string
 }
 
 func newLocation(batch Batch, file *logFile, offset int) location {
@@ -43,6 +44,16 @@ func newLocation(batch Batch, file *logFile, offset int) location {
 // findLocation returns the index of the first batch that ends after sequence.
 func (g *segment) findLocation(sequence id.Sequence) int {
 	return sort.Search(len(g.locations), func(index int) bool { return g.locations[index].end > sequence })
+}
+
+// selectRun returns the consecutive locations that start with the one containing from. It stops
+// at a gap, at the exclusive sequence end, or once their sizes reach maxBytes. The result aliases g.locations.
+func (g *segment) selectRun(from, end id.Sequence, maxBytes int, getSize func(*location) int) []location {
+	run, count := g.locations[g.findLocation(from):], 0
+	for size := 0; count < len(run) && run[count].first <= from && from < end && size < maxBytes; count++ {
+		from, size = run[count].end, size+getSize(&run[count])
+	}
+	return run[:count]
 }
 
 func (g *segment) listRuns() []Run {

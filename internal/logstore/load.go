@@ -151,7 +151,7 @@ func (s *Store) loadFile(path string) error {
 		if stored.batch.Count > 0 {
 			target := s.ensureSegmentLocked(stored.volume, stored.segment)
 			target.isUsed = true
-			s.insertLocationLocked(target, newLocation(stored.batch, file, offset))
+			s.insertLocationLocked(target, s.locateBatch(stored.batch, file, offset))
 		}
 	})
 	if isCorrupt || file.isTruncated() {

@@ -59,7 +59,7 @@ func (s *Store) reserveGroupLocked(size int) *group {
 func (s *Store) enqueueBatchLocked(target *segment, batch Batch, done func(error)) {
 	added := entry{volume: target.volume, segment: target.id, batch: batch}
 	last := s.reserveGroupLocked(added.getSize())
-	last.entries = append(last.entries, queuedEntry{target, newLocation(batch, nil, len(last.buffer))})
+	last.entries = append(last.entries, queuedEntry{target, s.locateBatch(batch, nil, len(last.buffer))})
 	last.buffer = appendEntry(last.buffer, added)
 	last.waiters = append(last.waiters, done)
 }

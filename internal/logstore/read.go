@@ -14,7 +14,7 @@ import (
 const (
 	// Entries of one file share a read of up to readWindowSize bytes if at most maxReadGap bytes separate them.
 	readWindowSize = 1 << 20
-	maxReadGap     = 64 << 10
+	maxReadGap     = 16 << 10
 )
 
 // ReadBatches returns consecutive batches, starting with the one that contains from.
@@ -22,16 +22,7 @@ const (
 // The result is empty if the store does not hold from.
 func (s *Store) ReadBatches(segmentID id.Segment, from, end id.Sequence, maxBytes int) ([]Batch, error) {
 	return s.readSelection(segmentID, func(source *segment) []location {
-		var selected []location
-		next, size := from, 0
-		for _, stored := range source.locations[source.findLocation(from):] {
-			if stored.first > next || next >= end || size >= maxBytes {
-				break
-			}
-			selected = append(selected, stored)
-			next, size = stored.end, size+int(stored.size)
-		}
-		return selected
+		return slices.Clone(source.selectRun(from, end, maxBytes, func(stored *location) int { return int(stored.size) }))
 	})
 }
 

@@ -1,7 +1,7 @@
 // Package logstore keeps one node's copies of write log segments on disk.
 //
 // The batches of all volumes are group-committed into pre-written files, so a
-// commit is one overwrite and one sync. Memory holds only their locations.
+// commit is one overwrite and one sync. Memory holds only their locations and summaries.
 //
 // Invariants:
 //   - A batch is acknowledged, listed and readable only after it is synced.
@@ -62,6 +62,8 @@ type Config struct {
 	PreallocatedBytes uint64
 	// ReserveSpace, if set, must succeed before the files grow from fileBytes by addedBytes.
 	ReserveSpace func(fileBytes, addedBytes int64) error
+	// Summarize, if set, returns what the store keeps of each batch in memory, for ReadSummaries.
+	Summarize func(Batch) string
 	// BufferedIO writes through the page cache instead of with O_DIRECT. Only tests and benchmarks
 	// set it, because it costs more CPU and evicts other programs' pages. See journal/log-files.md.
 	BufferedIO bool

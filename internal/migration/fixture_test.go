@@ -149,7 +149,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	t := c.fleet.t
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", c.name+"-"+string(node.Name))
 	node.CatalogStore.SetBeforeCommit(c.fleet.gate.waitBeforeCommit)
-	logStore, err := logstore.Open(logstore.Config{FS: node.Disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize})
+	logStore, err := logstore.Open(logstore.Config{FS: node.Disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, Summarize: writelog.SummarizeBatch})
 	require.NoError(t, err)
 	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog})
 	index, moves, exporter := timeindex.NewStore(timeindex.Config{}), registry.New(node.Catalog), volumetest.NewExporter()

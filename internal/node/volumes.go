@@ -19,7 +19,7 @@ const finalDestageTimeout = 3 * time.Second
 
 func (p *process) openWriteLog() error {
 	store, err := logstore.Open(logstore.Config{
-		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes,
+		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes, Summarize: writelog.SummarizeBatch,
 		FS: p.environment.FS, MaxFileSize: p.environment.LogFileBytes, ReserveSpace: p.reserveLogSpace, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {

@@ -111,12 +111,22 @@ func (f *fixture) takeOver(node id.Node) []string {
 func (f *fixture) readPayloads(node id.Node, volume catalog.Volume) []string {
 	f.t.Helper()
 	var payloads []string
+	var expected, actual []writelog.Summary
 	first := volume.PublishedSequence + 1
 	require.NoError(f.t, f.GetNode(node).Client.ReadRecords(f.ctx, volume, first, func(record writelog.Record) error {
 		require.Equal(f.t, first+id.Sequence(len(payloads)), record.Sequence)
 		payloads = append(payloads, string(record.Payload))
+		expected = append(expected, writelog.Summary{
+			Sequence: record.Sequence, Continued: record.Continued, PayloadSize: len(record.Payload),
+			Prefix: record.Payload[:min(len(record.Payload), writelog.SummaryPrefixSize)],
+		})
 		return nil
 	}))
+	require.NoError(f.t, f.GetNode(node).Client.ReadSummaries(f.ctx, volume, first, func(summary writelog.Summary) error {
+		actual = append(actual, summary)
+		return nil
+	}))
+	require.Equal(f.t, expected, actual)
 	return payloads
 }
 

@@ -16,78 +16,144 @@ import (
 	"github.com/varve-storage/varve/internal/transport"
 )
 
-const readHedgeDelay = 50 * time.Millisecond
+const (
+	// A read goes to one more member after readHedgeFactor times the duration of the previous
+	// one, within these bounds, so that a load which slows all members adds no reads.
+	readHedgeFactor   = 4
+	minReadHedgeDelay = 50 * time.Millisecond
+	maxReadHedgeDelay = time.Second
+	// readOutcomeLifetime is how long a reply or its absence affects the order in which members are asked.
+	readOutcomeLifetime = 10 * time.Second
+)
 
 var errNotHeld = errors.New("member does not hold the record")
-
-// ReadRecords visits, in order, the records from sequence from to GetEnd(volume).
-// visit may retain the payloads. The call waits for unreachable members while a
-// record is on no other one. It returns ErrPublished if a record has been freed.
-func (c *Client) ReadRecords(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Record) error) error {
-	if from <= volume.PublishedSequence {
-		return fmt.Errorf("%w: from is %d, published through %d", ErrPublished, from, volume.PublishedSequence)
-	}
-	for _, segment := range volume.Segments {
-		reader := c.newSegmentReader(segment)
-		for from < segment.End {
-			batches, err := reader.waitForBatches(ctx, volume, from, segment.End)
-			if err != nil {
-				return fmt.Errorf("read log of volume %s at sequence %d: %w", volume.Name, from, err)
-			}
-			for _, batch := range batches {
-				if err := visitRecords(batch, from, visit); err != nil {
-					return err
-				}
-				from = batch.GetEnd()
-			}
-		}
-	}
-	return nil
-}
-
-func visitRecords(batch logstore.Batch, from id.Sequence, visit func(Record) error) error {
-	if from < batch.First || from >= batch.GetEnd() {
-		return fmt.Errorf("%w: batch [%d, %d) lacks sequence %d", errMalformed, batch.First, batch.GetEnd(), from)
-	}
-	records, err := decodeRecords(batch)
-	if err != nil {
-		return err
-	}
-	for _, record := range records[from-batch.First:] {
-		if err := visit(record); err != nil {
-			return err
-		}
-	}
-	return nil
-}
 
 // readOutcome is the result of the last read from a member. Lower values are asked first.
 type readOutcome int
 
 const (
-	readHit readOutcome = iota - 1
+	readLocally readOutcome = iota - 2
+	readHit
 	readNotSent
 	readMiss
 	readUnanswered
 )
 
-// segmentReader reads one segment from whichever members hold each part.
-type segmentReader struct {
-	client  *Client
-	segment catalog.Segment
-	nodes   []id.Node
+// Reader reads durable records, from this node's copy if it has one. It remembers which
+// members have answered, so one Reader should serve one log. It is safe for concurrent use.
+type Reader struct {
+	client *Client
+	method transport.Method
 
-	mutex    sync.Mutex
-	outcomes map[id.Node]readOutcome
+	mutex         sync.Mutex
+	outcomes      map[id.Node]readOutcome
+	outcomeExpiry time.Time
+	lastDuration  time.Duration
 }
 
-func (c *Client) newSegmentReader(segment catalog.Segment) *segmentReader {
-	reader := &segmentReader{client: c, segment: segment, outcomes: make(map[id.Node]readOutcome)}
-	reader.addNodes(segment.Members)
-	return reader
+// NewReader returns a Reader whose requests use lane.
+func (c *Client) NewReader(lane transport.Lane) *Reader {
+	method := readMethod
+	method.Lane = lane
+	return c.newReader(method)
 }
 
-func (r *segmentReader) addNodes(members []catalog.Member) {
+func (c *Client) newReader(method transport.Method) *Reader {
+	return &Reader{client: c, method: method}
+}
+
+// ReadRecords is Reader.ReadRange from sequence from to GetEnd(volume).
+func (c *Client) ReadRecords(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Record) error) error {
+	return c.newReader(readMethod).ReadRange(ctx, volume, from, GetEnd(volume), visit)
+}
+
+// ReadRange visits, in order, the records [from, end), which must be durable. They may be in open
+// segments. visit may retain the payloads. The call waits for unreachable members while a
+// record is on no other one. It returns ErrPublished if a record has been freed.
+func (r *Reader) ReadRange(ctx context.Context, volume catalog.Volume, from, end id.Sequence, visit func(Record) error) error {
+	return r.readBatches(ctx, volume, from, end, func(batch logstore.Batch, next id.Sequence) error {
+		return visitRecords(batch, func(record Record) error {
+			if record.Sequence < next || record.Sequence >= end {
+				return nil
+			}
+			return visit(record)
+		})
+	})
+}
+
+// readBatches visits batches that cover [from, end), each with its first sequence that is in that range and in no earlier batch.
+func (r *Reader) readBatches(ctx context.Context, volume catalog.Volume, from, end id.Sequence, visit func(logstore.Batch, id.Sequence) error) error {
+	if from <= volume.PublishedSequence {
+		return fmt.Errorf("%w: from is %d, published through %d", ErrPublished, from, volume.PublishedSequence)
+	}
+	for from < end {
+		batches, err := r.planRead(volume, from, end).waitForBatches(ctx, volume)
+		if err != nil {
+			return fmt.Errorf("read log of volume %s at sequence %d: %w", volume.Name, from, err)
+		}
+		for _, batch := range batches {
+			if from < batch.First || from >= batch.GetEnd() {
+				return fmt.Errorf("%w: batch [%d, %d) lacks sequence %d", errMalformed, batch.First, batch.GetEnd(), from)
+			}
+			if err := visit(batch, from); err != nil {
+				return err
+			}
+			from = batch.GetEnd()
+		}
+	}
+	return nil
+}
+
+// planRead selects the closed segment that has from, or else the open ones, between which the switch point is not yet recorded.
+func (r *Reader) planRead(volume catalog.Volume, from, end id.Sequence) *segmentRead {
+	for _, segment := range volume.Segments {
+		if segment.Closed && from < segment.End {
+			return r.newSegmentRead(from, min(end, segment.End), segment)
+		}
+	}
+	return r.newSegmentRead(from, end, listOpenSegments(volume)...)
+}
+
+// rankNodes sorts nodes by preference, and returns the hedge delay.
+func (r *Reader) rankNodes(nodes []id.Node) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now := time.Now(); now.After(r.outcomeExpiry) {
+		r.outcomes, r.outcomeExpiry = map[id.Node]readOutcome{r.client.endpoint.GetSelf(): readLocally}, now.Add(readOutcomeLifetime)
+	}
+	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.outcomes[a], r.outcomes[b]) })
+	return min(max(readHedgeFactor*r.lastDuration, minReadHedgeDelay), maxReadHedgeDelay)
+}
+
+func (r *Reader) recordOutcome(node id.Node, outcome readOutcome, start time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if outcome == readHit {
+		r.lastDuration = time.Since(start)
+	}
+	if outcome != readUnanswered && node == r.client.endpoint.GetSelf() {
+		outcome = readLocally // A local miss costs no round trip.
+	}
+	r.outcomes[node] = outcome
+}
+
+// segmentRead fetches a prefix of the records [from, end) from whichever member holds it.
+type segmentRead struct {
+	*Reader
+	from, end id.Sequence
+	segments  []catalog.Segment
+	nodes     []id.Node
+}
+
+func (r *Reader) newSegmentRead(from, end id.Sequence, segments ...catalog.Segment) *segmentRead {
+	read := &segmentRead{Reader: r, from: from, end: end, segments: segments}
+	for _, segment := range segments {
+		read.addNodes(segment.Members)
+	}
+	return read
+}
+
+func (r *segmentRead) addNodes(members []catalog.Member) {
 	for _, member := range members {
 		if !slices.Contains(r.nodes, member.Node) {
 			r.nodes = append(r.nodes, member.Node)
@@ -95,20 +161,25 @@ func (r *segmentReader) addNodes(members []catalog.Member) {
 	}
 }
 
-// waitForBatches repeats fetchBatches until it succeeds or every remaining member lacks from.
-func (r *segmentReader) waitForBatches(
-	ctx context.Context, volume catalog.Volume, from, end id.Sequence,
-) (batches []logstore.Batch, err error) {
+// listCurrentSegments returns the segments of r that latest still lists, as it lists them.
+func (r *segmentRead) listCurrentSegments(latest catalog.Volume) []catalog.Segment {
+	return slices.DeleteFunc(slices.Clone(latest.Segments), func(listed catalog.Segment) bool {
+		return !slices.ContainsFunc(r.segments, func(segment catalog.Segment) bool { return segment.ID == listed.ID })
+	})
+}
+
+// isFreed covers a purge too, which frees a segment without a publish.
+func (r *segmentRead) isFreed(latest catalog.Volume) bool {
+	return latest.PublishedSequence >= r.from || len(r.listCurrentSegments(latest)) == 0
+}
+
+// waitForBatches repeats fetchBatches until it succeeds or every remaining member lacks r.from.
+func (r *segmentRead) waitForBatches(ctx context.Context, volume catalog.Volume) (batches []logstore.Batch, err error) {
 	waits := &r.client.waits
 	wait := waits.addWait(volume)
 	defer waits.removeWait(wait)
 	waits.setNodes(wait, r.nodes)
-	isPublished := func(latest catalog.Volume) bool {
-		// A purge frees a segment without a publish.
-		isListed := slices.ContainsFunc(latest.Segments, func(segment catalog.Segment) bool { return segment.ID == r.segment.ID })
-		return latest.PublishedSequence >= from || !isListed
-	}
-	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, isPublished)
+	ctx, cancel := r.client.watchVolume(ctx, volume.ID, ErrPublished, r.isFreed)
 	defer cancel()
 	var misses sync.Map // By process, because the next one of a node may have another disk.
 	noteMiss := func(process catalog.Member) {
@@ -120,68 +191,67 @@ func (r *segmentReader) waitForBatches(
 		return !hasMissed && !r.client.isDestroyed(node)
 	}
 	err = retry.UntilSuccess(ctx, func() (err error) {
-		if batches, err = r.fetchBatches(ctx, from, end, mayHold, noteMiss); err == nil || slices.ContainsFunc(r.nodes, mayHold) {
+		if batches, err = r.fetchBatches(ctx, mayHold, noteMiss); err == nil || slices.ContainsFunc(r.nodes, mayHold) {
 			return err
 		}
-		latest, err := r.client.catalog.GetVolume(ctx, volume.ID)
-		if err != nil {
-			return retry.Permanent(cmp.Or(context.Cause(ctx), err))
-		}
-		if isPublished(latest) {
-			return retry.Permanent(ErrPublished)
-		}
-		holders, unsearched, err := r.client.resolveMembers(ctx, r.segment)
-		if err != nil {
-			return err
-		}
-		r.addNodes(holders)
-		if slices.ContainsFunc(r.nodes, mayHold) {
-			waits.setNodes(wait, slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) }))
-			return errNotHeld
-		}
-		if len(unsearched) > 0 {
-			return r.client.reportUnsearchedNodes(wait, unsearched)
-		}
-		return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))
+		return r.searchHolders(ctx, volume.ID, wait, mayHold)
 	})
 	return batches, err
 }
 
-// fetchBatches returns consecutive batches that start with the one containing from. It asks
-// the members that satisfy mayHold, and calls noteMiss, concurrently, for those that lack it.
-func (r *segmentReader) fetchBatches(
-	ctx context.Context, from, end id.Sequence, mayHold func(id.Node) bool, noteMiss func(catalog.Member),
-) ([]logstore.Batch, error) {
-	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) })
-	r.mutex.Lock()
-	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.outcomes[a], r.outcomes[b]) })
-	r.mutex.Unlock()
-
-	request := readRequest{Segment: r.segment.ID, From: from, End: end}
-	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: readHedgeDelay}
-	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
-		r.setOutcome(node, readUnanswered)
-		process := r.client.getRegisteredMember(node)
-		batches, err := transport.CallTyped[readRequest, []logstore.Batch](ctx, r.client.endpoint, node, readMethod, request)
+// searchHolders follows a miss on all nodes. Its error is permanent unless another node may hold r.from.
+func (r *segmentRead) searchHolders(ctx context.Context, volumeID id.Volume, wait *Wait, mayHold func(id.Node) bool) error {
+	latest, err := r.client.catalog.GetVolume(ctx, volumeID)
+	if err != nil {
+		return retry.Permanent(cmp.Or(context.Cause(ctx), err))
+	}
+	if r.isFreed(latest) {
+		return retry.Permanent(ErrPublished)
+	}
+	var unsearched []id.Node
+	for _, segment := range r.listCurrentSegments(latest) {
+		holders, downNodes, err := r.client.resolveMembers(ctx, segment)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if len(batches) == 0 {
-			r.setOutcome(node, readMiss)
-			noteMiss(process)
-			return nil, errNotHeld
+		r.addNodes(holders)
+		unsearched = append(unsearched, downNodes...)
+	}
+	if slices.ContainsFunc(r.nodes, mayHold) {
+		r.client.waits.setNodes(wait, slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) }))
+		return errNotHeld
+	}
+	if len(unsearched) > 0 {
+		return r.client.reportUnsearchedNodes(wait, unsearched)
+	}
+	return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))
+}
+
+// fetchBatches returns consecutive batches that start with the one containing r.from. It asks
+// the members that satisfy mayHold, and calls noteMiss, concurrently, for those that lack it.
+func (r *segmentRead) fetchBatches(ctx context.Context, mayHold func(id.Node) bool, noteMiss func(catalog.Member)) ([]logstore.Batch, error) {
+	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) })
+	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: r.rankNodes(nodes)}
+	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
+		process, start := r.client.getRegisteredMember(node), time.Now()
+		for _, segment := range r.segments {
+			request := readRequest{Segment: segment.ID, From: r.from, End: r.end}
+			batches, err := transport.CallTyped[readRequest, []logstore.Batch](ctx, r.client.endpoint, node, r.method, request)
+			if err != nil {
+				r.recordOutcome(node, readUnanswered, start)
+				return nil, err
+			}
+			if len(batches) > 0 {
+				r.recordOutcome(node, readHit, start)
+				return batches, nil
+			}
 		}
-		r.setOutcome(node, readHit)
-		return batches, nil
+		r.recordOutcome(node, readMiss, start)
+		noteMiss(process)
+		return nil, errNotHeld
 	})
 	for _, batches := range results {
 		return batches, nil
 	}
 	return nil, err
-}
-
-func (r *segmentReader) setOutcome(node id.Node, outcome readOutcome) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.outcomes[node] = outcome
 }

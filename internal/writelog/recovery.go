@@ -226,8 +226,8 @@ func (c *Client) fetchReportedBatches(
 ) (batches []logstore.Batch, err error) {
 	for _, source := range sources {
 		isHolder := func(node id.Node) bool { return source.findMissing(node, from) > from }
-		reader := c.newSegmentReader(source.Segment)
-		if batches, err = reader.fetchBatches(ctx, from, end, isHolder, func(catalog.Member) {}); err == nil {
+		read := c.newReader(readMethod).newSegmentRead(from, end, source.Segment)
+		if batches, err = read.fetchBatches(ctx, isHolder, func(catalog.Member) {}); err == nil {
 			break
 		}
 	}

@@ -22,7 +22,8 @@ const (
 // ServerConfig configures a Server.
 type ServerConfig struct {
 	Endpoint *transport.Endpoint
-	Store    *logstore.Store
+	// Store must have SummarizeBatch as its Summarize.
+	Store *logstore.Store
 	// Boot must equal the boot ID that Store was opened with.
 	Boot    id.Boot
 	Catalog *catalog.Catalog
@@ -51,6 +52,7 @@ func NewServer(config ServerConfig) *Server {
 	transport.HandleTyped(config.Endpoint, openMethod, s.handleOpen)
 	transport.HandleTyped(config.Endpoint, sealMethod, s.handleSeal)
 	transport.HandleTyped(config.Endpoint, readMethod, s.handleRead)
+	transport.HandleTyped(config.Endpoint, summariesMethod, s.handleReadSummaries)
 	transport.HandleTyped(config.Endpoint, copyMethod, s.handleCopy)
 	return s
 }

@@ -111,24 +111,29 @@ func appendDescriptor(descriptors []byte, payloadSize int, isContinued bool) []b
 	return byteOrder.AppendUint32(descriptors, descriptor)
 }
 
-// decodeRecords splits a batch into records, whose payloads alias batch.Body.
-func decodeRecords(batch logstore.Batch) ([]Record, error) {
+func decodeDescriptor(descriptors []byte) (payloadSize int, isContinued bool) {
+	descriptor := byteOrder.Uint32(descriptors)
+	return int(descriptor &^ continuedBit), descriptor&continuedBit != 0
+}
+
+// visitRecords splits a batch into records, whose payloads alias batch.Body.
+func visitRecords(batch logstore.Batch, visit func(Record) error) error {
 	if int64(batch.Count)*descriptorSize > int64(len(batch.Body)) {
-		return nil, fmt.Errorf("%w: %d records in a body of %d bytes", errMalformed, batch.Count, len(batch.Body))
+		return fmt.Errorf("%w: %d records in a body of %d bytes", errMalformed, batch.Count, len(batch.Body))
 	}
-	records := make([]Record, batch.Count)
-	payloads := batch.Body[len(records)*descriptorSize:]
-	for index := range records {
-		descriptor := byteOrder.Uint32(batch.Body[index*descriptorSize:])
-		size := int(descriptor &^ continuedBit)
+	payloads := batch.Body[batch.Count*descriptorSize:]
+	for index := range batch.Count {
+		size, isContinued := decodeDescriptor(batch.Body[index*descriptorSize:])
 		if size > len(payloads) {
-			return nil, fmt.Errorf("%w: record of %d bytes with %d remaining", errMalformed, size, len(payloads))
+			return fmt.Errorf("%w: record of %d bytes with %d remaining", errMalformed, size, len(payloads))
 		}
-		records[index] = Record{batch.First + id.Sequence(index), descriptor&continuedBit != 0, payloads[:size:size]}
+		if err := visit(Record{batch.First + id.Sequence(index), isContinued, payloads[:size:size]}); err != nil {
+			return err
+		}
 		payloads = payloads[size:]
 	}
 	if len(payloads) > 0 {
-		return nil, fmt.Errorf("%w: %d bytes follow the last record", errMalformed, len(payloads))
+		return fmt.Errorf("%w: %d bytes follow the last record", errMalformed, len(payloads))
 	}
-	return records, nil
+	return nil
 }

@@ -11,6 +11,14 @@ import (
 	"github.com/varve-storage/varve/internal/logstore"
 )
 
+func decodeRecords(batch logstore.Batch) (records []Record, err error) {
+	err = visitRecords(batch, func(record Record) error {
+		records = append(records, record)
+		return nil
+	})
+	return records, err
+}
+
 func TestBatchesPreserveRequests(t *testing.T) {
 	content := bytes.Repeat([]byte("0123456"), MaxRecordSize/7+1)
 	sizes := rapid.SliceOfN(rapid.SampledFrom([]int{0, 1, 4096, 100 << 10, MaxRecordSize}), 1, 4)
@@ -63,5 +71,22 @@ func FuzzDecodeAppendRequest(f *testing.F) {
 			payloads = append(payloads, record.Payload...)
 		}
 		require.Equal(t, string(decoded.Body), string(descriptors)+string(payloads))
+	})
+}
+
+func FuzzVisitSummaries(f *testing.F) {
+	f.Add(uint32(1), append(appendDescriptor(nil, 4096, true), make([]byte, SummaryPrefixSize)...))
+	f.Add(uint32(2), append(appendDescriptor(nil, 1, false), 7))
+	f.Fuzz(func(t *testing.T, count uint32, body []byte) {
+		var encoded []byte
+		err := visitSummaries(logstore.Batch{First: 1, Count: count, Body: body}, func(summary Summary) error {
+			encoded = append(appendDescriptor(encoded, summary.PayloadSize, summary.Continued), summary.Prefix...)
+			return nil
+		})
+		if err != nil {
+			require.ErrorIs(t, err, errMalformed)
+			return
+		}
+		require.Equal(t, string(body), string(encoded))
 	})
 }

@@ -104,6 +104,7 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	var err error
 	node.Store, err = logstore.Open(logstore.Config{
 		FS: disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, MaxLiveBytes: c.config.MaxLiveBytes,
+		Summarize: writelog.SummarizeBatch,
 	})
 	require.NoError(c.t, err)
 	node.Catalog, node.Endpoint = catalog.New(node.CatalogStore), c.Network.AddEndpoint(name)
