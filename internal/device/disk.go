@@ -6,8 +6,8 @@ import (
 	"syscall"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/kernel"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -16,18 +16,18 @@ var errOutsidePartition = fmt.Errorf("write outside the volume's partition: %w",
 // partitionedDisk is a Backend of constant size whose only partition is another Backend. The rest is read-only, and
 // zero except for a partition table with the present size, so that a rescan by any program finds the same partition.
 type partitionedDisk struct {
-	nbd.Backend
+	blockio.Backend
 	device kernel.Device
 }
 
-// GetSize implements nbd.Backend.
+// GetSize implements blockio.Backend.
 func (*partitionedDisk) GetSize() uint64 { return kernel.DiskSizeBytes }
 
 func (d *partitionedDisk) isInPartition(offset block.Offset, length uint64) bool {
 	return offset >= kernel.PartitionOffset && uint64(offset)+length <= kernel.PartitionOffset+d.Backend.GetSize()
 }
 
-// StartWrite implements nbd.Backend.
+// StartWrite implements blockio.Backend.
 func (d *partitionedDisk) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	if !d.isInPartition(offset, uint64(len(data))) {
 		done(errOutsidePartition)
@@ -36,7 +36,7 @@ func (d *partitionedDisk) StartWrite(client *scheduling.Client, offset block.Off
 	d.Backend.StartWrite(client, offset-kernel.PartitionOffset, data, done)
 }
 
-// StartZero implements nbd.Backend.
+// StartZero implements blockio.Backend.
 func (d *partitionedDisk) StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
 	if !d.isInPartition(offset, length) {
 		done(errOutsidePartition)
@@ -45,7 +45,7 @@ func (d *partitionedDisk) StartZero(client *scheduling.Client, offset block.Offs
 	d.Backend.StartZero(client, offset-kernel.PartitionOffset, length, done)
 }
 
-// Read implements nbd.Backend.
+// Read implements blockio.Backend.
 func (d *partitionedDisk) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
 	if d.isInPartition(offset, uint64(len(buffer))) {
 		return d.Backend.Read(ctx, offset-kernel.PartitionOffset, buffer)
@@ -71,7 +71,7 @@ func (d *partitionedDisk) Read(ctx context.Context, offset block.Offset, buffer 
 	return d.Backend.Read(ctx, volumeOffset, overlap)
 }
 
-// TryRead implements nbd.Backend.
+// TryRead implements blockio.Backend.
 func (d *partitionedDisk) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
 	if !d.isInPartition(offset, uint64(len(buffer))) {
 		done(false)

@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -105,7 +105,7 @@ func (s *Set) loadEntries() error {
 	return nil
 }
 
-func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend, sectorSize block.SectorSize) error {
+func (s *Set) createDevice(e *entry, key Key, backend blockio.Backend, sectorSize block.SectorSize) error {
 	if err := s.replayJournal(key, backend, sectorSize); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (s *Set) createDevice(e *entry, key Key, backend nbd.Backend, sectorSize bl
 	return err
 }
 
-func (s *Set) resumeDevice(e *entry, backend nbd.Backend) error {
+func (s *Set) resumeDevice(e *entry, backend blockio.Backend) error {
 	if e.session == nil || e.session.Backend != backend {
 		e.stopSession()
 		backend, err := e.applyOverlay(e.device.Label, backend)

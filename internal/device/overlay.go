@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // overlay is a Backend that keeps the blocks written to it in a file, and reads the others from a read-only one.
 type overlay struct {
-	nbd.Backend
+	blockio.Backend
 	file *os.File
 	// ctx limits the reads that complete a partly written block. It is nil in a read-only overlay.
 	ctx context.Context
@@ -41,7 +41,7 @@ type overlay struct {
 }
 
 // createOverlay returns an empty, writable overlay. It takes at most half of the free space, which is usually memory.
-func createOverlay(ctx context.Context, path string, base nbd.Backend) (*overlay, error) {
+func createOverlay(ctx context.Context, path string, base blockio.Backend) (*overlay, error) {
 	var usage unix.Statfs_t
 	if err := cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), unix.Statfs(filepath.Dir(path), &usage)); err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func createOverlay(ctx context.Context, path string, base nbd.Backend) (*overlay
 }
 
 // openOverlay returns a read-only overlay of a complete file.
-func openOverlay(path string, base nbd.Backend) (*overlay, error) {
+func openOverlay(path string, base blockio.Backend) (*overlay, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func visitBlockParts(offset block.Offset, length uint64, visit func(offset block
 	return nil
 }
 
-// IsReadOnly implements nbd.Backend.
+// IsReadOnly implements blockio.Backend.
 func (o *overlay) IsReadOnly() bool { return o.maxFileBytes == 0 }
 
 // ReserveWrite reserves nothing, because the kernel sends one payload at a time and no write waits.
@@ -107,14 +107,14 @@ func (o *overlay) ReserveWrite(*scheduling.Client, int) (release func(), err err
 	return func() {}, nil
 }
 
-// StartWrite implements nbd.Backend.
+// StartWrite implements blockio.Backend.
 func (o *overlay) StartWrite(_ *scheduling.Client, start block.Offset, data []byte, done func(error)) {
 	done(o.recordResult(visitBlockParts(start, uint64(len(data)), func(offset block.Offset, length uint64) error {
 		return o.writeInBlock(offset, data[offset-start:][:length])
 	})))
 }
 
-// StartZero implements nbd.Backend.
+// StartZero implements blockio.Backend.
 func (o *overlay) StartZero(_ *scheduling.Client, start block.Offset, length uint64, done func(error)) {
 	zeros := make([]byte, block.Size)
 	done(o.recordResult(visitBlockParts(start, length, func(offset block.Offset, length uint64) error {
@@ -149,7 +149,7 @@ func (o *overlay) writeInBlock(offset block.Offset, data []byte) error {
 	return nil
 }
 
-// Read implements nbd.Backend.
+// Read implements blockio.Backend.
 func (o *overlay) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
 	err := o.Backend.Read(ctx, offset, buffer)
 	if err == nil {

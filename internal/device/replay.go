@@ -12,9 +12,9 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/nbd"
 )
 
 // Values from fs/ext4/ext4.h and fs/xfs/libxfs/xfs_format.h.
@@ -47,7 +47,7 @@ func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
 
 // replayJournal writes the overlay file of a new read-only device, if its file system has an unreplayed journal.
 // Without one, a mount would fail, or skip the journal and hide synced files.
-func (s *Set) replayJournal(key Key, backend nbd.Backend, sectorSize block.SectorSize) error {
+func (s *Set) replayJournal(key Key, backend blockio.Backend, sectorSize block.SectorSize) error {
 	if !backend.IsReadOnly() || !s.config.canUseFormat2() {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (s *Set) replayOnTemporaryDevice(
 }
 
 // applyOverlay returns backend with the overlay file of a device, if it has one.
-func (e *entry) applyOverlay(label string, backend nbd.Backend) (nbd.Backend, error) {
+func (e *entry) applyOverlay(label string, backend blockio.Backend) (blockio.Backend, error) {
 	if !backend.IsReadOnly() {
 		return backend, nil
 	}

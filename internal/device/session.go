@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/fusefile"
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
@@ -27,7 +28,7 @@ const resizeExitTimeout = 2 * time.Second
 // session serves one device from one backend. It wraps the backend, so that it can close
 // its server before the error of a stopped backend reaches the kernel.
 type session struct {
-	nbd.Backend
+	blockio.Backend
 	config Config
 	device kernel.Device
 	logger *slog.Logger
@@ -42,7 +43,7 @@ type session struct {
 	server io.Closer
 }
 
-func (s *Set) newSession(device kernel.Device, backend nbd.Backend) *session {
+func (s *Set) newSession(device kernel.Device, backend blockio.Backend) *session {
 	ctx, cancel := context.WithCancel(s.ctx)
 	return &session{
 		Backend: backend, config: s.config, device: device, logger: s.config.Logger.With("device", device.GetPath()), ctx: ctx, cancel: cancel,
@@ -117,23 +118,23 @@ func (s *session) checkResult(err error) error {
 	return err
 }
 
-// ReserveWrite implements nbd.Backend.
+// ReserveWrite implements blockio.Backend.
 func (s *session) ReserveWrite(client *scheduling.Client, length int) (release func(), err error) {
 	release, err = s.Backend.ReserveWrite(client, length)
 	return release, s.checkResult(err)
 }
 
-// StartWrite implements nbd.Backend.
+// StartWrite implements blockio.Backend.
 func (s *session) StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	s.Backend.StartWrite(client, offset, data, func(err error) { done(s.checkResult(err)) })
 }
 
-// StartZero implements nbd.Backend.
+// StartZero implements blockio.Backend.
 func (s *session) StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
 	s.Backend.StartZero(client, offset, length, func(err error) { done(s.checkResult(err)) })
 }
 
-// Read implements nbd.Backend.
+// Read implements blockio.Backend.
 func (s *session) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
 	err := s.Backend.Read(ctx, offset, buffer)
 	if ctx.Err() != nil { // The connection has ended, which says nothing about the backend.
@@ -162,12 +163,12 @@ func (s *session) createKernelDevice(ctx context.Context, source *os.File) error
 }
 
 func (s *session) startFUSEServer(connection int) error {
-	server, err := fusefile.NewServer(connection, s.config.Memory, s.logger)
+	server, err := fusefile.NewServer(connection, fusefile.Config{Backend: s, Memory: s.config.Memory, Metrics: s.config.Metrics, Logger: s.logger})
 	if err != nil {
 		return err
 	}
 	s.replaceServer(server)
-	go server.Serve(s)
+	go server.Serve()
 	return nil
 }
 
@@ -194,7 +195,7 @@ func (s *session) connectNBDDevice(passSocket func(context.Context, *os.File) er
 	if err != nil {
 		return err
 	}
-	var backend nbd.Backend = s
+	var backend blockio.Backend = s
 	if s.device.IsPartitioned {
 		backend = &partitionedDisk{Backend: s, device: s.device}
 	}

@@ -25,10 +25,10 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/holder"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -45,7 +45,7 @@ type Config struct {
 	IsBackendStopped func(err error) bool
 	// CanUseFormat2, if set, reports whether every release that may resume a device knows overlay files and partitioned devices.
 	CanUseFormat2 func() bool
-	Metrics       *nbd.Metrics
+	Metrics       *blockio.Metrics
 	Memory        *scheduling.MemoryBudget
 	Logger        *slog.Logger
 }
@@ -86,6 +86,9 @@ type entry struct {
 // NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
 func NewSet(config Config) *Set {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Metrics == nil {
+		config.Metrics = blockio.NewMetrics(nil)
+	}
 	if config.Memory == nil {
 		config.Memory = scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil)
 	}
@@ -96,7 +99,7 @@ func NewSet(config Config) *Set {
 
 // Attach serves the device of key from backend, with the backend's present size, and returns
 // its path. If there is no device, it creates one with sectorSize.
-func (s *Set) Attach(key Key, backend nbd.Backend, sectorSize block.SectorSize) (path string, err error) {
+func (s *Set) Attach(key Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error) {
 	_, device, err := s.attachEntry(key, backend, sectorSize)
 	if errors.Is(err, fs.ErrPermission) {
 		err = fmt.Errorf("%w; run the node as root, or attach without --device", err)
@@ -108,7 +111,7 @@ func (s *Set) Attach(key Key, backend nbd.Backend, sectorSize block.SectorSize) 
 }
 
 // attachEntry returns the entry of key also with an error, if it has added one.
-func (s *Set) attachEntry(key Key, backend nbd.Backend, sectorSize block.SectorSize) (e *entry, _ kernel.Device, err error) {
+func (s *Set) attachEntry(key Key, backend blockio.Backend, sectorSize block.SectorSize) (e *entry, _ kernel.Device, err error) {
 	if err := s.useEntries(func() {
 		e = cmp.Or(s.entries[key], new(entry))
 		s.entries[key], e.isAttached = e, true

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -15,7 +15,7 @@ import (
 // Limits of one connection.
 const (
 	// maxRequestsInFlight counts requests from their receipt until their reply is written.
-	maxRequestsInFlight = 1024
+	maxRequestsInFlight = blockio.MaxRequestsInFlight
 	// The size of the receive buffer is also the largest write that reaches the Backend without a copy.
 	maxReceiveBufferSize = 256 << 10
 	// The minimums apply while the node has no memory for connection buffers.
@@ -27,8 +27,8 @@ const (
 // writes and serial reads; workers run the other reads; whichever goroutine completes a request sends its reply.
 type connection struct {
 	socket   net.Conn
-	backend  Backend
-	metrics  *Metrics
+	backend  blockio.Backend
+	metrics  *blockio.Metrics
 	sender   *sender
 	features features
 	ctx      context.Context // canceled by Close
@@ -38,7 +38,7 @@ type connection struct {
 	memory *exportMemory
 
 	freeRequests chan *request
-	reads        *readQueue
+	queue        *blockio.Queue
 	// pendingWrites has the bit receiveEnded set once no further write can start. settled is closed when only that bit is left.
 	pendingWrites atomic.Int32
 	settled       chan struct{}
@@ -46,10 +46,9 @@ type connection struct {
 	receivedBytes atomic.Int64 // read from socket
 
 	// Only the receiving goroutine uses these fields.
-	reader        *bufio.Reader
-	needsDispatch bool
-	requestCount  int   // allocated request objects
-	bufferBytes   int64 // reserved from memory.buffers
+	reader       *bufio.Reader
+	requestCount int   // allocated request objects
+	bufferBytes  int64 // reserved from memory.Buffers
 }
 
 const receiveEnded = 1 << 30
@@ -69,7 +68,10 @@ func newConnection(socket net.Conn, server *Server) *connection {
 	if polled, canPoll := socket.(interface{ HasPeerClosed() bool }); canPoll {
 		hasPeerClosed = polled.HasPeerClosed
 	}
-	c.client, c.reads = scheduling.NewClient(c.ctx, hasPeerClosed), newReadQueue(c)
+	c.client = scheduling.NewClient(c.ctx, hasPeerClosed)
+	c.queue = blockio.NewQueue(c.ctx, blockio.Config{
+		Backend: c.backend, Client: c.client, Memory: c.memory.Memory, Metrics: c.metrics, RunDetached: c.runDetached,
+	})
 	c.sender = newSender(socket, func(err error) {
 		server.logConnectionError(err)
 		_ = c.Close()
@@ -80,7 +82,7 @@ func newConnection(socket net.Conn, server *Server) *connection {
 
 // tryReserveBuffer reserves memory until the connection ends.
 func (c *connection) tryReserveBuffer(byteCount int64) bool {
-	isReserved := c.memory.buffers.TryReserve(byteCount)
+	isReserved := c.memory.Buffers.TryReserve(byteCount)
 	if isReserved {
 		c.bufferBytes += byteCount
 	}
@@ -99,9 +101,8 @@ func (c *connection) allocateReceiveBuffer() {
 
 // endReceiving releases what only the receipt of requests needs.
 func (c *connection) endReceiving() {
-	c.reads.close()
 	c.reader = nil
-	c.memory.buffers.Release(c.bufferBytes)
+	c.memory.Buffers.Release(c.bufferBytes)
 	c.addPendingWrites(receiveEnded)
 }
 
@@ -117,7 +118,7 @@ func (c *connection) addPendingWrites(delta int32) int32 {
 // Read is the source of c.reader. It runs only when the buffered requests are used up, so
 // all writes that arrived together are dispatched together.
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.dispatchWrites()
+	c.queue.Dispatch()
 	length, err := c.socket.Read(buffer)
 	c.receivedBytes.Add(int64(length))
 	return length, err
@@ -130,10 +131,12 @@ func (c *connection) Close() error {
 	return c.socket.Close()
 }
 
-func (c *connection) dispatchWrites() {
-	if c.needsDispatch {
-		c.needsDispatch = false
-		c.backend.Dispatch()
+// runDetached does not let task wait for a buffered request, which may be a write that blocks.
+func (c *connection) runDetached(task func()) {
+	if c.reader.Buffered() > 0 {
+		go task()
+	} else {
+		poller.RunDetached(c.socket, task)
 	}
 }
 
@@ -150,7 +153,7 @@ func (c *connection) runHandshake(exportName string) (err error) {
 
 func (c *connection) serve(options Options, beforeRequests func()) error {
 	c.allocateReceiveBuffer()
-	defer c.endReceiving() // After the replies, because a failed TryRead still needs a worker.
+	defer c.endReceiving()
 	if !options.SkipHandshake {
 		if err := c.runHandshake(options.ExportName); err != nil {
 			return err
@@ -158,7 +161,7 @@ func (c *connection) serve(options Options, beforeRequests func()) error {
 	}
 	beforeRequests()
 	err := poller.Serve(c.socket, c.receiveRequests)
-	c.dispatchWrites()
+	c.queue.Dispatch()
 	if err == nil {
 		c.waitForReplies()
 	}
@@ -180,10 +183,8 @@ func (c *connection) receiveRequests() error {
 		if err != nil {
 			return err
 		}
-		isSerial := len(c.freeRequests) == c.requestCount-1 && header.length <= poller.MaxSerialLength
-		scheduling.NoteRequest(isSerial)
-		r.requestHeader, r.receivedAt = header, time.Now()
-		if err := c.startRequest(r, isSerial); err != nil {
+		r.setHeader(header)
+		if err := c.startRequest(r); err != nil {
 			return err
 		}
 	}
@@ -212,7 +213,7 @@ func (c *connection) acquireRequest() (*request, error) {
 		c.requestCount++
 		return newRequest(c), nil
 	}
-	c.dispatchWrites()
+	c.queue.Dispatch()
 	select {
 	case r := <-c.freeRequests:
 		return r, nil
@@ -232,8 +233,8 @@ func (c *connection) waitForReplies() {
 }
 
 // startRequest returns an error only if the connection cannot continue.
-func (c *connection) startRequest(r *request, isSerial bool) error {
-	if invalid := c.validateRequest(r.requestHeader); invalid != nil {
+func (c *connection) startRequest(r *request) error {
+	if invalid := c.acceptRequest(r); invalid != nil {
 		if err := c.skipPayload(r, 0); err != nil {
 			return err
 		}
@@ -241,8 +242,6 @@ func (c *connection) startRequest(r *request, isSerial bool) error {
 		return nil
 	}
 	switch {
-	case r.length == 0: // This includes every flush: acknowledged writes are already durable.
-		r.sendEmptyReply(true)
 	case c.isFenced(r):
 		if err := c.skipPayload(r, 0); err != nil {
 			return err
@@ -250,13 +249,8 @@ func (c *connection) startRequest(r *request, isSerial bool) error {
 		c.refusals.refuseFencedChange(r)
 	case r.command == commandWrite:
 		return c.receiveWrite(r)
-	case r.command == commandTrim || r.command == commandWriteZeroes:
-		c.countWrite()
-		c.backend.StartZero(c.client, block.Offset(r.offset), uint64(r.length), r.completeWriteFunc)
-	case r.command == commandRead && isSerial && c.reader.Buffered() == 0:
-		poller.RunDetached(c.socket, r.tryRead)
 	default:
-		c.reads.queueRequest(r)
+		c.passToQueue(r, nil)
 	}
 	return nil
 }
@@ -275,17 +269,14 @@ func (c *connection) receiveWrite(r *request) error {
 	}
 	data, err := consumeBytes(c.reader, int(r.length))
 	if err == nil {
-		c.startWrite(r, data)
+		c.passToQueue(r, data)
 	}
 	return err
 }
 
-func (c *connection) startWrite(r *request, data []byte) {
-	c.countWrite()
-	c.backend.StartWrite(c.client, block.Offset(r.offset), data, r.completeWriteFunc)
-}
-
-func (c *connection) countWrite() {
-	c.addPendingWrites(1)
-	c.needsDispatch = true
+func (c *connection) passToQueue(r *request, data []byte) {
+	if r.Operation.IsChange() {
+		c.addPendingWrites(1)
+	}
+	c.queue.Start(r.Request, data)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -23,7 +24,7 @@ const (
 	testExportSize = 1 << 20
 )
 
-func startServer(t testing.TB, backend Backend) (socketPath string) {
+func startServer(t testing.TB, backend blockio.Backend) (socketPath string) {
 	return nbdtest.StartServer(t, NewServer(backend, Options{ExportName: testExportName}))
 }
 

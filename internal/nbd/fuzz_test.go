@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 )
 
@@ -44,7 +45,7 @@ func FuzzServer(f *testing.F) {
 		f.Add(slices.Concat(encodeClientHandshake(), request, request), false)
 		f.Add(slices.Concat([]byte{0, 0, 0, 3}, appendOption(nil, optionExportName, nil), request), true)
 	}
-	metrics := NewMetrics(nil)
+	metrics := blockio.NewMetrics(nil)
 	disconnect := appendRequest(nil, requestHeader{command: commandDisconnect})
 	f.Fuzz(func(t *testing.T, input []byte, readOnly bool) {
 		memory, content := nbdtest.NewMemory(4*block.Size), bytes.Repeat([]byte{0xa5}, 4*block.Size)

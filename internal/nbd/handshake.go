@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 )
 
 const (
@@ -24,7 +25,7 @@ type features struct {
 
 // handshake is the server's side of the fixed newstyle negotiation.
 type handshake struct {
-	backend    Backend
+	backend    blockio.Backend
 	exportName string
 
 	features    features

@@ -66,7 +66,7 @@ func (w *largeWrite) receivePayload() (isStarted bool, err error) {
 		receivedLength += length
 		switch {
 		case err == nil:
-			c.startWrite(w.request, buffer.Bytes)
+			c.passToQueue(w.request, buffer.Bytes)
 			return true, nil
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return false, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -11,8 +12,6 @@ const (
 	// connectionBytes covers a connection with minReceiveBufferSize and minRequestsInFlight.
 	connectionBytes = 96 << 10
 	requestBytes    = 384
-	// maxSmallReplyBytes selects the account of a reply.
-	maxSmallReplyBytes = 512 << 10
 
 	// A client is stalled if it transfers less than minProgressBytes of a payload in stallInterval.
 	// It loses its reservations if other requests wait for memory.
@@ -24,24 +23,15 @@ const (
 
 // exportMemory is the use of a node's memory budget by all connections of one export.
 type exportMemory struct {
-	budget                        *scheduling.MemoryBudget
-	connections, buffers, stalled *scheduling.MemoryAccount
-	// With two accounts, a small read does not wait for the large ones of its own export.
-	smallReplies, largeReplies *scheduling.MemoryAccount
+	*blockio.Memory
+	budget               *scheduling.MemoryBudget
+	connections, stalled *scheduling.MemoryAccount
 }
 
 func newExportMemory(budget *scheduling.MemoryBudget) *exportMemory {
 	return &exportMemory{
-		budget: budget, connections: budget.Connections.NewAccount(), buffers: budget.ConnectionBuffers.NewAccount(),
-		stalled: budget.StalledTransfers.NewAccount(), smallReplies: budget.Replies.NewAccount(), largeReplies: budget.Replies.NewAccount(),
+		Memory: blockio.NewMemory(budget), budget: budget, connections: budget.Connections.NewAccount(), stalled: budget.StalledTransfers.NewAccount(),
 	}
-}
-
-func (m *exportMemory) selectReplyAccount(byteCount int64) *scheduling.MemoryAccount {
-	if byteCount <= maxSmallReplyBytes {
-		return m.smallReplies
-	}
-	return m.largeReplies
 }
 
 // tryRetainBytes copies a part of a stalled payload. After success, releaseRetainedBytes must follow.

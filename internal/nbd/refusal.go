@@ -81,6 +81,5 @@ func (c *connection) countArrivedBytes() int64 {
 // isFenced reports whether r, whose header was the last input consumed, is a change before the end of the fence.
 func (c *connection) isFenced(r *request) bool {
 	position := c.receivedBytes.Load() - int64(c.reader.Buffered()) - requestHeaderSize
-	return position < c.refusals.endPosition.Load() &&
-		(r.command == commandWrite || r.command == commandTrim || r.command == commandWriteZeroes)
+	return position < c.refusals.endPosition.Load() && r.Operation.IsChange() && r.length > 0
 }

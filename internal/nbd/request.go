@@ -3,116 +3,87 @@ package nbd
 import (
 	"errors"
 	"syscall"
-	"time"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
 	extentDescriptorSize = 8
 	// maxExtentsPerReply bounds a block status reply. The client asks again for the remainder.
-	maxExtentsPerReply = 8192
+	maxExtentsPerReply = blockio.MaxExtentReplyLength / extentDescriptorSize
 )
 
 // request is one request in flight on the server. A connection reuses these objects, so a
 // request must not be used after its reply was passed to the sender.
 type request struct {
+	*blockio.Request
 	requestHeader
 	connection *connection
-	receivedAt time.Time
 
-	completeWriteFunc func(error) // completeWrite, bound once
-	reply             message
-	replyHeader       [chunkHeaderSize + 8]byte
-	payload           *bufferpool.Buffer // reserved by connection.reads
+	reply       message
+	replyHeader [chunkHeaderSize + 8]byte
+}
+
+var _ blockio.ExtentEncoder = (*request)(nil)
+
+var operations = map[command]blockio.Operation{
+	commandRead: blockio.OperationRead, commandWrite: blockio.OperationWrite, commandFlush: blockio.OperationFlush,
+	commandTrim: blockio.OperationTrim, commandWriteZeroes: blockio.OperationWriteZeroes, commandBlockStatus: blockio.OperationBlockStatus,
 }
 
 func newRequest(c *connection) *request {
 	r := &request{connection: c}
-	r.completeWriteFunc, r.reply.onSent = r.completeWrite, r.releaseResources
+	r.Request, r.reply.onSent = c.queue.NewRequest(r), r.releaseResources
 	return r
 }
 
-// getReplyLength returns the size of the payload buffer of a read or block status request.
-func (r *request) getReplyLength() int {
-	if r.command == commandRead {
-		return int(r.length)
-	}
-	return maxExtentsPerReply * extentDescriptorSize
+func (r *request) setHeader(header requestHeader) {
+	r.requestHeader = header
+	r.Operation, r.Offset, r.Length = operations[header.command], block.Offset(header.offset), uint64(header.length)
 }
 
-// allocatePayload returns the reply buffer, whose memory must be reserved.
-func (r *request) allocatePayload() []byte {
-	r.payload, r.reply.repeatable = bufferpool.Get(r.getReplyLength()), r
-	return r.payload.Bytes
-}
-
-// freePayload keeps the reservation.
-func (r *request) freePayload() {
-	r.payload.Release()
-	r.payload, r.reply.repeatable, r.reply.parts = nil, nil, [2][]byte{}
-}
+// clearReply must precede the release of the payload.
+func (r *request) clearReply() { r.reply.repeatable, r.reply.parts = nil, [2][]byte{} }
 
 func (r *request) releasePayload(wasSent bool) {
-	if r.payload != nil {
-		r.freePayload()
-		r.connection.reads.releaseMemory(r, wasSent)
-	}
+	r.clearReply()
+	r.ReleasePayload(wasSent)
 }
 
 func (r *request) releaseResources() {
 	r.releasePayload(true)
-	r.reply.parts = [2][]byte{}
 	r.connection.freeRequests <- r
 }
 
-// completeWrite is the Backend's completion callback.
-func (r *request) completeWrite(err error) {
+// SendResult implements blockio.Replier.
+func (r *request) SendResult(payload []byte, err error) {
+	if payload != nil {
+		r.reply.repeatable = r
+	}
+	switch {
+	case r.Operation.IsChange():
+		r.completeChange(err)
+	case err != nil:
+		r.sendError(err)
+	case payload == nil:
+		r.sendEmptyReply(true)
+	case r.command == commandRead:
+		r.sendData(payload)
+	default:
+		header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkBlockStatus, 4+len(payload))
+		r.sendSuccess(wire.AppendUint32(header, allocationContextID), payload, true)
+	}
+}
+
+func (r *request) completeChange(err error) {
 	remainingWrites := r.connection.addPendingWrites(-1)
 	if err != nil {
 		r.connection.refusals.refuseChange(r, err)
 		return
 	}
 	r.sendEmptyReply(remainingWrites < maxInlineDepth)
-}
-
-// serveQuery answers a read or block status request whose memory is reserved.
-func (r *request) serveQuery() {
-	if r.command == commandRead {
-		r.serveRead()
-	} else {
-		r.serveBlockStatus()
-	}
-}
-
-func (r *request) serveRead() {
-	buffer := r.allocatePayload()
-	if err := r.connection.backend.Read(r.connection.ctx, block.Offset(r.offset), buffer); err != nil {
-		r.sendError(err)
-		return
-	}
-	r.sendData(buffer)
-}
-
-// tryRead starts a read on a goroutine that should not wait.
-func (r *request) tryRead() {
-	reads := r.connection.reads
-	isReserved := reads.tryReserveMemory(r)
-	if !isReserved {
-		reads.queueRequest(r)
-		return
-	}
-	buffer := r.allocatePayload()
-	r.connection.backend.TryRead(block.Offset(r.offset), buffer, func(isRead bool) {
-		if isRead {
-			r.sendData(buffer)
-		} else {
-			r.freePayload()
-			reads.startRequest(r)
-		}
-	})
 }
 
 func (r *request) sendData(buffer []byte) {
@@ -124,18 +95,8 @@ func (r *request) sendData(buffer []byte) {
 	}
 }
 
-func (r *request) serveBlockStatus() {
-	descriptors, err := r.appendExtents(r.allocatePayload()[:0])
-	if err != nil {
-		r.sendError(err)
-		return
-	}
-	header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkBlockStatus, 4+len(descriptors))
-	r.sendSuccess(wire.AppendUint32(header, allocationContextID), descriptors, true)
-}
-
-// appendExtents encodes the extents of the requested range, merging neighbors of equal state.
-func (r *request) appendExtents(descriptors []byte) ([]byte, error) {
+// AppendExtents implements blockio.ExtentEncoder. It encodes the extents of the requested range, merging neighbors of equal state.
+func (r *request) AppendExtents(descriptors []byte) ([]byte, error) {
 	remaining, maxExtents := uint64(r.length), maxExtentsPerReply
 	if r.flags&flagRequestOne != 0 {
 		maxExtents = 1
@@ -174,7 +135,6 @@ func (r *request) sendEmptyReply(inline bool) {
 }
 
 func (r *request) sendSuccess(header, payload []byte, inline bool) {
-	r.connection.metrics.recordSuccess(r.command, r.receivedAt)
 	r.reply.parts = [2][]byte{header, payload}
 	r.connection.sender.send(&r.reply, inline)
 }
@@ -183,8 +143,7 @@ func (r *request) sendError(err error) {
 	if errors.Is(err, scheduling.ErrClientClosed) || errors.Is(err, syscall.ESHUTDOWN) {
 		_ = r.connection.Close() // The sender then discards the reply.
 	}
-	r.releasePayload(false)
-	r.connection.metrics.errors.Inc()
+	r.connection.metrics.CountErrorReply()
 	code := getErrorCode(err)
 	if r.connection.features.structuredReplies {
 		text := sanitizeString(err.Error())

@@ -10,7 +10,6 @@
 package nbd
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -18,7 +17,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -28,43 +27,13 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// Backend is the storage behind an export. The server passes it only non-empty ranges inside
-// the export. An error that wraps syscall.ENOSPC keeps that code on the wire. syscall.ESHUTDOWN
-// closes the connection, so that the client can repeat the request on another. Others become EIO.
-type Backend interface {
-	// GetSize returns the size in bytes. It may grow. It is called for each request.
-	GetSize() uint64
-	// IsReadOnly reports whether the server must refuse all changes.
-	IsReadOnly() bool
-	// ReserveWrite blocks like StartWrite, until the next StartWrite of client may have a payload of length
-	// bytes. The server calls release once it has freed that payload, whether or not it has started the write.
-	ReserveWrite(client *scheduling.Client, length int) (release func(), err error)
-	// StartWrite sequences a write in call order. data is valid only during the call. It blocks
-	// only for backpressure, after dispatching. done runs once, when the write is durable or
-	// has failed, and does not block. A write that would follow one issued after the close of
-	// client fails with scheduling.ErrClientClosed.
-	StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error))
-	// StartZero is StartWrite for a range of zeros.
-	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
-	// Dispatch submits the writes that were started. The server calls it before it waits.
-	Dispatch()
-	// Read fills all of buffer. Calls are concurrent.
-	Read(ctx context.Context, offset block.Offset, buffer []byte) error
-	// TryRead is a Read that needs no waiting goroutine. done runs once and does not block. After false,
-	// the server calls Read. The call itself may block, provided that this does not delay done.
-	TryRead(offset block.Offset, buffer []byte, done func(isRead bool))
-	// ListExtents visits consecutive extents from offset until visit returns false.
-	// An extent that is not allocated reads as zeros.
-	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
-}
-
 // Options configures a Server. The zero value is valid.
 type Options struct {
 	// ExportName is the name that the server lists. The empty name always selects the export too.
 	ExportName string
 	Logger     *slog.Logger
 	// Metrics is shared by all servers of a process.
-	Metrics *Metrics
+	Metrics *blockio.Metrics
 	// Memory is shared by all servers of a node.
 	Memory *scheduling.MemoryBudget
 	// SkipHandshake starts connections in the transmission phase with simple replies, as the Linux driver expects.
@@ -73,7 +42,7 @@ type Options struct {
 
 // Server serves one export.
 type Server struct {
-	backend Backend
+	backend blockio.Backend
 	options Options
 	memory  *exportMemory
 
@@ -86,12 +55,12 @@ type Server struct {
 }
 
 // NewServer returns a server that exports backend.
-func NewServer(backend Backend, options Options) *Server {
+func NewServer(backend blockio.Backend, options Options) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.Metrics == nil {
-		options.Metrics = NewMetrics(nil)
+		options.Metrics = blockio.NewMetrics(nil)
 	}
 	if options.Memory == nil {
 		options.Memory = scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil)
@@ -167,12 +136,10 @@ func (s *Server) startConnection(socket net.Conn) {
 func (s *Server) ServeConnection(socket net.Conn) {
 	c := newConnection(socket, s)
 	defer s.closeAndUnregister(c)
+	defer c.queue.Close()
 	if !s.registerCloser(c) {
 		return
 	}
-	s.options.Metrics.connections.Inc()
-	defer s.options.Metrics.connections.Dec()
-
 	s.logConnectionError(c.serve(s.options, func() { s.settlePredecessors(c) }))
 }
 

@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 )
 
@@ -214,7 +215,7 @@ func TestWritesKeepOrderAndShareDispatch(t *testing.T) {
 }
 
 func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
-	const readCount = 4 * maxReadWorkers
+	const readCount = 4 * blockio.MaxReadWorkers
 	started, canceled := make(chan struct{}, readCount), make(chan struct{}, readCount)
 	server := NewServer(scriptedBackend{Memory: nbdtest.NewMemory(testExportSize), onRead: func(ctx context.Context) error {
 		started <- struct{}{}
@@ -226,7 +227,7 @@ func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
 	for range readCount {
 		client.StartRead(0, make([]byte, block.Size), func(err error) { results <- err })
 	}
-	for range maxReadWorkers {
+	for range blockio.MaxReadWorkers {
 		receiveValue(t, started)
 	}
 	require.NoError(t, client.Write(t.Context(), 0, []byte{1}))
@@ -236,7 +237,7 @@ func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
 	for range readCount {
 		require.ErrorIs(t, receiveValue(t, results), ErrDisconnected)
 	}
-	for range maxReadWorkers {
+	for range blockio.MaxReadWorkers {
 		receiveValue(t, canceled)
 	}
 }

@@ -15,18 +15,12 @@ const rereadChunkSize = 32 << 10
 func (c *connection) isMemoryNeeded() bool { return c.memory.budget.Replies.CountWaiting() > 0 }
 
 // setStalled implements stallHandler.
-func (c *connection) setStalled(isStalled bool) {
-	if isStalled {
-		c.memory.smallReplies.NoteStall()
-		c.memory.largeReplies.NoteStall()
-	}
-	c.reads.setStalled(isStalled)
-}
+func (c *connection) setStalled(isStalled bool) { c.queue.SetStalled(isStalled) }
 
 // repeatLater implements repeatableReply.
 func (r *request) repeatLater() {
-	r.releasePayload(false)
-	r.connection.reads.queueRequest(r)
+	r.clearReply()
+	r.Repeat()
 }
 
 // writeRemainder implements repeatableReply. A remainder that is too long to retain is read again in chunks.

@@ -1,21 +1,37 @@
 package nbd
 
-// validateRequest returns the error reply that the protocol prescribes for header, or nil.
-func (c *connection) validateRequest(header requestHeader) error {
-	allowedFlags, rangeErrorCode := flagFUA, ErrInvalid
-	var modifies, hasPayload bool
+import (
+	"errors"
+
+	"github.com/varve-storage/varve/internal/blockio"
+)
+
+// acceptRequest returns the error reply that the protocol prescribes for r, or nil.
+func (c *connection) acceptRequest(r *request) error {
+	if err := c.validateHeader(r.requestHeader); err != nil {
+		return err
+	}
+	switch err := c.queue.Accept(r.Request); {
+	case err == nil:
+		return nil
+	case errors.Is(err, blockio.ErrReadOnly):
+		return newReplyError(ErrPermission, "%v", err)
+	case r.command == commandWrite || r.command == commandWriteZeroes:
+		return newReplyError(ErrNoSpace, "%v", err)
+	default:
+		return newReplyError(ErrInvalid, "%v", err)
+	}
+}
+
+func (c *connection) validateHeader(header requestHeader) error {
+	allowedFlags := flagFUA
 	switch header.command {
 	case commandRead:
-		hasPayload = true
 		if c.features.structuredReplies {
 			allowedFlags |= flagDF
 		}
-	case commandWrite:
-		modifies, hasPayload, rangeErrorCode = true, true, ErrNoSpace
-	case commandTrim:
-		modifies = true
+	case commandWrite, commandTrim:
 	case commandWriteZeroes:
-		modifies, rangeErrorCode = true, ErrNoSpace
 		allowedFlags |= flagNoHole | flagFastZero
 	case commandFlush:
 		if header.offset != 0 || header.length != 0 {
@@ -33,15 +49,11 @@ func (c *connection) validateRequest(header requestHeader) error {
 		return newReplyError(ErrInvalid, "command %d is not supported", header.command)
 	}
 
-	switch size := c.backend.GetSize(); {
+	switch {
 	case header.flags&^allowedFlags != 0:
 		return newReplyError(ErrInvalid, "flags %#x are not valid for command %d", header.flags&^allowedFlags, header.command)
-	case modifies && c.backend.IsReadOnly():
-		return newReplyError(ErrPermission, "the export is read-only")
-	case hasPayload && header.length > MaxPayloadSize:
+	case (header.command == commandRead || header.command == commandWrite) && header.length > MaxPayloadSize:
 		return newReplyError(ErrInvalid, "length %d exceeds the limit of %d bytes", header.length, MaxPayloadSize)
-	case header.offset > size || uint64(header.length) > size-header.offset:
-		return newReplyError(rangeErrorCode, "offset %d plus length %d exceeds the export size %d", header.offset, header.length, size)
 	}
 	return nil
 }

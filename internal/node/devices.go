@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/version"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -59,7 +59,7 @@ func newSystemDeviceSet(config device.Config) DeviceSet {
 	return device.NewSet(config)
 }
 
-func (p *process) newDeviceSet(metrics *nbd.Metrics) DeviceSet {
+func (p *process) newDeviceSet(metrics *blockio.Metrics) DeviceSet {
 	return p.environment.NewDeviceSet(device.Config{
 		CanUseFormat2: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
 

@@ -12,12 +12,12 @@ import (
 
 	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/device"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
@@ -90,7 +90,7 @@ type SocketDirectory interface {
 
 // DeviceSet is the part of device.Set that a node uses.
 type DeviceSet interface {
-	Attach(key device.Key, backend nbd.Backend, sectorSize block.SectorSize) (path string, err error)
+	Attach(key device.Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error)
 	Suspend(key device.Key)
 	FindUser(ctx context.Context, key device.Key) (string, error)
 	Prune(hasEnded func(device.Key) (bool, error)) error

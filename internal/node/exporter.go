@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/scheduling"
@@ -16,7 +17,7 @@ import (
 type exporter struct {
 	directory SocketDirectory
 	devices   DeviceSet
-	metrics   *nbd.Metrics
+	metrics   *blockio.Metrics
 	memory    *scheduling.MemoryBudget
 	logger    *slog.Logger
 
@@ -31,7 +32,7 @@ type export struct {
 	serving sync.WaitGroup
 }
 
-func newExporter(directory SocketDirectory, devices DeviceSet, metrics *nbd.Metrics, memory *scheduling.MemoryBudget, logger *slog.Logger) *exporter {
+func newExporter(directory SocketDirectory, devices DeviceSet, metrics *blockio.Metrics, memory *scheduling.MemoryBudget, logger *slog.Logger) *exporter {
 	return &exporter{directory: directory, devices: devices, metrics: metrics, memory: memory, logger: logger, exports: map[id.Attachment]*export{}}
 }
 

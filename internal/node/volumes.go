@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/anomaly/fleet"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/logstore"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -42,7 +42,7 @@ func (p *process) openVolumes() error {
 	if err != nil {
 		return err
 	}
-	metrics := nbd.NewMetrics(p.registry)
+	metrics := blockio.NewMetrics(p.registry)
 	p.exporter = newExporter(socketDirectory, p.newDeviceSet(metrics), metrics, p.memory, p.logger)
 	p.addCleanup(p.exporter.Close)
 	p.index = timeindex.NewStore(timeindex.Config{

@@ -131,12 +131,25 @@ func (s *Socket) UseDescriptor(use func(descriptor int) (int, error)) (int, erro
 	return max(result, 0), err
 }
 
+// Read does not call ReadWith, whose argument escapes to the heap.
 func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.suspend == nil {
-		return s.readWithGoPoller(buffer)
+		return s.readWithGoPoller(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
 	}
+	return s.readAfterEvents(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
+}
+
+// ReadWith is UseDescriptor for the reader. While read returns EAGAIN, it waits for input and repeats it.
+func (s *Socket) ReadWith(read func(descriptor int) (int, error)) (int, error) {
+	if s.suspend == nil {
+		return s.readWithGoPoller(read)
+	}
+	return s.readAfterEvents(read)
+}
+
+func (s *Socket) readAfterEvents(read func(descriptor int) (int, error)) (int, error) {
 	for {
-		length, err := s.UseDescriptor(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
+		length, err := s.UseDescriptor(read)
 		if errors.Is(err, unix.EAGAIN) {
 			if err := s.waitForInput(); err != nil {
 				return 0, err

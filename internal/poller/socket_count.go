@@ -34,10 +34,10 @@ func (s *Socket) readDescriptor(descriptor int, buffer []byte) (int, error) {
 	return length, nil
 }
 
-// readWithGoPoller is Read for a socket that has not moved.
-func (s *Socket) readWithGoPoller(buffer []byte) (length int, err error) {
+// readWithGoPoller is ReadWith for a socket that has not moved.
+func (s *Socket) readWithGoPoller(read func(descriptor int) (int, error)) (length int, err error) {
 	waitErr := s.raw.Read(func(descriptor uintptr) bool {
-		length, err = s.readDescriptor(int(descriptor), buffer)
+		length, err = read(int(descriptor))
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	return length, cmp.Or(waitErr, err)

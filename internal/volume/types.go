@@ -5,31 +5,15 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 // Backend is the block device of one attachment.
-type Backend interface {
-	GetSize() uint64
-	IsReadOnly() bool
-	// ReserveWrite reserves memory for the payload of the next StartWrite of client, until release.
-	ReserveWrite(client *scheduling.Client, length int) (release func(), err error)
-	// StartWrite sequences a write in call order, unless client has closed. data is valid only during the call.
-	// done runs once, when the write is durable or has failed, and must not block.
-	StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error))
-	// StartZero is StartWrite for a range of zeros.
-	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
-	// Dispatch sends the started writes.
-	Dispatch()
-	Read(ctx context.Context, offset block.Offset, buffer []byte) error
-	// TryRead is a Read without a waiting goroutine. After done(false), the caller uses Read.
-	TryRead(offset block.Offset, buffer []byte, done func(isRead bool))
-	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
-}
+type Backend = blockio.Backend
 
 // Exporter makes a Backend reachable for clients on this node.
 type Exporter interface {

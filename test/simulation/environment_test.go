@@ -15,6 +15,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/clock/clocktest"
@@ -23,7 +24,6 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/node"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/voter"
@@ -112,7 +112,7 @@ func (socketDirectory) Remove() error { return nil }
 // emptyDeviceSet is that of a machine without block devices.
 type emptyDeviceSet struct{}
 
-func (emptyDeviceSet) Attach(device.Key, nbd.Backend, block.SectorSize) (string, error) {
+func (emptyDeviceSet) Attach(device.Key, blockio.Backend, block.SectorSize) (string, error) {
 	return "", errors.ErrUnsupported
 }
 func (emptyDeviceSet) Suspend(device.Key)                                   {}

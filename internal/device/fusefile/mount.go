@@ -1,4 +1,4 @@
-// Package fusefile presents an nbd.Backend as one file of a FUSE file system, for a loop device.
+// Package fusefile presents a blockio.Backend as one file of a FUSE file system, for a loop device.
 //
 // Invariants:
 //   - The server keeps no state between requests, so any process that has the connection's

@@ -1,11 +1,11 @@
 package fusefile
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"syscall"
 
@@ -13,31 +13,39 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/bufferpool"
-	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
+// Config configures a Server.
+type Config struct {
+	Backend blockio.Backend
+	Memory  *scheduling.MemoryBudget
+	Metrics *blockio.Metrics
+	Logger  *slog.Logger
+}
+
 // Server answers the requests of one connection. At most one Server may be open per connection.
 type Server struct {
-	file    *os.File
-	rawFile syscall.RawConn
-	logger  *slog.Logger
-	ctx     context.Context // canceled by Close
-	cancel  context.CancelFunc
-	// client ends with Close, so that no waiting write follows the copy that the next Server receives.
-	client           *scheduling.Client
-	buffers, replies *scheduling.MemoryAccount
-
-	// Only the goroutine of Serve sets these fields.
-	backend       nbd.Backend
-	reads         chan fuse.ReadIn
-	needsDispatch bool
+	config     Config
+	connection *poller.Socket
+	ctx        context.Context // canceled by Close
+	cancel     context.CancelFunc
+	memory     *blockio.Memory
+	queue      *blockio.Queue // set by Serve
 }
+
+// deviceConnection is /dev/fuse as a net.Conn.
+type deviceConnection struct{ *os.File }
+
+func (deviceConnection) LocalAddr() net.Addr  { return nil }
+func (deviceConnection) RemoteAddr() net.Addr { return nil }
 
 // NewServer duplicates connection, and makes the kernel queue again every request that an
 // earlier server received and did not answer.
-func NewServer(connection int, memory *scheduling.MemoryBudget, logger *slog.Logger) (*Server, error) {
+func NewServer(connection int, config Config) (*Server, error) {
 	if err := writeMessage(connection, 0, notifyResend, nil); err != nil {
 		return nil, fmt.Errorf("send FUSE_NOTIFY_RESEND: %w", err)
 	}
@@ -45,58 +53,59 @@ func NewServer(connection int, memory *scheduling.MemoryBudget, logger *slog.Log
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the FUSE descriptor: %w", err)
 	}
-	s := &Server{file: os.NewFile(uintptr(duplicate), "/dev/fuse"), logger: logger}
-	if s.rawFile, err = s.file.SyscallConn(); err != nil {
-		return nil, errors.Join(err, s.file.Close())
-	}
+	wrapped := poller.WrapConn(deviceConnection{os.NewFile(uintptr(duplicate), "/dev/fuse")})
+	s := &Server{config: config, connection: wrapped.(*poller.Socket), memory: blockio.NewMemory(config.Memory)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.client, s.buffers, s.replies = scheduling.NewClient(s.ctx, nil), memory.ConnectionBuffers.NewAccount(), memory.Replies.NewAccount()
 	return s, nil
 }
 
 // Serve answers requests until Close, or until the file system ends.
-func (s *Server) Serve(backend nbd.Backend) {
-	s.backend, s.reads = backend, make(chan fuse.ReadIn)
-	defer close(s.reads)
-	for {
-		request, err := s.receiveRequest()
-		if err != nil {
-			s.dispatchWrites()
-			s.logger.Debug("FUSE server stopped", "cause", err)
-			return
-		}
-		scheduling.NoteRequest(false)
-		// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
-		// that memory would let the devices whose writes are delayed stop the reads of all others.
-		usedBytes := int64(cap(request.Bytes) + len(request.Bytes))
-		s.buffers.AddUsage(usedBytes)
-		s.startRequest(request.Bytes)
-		request.Release()
-		s.buffers.Release(usedBytes)
-	}
+func (s *Server) Serve() {
+	s.queue = blockio.NewQueue(s.ctx, blockio.Config{
+		Backend: s.config.Backend, Client: scheduling.NewClient(s.ctx, nil), Memory: s.memory, Metrics: s.config.Metrics,
+		RunDetached: func(task func()) { poller.RunDetached(s.connection, task) },
+	})
+	defer s.queue.Close()
+	err := poller.Serve(s.connection, s.receiveRequests)
+	s.queue.Dispatch()
+	s.config.Logger.Debug("FUSE server stopped", "cause", err)
 }
 
 // Close leaves the requests in flight to the next Server. No reply is sent after it returns.
 func (s *Server) Close() error {
-	defer s.cancel() // After the file, so that a canceled read is not answered.
-	return s.file.Close()
+	defer s.cancel() // After the connection, so that a canceled read is not answered.
+	return s.connection.Close()
 }
 
-// receiveRequest dispatches the started writes before it waits, so that writes which arrive together are sent together.
-func (s *Server) receiveRequest() (request *bufferpool.Buffer, err error) {
-	pollErr := s.rawFile.Read(func(descriptor uintptr) bool {
-		request, err = readRequest(int(descriptor))
-		return s.needsDispatch || !errors.Is(err, unix.EAGAIN)
-	})
-	if pollErr == nil && errors.Is(err, unix.EAGAIN) {
-		s.dispatchWrites() // Not inside Read, because a completion may call Close, which waits for Read.
-		return s.receiveRequest()
+// receiveRequests dispatches the started writes before it waits, so that writes which arrive together are sent together.
+func (s *Server) receiveRequests() error {
+	var message *bufferpool.Buffer
+	read := func(descriptor int) (_ int, err error) {
+		if message, err = readMessage(descriptor); errors.Is(err, unix.EAGAIN) && s.queue.NeedsDispatch() {
+			return 0, nil // Dispatch must run outside this function, because a completion may call Close, which waits for it.
+		}
+		return 0, err
 	}
-	return request, cmp.Or(pollErr, err)
+	for {
+		if _, err := s.connection.ReadWith(read); err != nil {
+			return err
+		}
+		if message == nil {
+			s.queue.Dispatch()
+			continue
+		}
+		// A device has one request buffer, and the Backend a copy of a write that waits. To wait for
+		// that memory would let the devices whose writes are delayed stop the reads of all others.
+		usedBytes := int64(cap(message.Bytes) + len(message.Bytes))
+		s.memory.Buffers.AddUsage(usedBytes)
+		s.handleMessage(message.Bytes)
+		message.Release()
+		s.memory.Buffers.Release(usedBytes)
+	}
 }
 
-// readRequest takes a buffer per call, so that an idle device has none.
-func readRequest(connection int) (*bufferpool.Buffer, error) {
+// readMessage takes a buffer per call, so that an idle device has none.
+func readMessage(connection int) (*bufferpool.Buffer, error) {
 	buffer := bufferpool.Get(requestBufferSize)
 	length, err := unix.Read(connection, buffer.Bytes)
 	if err != nil {
@@ -107,30 +116,26 @@ func readRequest(connection int) (*bufferpool.Buffer, error) {
 	return buffer, nil
 }
 
-func (s *Server) dispatchWrites() {
-	if s.needsDispatch {
-		s.needsDispatch = false
-		s.backend.Dispatch()
-	}
-}
-
-func (s *Server) startRequest(data []byte) {
+func (s *Server) handleMessage(data []byte) {
 	header, _ := decodeMessage[fuse.InHeader](data)
 	switch header.Opcode {
 	case opcodeRead:
-		request, _ := decodeMessage[fuse.ReadIn](data)
-		if s.acceptRange(header, request.Offset, uint64(request.Size)) {
-			s.startRead(request)
-		}
+		read, _ := decodeMessage[fuse.ReadIn](data)
+		s.startRequest(header.Unique, blockio.OperationRead, read.Offset, uint64(read.Size), nil)
 	case opcodeWrite:
-		s.startWrite(decodeMessage[fuse.WriteIn](data))
+		write, payload := decodeMessage[fuse.WriteIn](data)
+		s.startRequest(header.Unique, blockio.OperationWrite, write.Offset, uint64(len(payload)), payload)
 	case opcodeFallocate:
-		request, _ := decodeMessage[fuse.FallocateIn](data)
-		s.startZero(request)
+		zero, _ := decodeMessage[fuse.FallocateIn](data)
+		if operation, isSupported := fallocateOperations[zero.Mode&^unix.FALLOC_FL_KEEP_SIZE]; isSupported {
+			s.startRequest(header.Unique, operation, zero.Offset, zero.Length, nil)
+		} else {
+			s.sendReply(header.Unique, nil, unix.EOPNOTSUPP)
+		}
 	case opcodeForget, opcodeBatchForget, opcodeInterrupt: // These have no reply.
 	default:
-		payload, err := answerMetadataRequest(header)
-		s.sendReply(header.Unique, payload, err)
+		payload, errno := answerMetadataRequest(header)
+		s.sendReply(header.Unique, payload, errno)
 	}
 }
 
@@ -154,87 +159,11 @@ func answerMetadataRequest(header fuse.InHeader) ([]byte, syscall.Errno) {
 	}
 }
 
-// acceptRange reports whether the Backend may receive a request. If not, it sends the error.
-func (s *Server) acceptRange(header fuse.InHeader, offset, length uint64) bool {
-	switch size := s.backend.GetSize(); {
-	case length == 0 || offset > size || length > size-offset:
-		s.sendReply(header.Unique, nil, unix.EINVAL)
-	case header.Opcode != opcodeRead && s.backend.IsReadOnly():
-		s.sendReply(header.Unique, nil, unix.EROFS)
-	default:
-		return true
-	}
-	return false
-}
-
-// startRead prefers an idle worker, because a new goroutine must first grow its stack.
-func (s *Server) startRead(request fuse.ReadIn) {
-	select {
-	case s.reads <- request:
-	default:
-		go s.runReadWorker(request)
-	}
-}
-
-func (s *Server) runReadWorker(first fuse.ReadIn) {
-	s.serveRead(first)
-	for request := range s.reads {
-		s.serveRead(request)
-	}
-}
-
-func (s *Server) serveRead(request fuse.ReadIn) {
-	reservedBytes := int64(bufferpool.ComputeCapacity(int(request.Size)))
-	if err := s.replies.Reserve(s.ctx, reservedBytes); err != nil {
-		return // The next Server receives the request.
-	}
-	defer s.replies.Release(reservedBytes)
-	buffer := bufferpool.Get(int(request.Size))
-	defer buffer.Release()
-	err := s.backend.Read(s.ctx, block.Offset(request.Offset), buffer.Bytes)
-	s.sendReply(request.Unique, buffer.Bytes, convertError(err))
-}
-
-func (s *Server) startWrite(request fuse.WriteIn, data []byte) {
-	if !s.acceptRange(request.InHeader, request.Offset, uint64(len(data))) {
-		return
-	}
-	s.needsDispatch = true
-	requestID, size := request.Unique, request.Size
-	s.backend.StartWrite(s.client, block.Offset(request.Offset), data, func(err error) {
-		s.sendReply(requestID, encodeMessage(&fuse.WriteOut{Size: size}), convertError(err))
-	})
-}
-
-// startZero serves the two modes that the loop driver uses for discard and write-zeroes.
-func (s *Server) startZero(request fuse.FallocateIn) {
-	if mode := request.Mode &^ unix.FALLOC_FL_KEEP_SIZE; mode != unix.FALLOC_FL_PUNCH_HOLE && mode != unix.FALLOC_FL_ZERO_RANGE {
-		s.sendReply(request.Unique, nil, unix.EOPNOTSUPP)
-	} else if s.acceptRange(request.InHeader, request.Offset, request.Length) {
-		s.needsDispatch = true
-		s.backend.StartZero(s.client, block.Offset(request.Offset), request.Length, func(err error) { s.sendReply(request.Unique, nil, convertError(err)) })
-	}
-}
-
-func convertError(err error) syscall.Errno {
-	switch {
-	case err == nil:
-		return 0
-	case errors.Is(err, unix.ENOSPC):
-		return unix.ENOSPC
-	default:
-		return unix.EIO
-	}
-}
-
 func (s *Server) sendReply(requestID uint64, payload []byte, errno syscall.Errno) {
-	if errno != 0 {
-		payload = nil
-	}
-	// Control fails only after Close.
-	_ = s.rawFile.Control(func(descriptor uintptr) {
-		if err := writeMessage(int(descriptor), requestID, -int32(errno), payload); err != nil {
-			s.logger.Warn("kernel refused a FUSE reply", "error", err)
-		}
+	_, err := s.connection.UseDescriptor(func(descriptor int) (int, error) {
+		return 0, writeMessage(descriptor, requestID, -int32(errno), payload)
 	})
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		s.config.Logger.Warn("kernel refused a FUSE reply", "error", err)
+	}
 }

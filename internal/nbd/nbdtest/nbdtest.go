@@ -16,7 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
-// Memory is an nbd.Backend. Like a volume, it completes writes only after Dispatch.
+// Memory is a blockio.Backend. Like a volume, it completes writes only after Dispatch.
 type Memory struct {
 	mutex     sync.RWMutex
 	content   []byte
@@ -33,18 +33,18 @@ func (m *Memory) CopyContent() []byte {
 	return bytes.Clone(m.content)
 }
 
-// GetSize implements nbd.Backend.
+// GetSize implements blockio.Backend.
 func (m *Memory) GetSize() uint64 { return uint64(len(m.content)) }
 
-// IsReadOnly implements nbd.Backend.
+// IsReadOnly implements blockio.Backend.
 func (m *Memory) IsReadOnly() bool { return false }
 
-// ReserveWrite implements nbd.Backend.
+// ReserveWrite implements blockio.Backend.
 func (m *Memory) ReserveWrite(*scheduling.Client, int) (release func(), err error) {
 	return func() {}, nil
 }
 
-// StartWrite implements nbd.Backend.
+// StartWrite implements blockio.Backend.
 func (m *Memory) StartWrite(_ *scheduling.Client, offset block.Offset, data []byte, done func(error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -52,7 +52,7 @@ func (m *Memory) StartWrite(_ *scheduling.Client, offset block.Offset, data []by
 	m.callbacks = append(m.callbacks, done)
 }
 
-// StartZero implements nbd.Backend.
+// StartZero implements blockio.Backend.
 func (m *Memory) StartZero(_ *scheduling.Client, offset block.Offset, length uint64, done func(error)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -60,7 +60,7 @@ func (m *Memory) StartZero(_ *scheduling.Client, offset block.Offset, length uin
 	m.callbacks = append(m.callbacks, done)
 }
 
-// Dispatch implements nbd.Backend. It holds the lock, so a callback that blocks stops all I/O.
+// Dispatch implements blockio.Backend. It holds the lock, so a callback that blocks stops all I/O.
 func (m *Memory) Dispatch() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -70,7 +70,7 @@ func (m *Memory) Dispatch() {
 	m.callbacks = m.callbacks[:0]
 }
 
-// Read implements nbd.Backend.
+// Read implements blockio.Backend.
 func (m *Memory) Read(_ context.Context, offset block.Offset, buffer []byte) error {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -78,10 +78,10 @@ func (m *Memory) Read(_ context.Context, offset block.Offset, buffer []byte) err
 	return nil
 }
 
-// TryRead implements nbd.Backend. It leaves every read to Read, which a test may replace.
+// TryRead implements blockio.Backend. It leaves every read to Read, which a test may replace.
 func (m *Memory) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
 
-// ListExtents implements nbd.Backend with one extent per block.
+// ListExtents implements blockio.Backend with one extent per block.
 func (m *Memory) ListExtents(_ context.Context, offset block.Offset, length uint64, visit func(uint64, bool) bool) error {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()

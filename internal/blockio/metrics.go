@@ -1,8 +1,6 @@
-package nbd
+package blockio
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -11,7 +9,7 @@ import (
 type Metrics struct {
 	connections prometheus.Gauge
 	errors      prometheus.Counter
-	durations   [commandBlockStatus + 1]prometheus.Observer
+	durations   [operationCount]prometheus.Observer
 }
 
 // NewMetrics registers the server metrics. registerer may be nil.
@@ -19,26 +17,25 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	factory := promauto.With(registerer)
 	metrics := &Metrics{
 		connections: factory.NewGauge(prometheus.GaugeOpts{
-			Name: "varve_nbd_connections", Help: "Open NBD connections.",
+			Name: "varve_nbd_connections", Help: "Open NBD connections and block devices.",
 		}),
 		errors: factory.NewCounter(prometheus.CounterOpts{
-			Name: "varve_nbd_request_errors_total", Help: "NBD requests that received an error reply.",
+			Name: "varve_nbd_request_errors_total", Help: "Requests that received an error reply.",
 		}),
 	}
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "varve_nbd_request_duration_seconds",
-		Help:    "Time from the receipt of a successful NBD request to its completion.",
+		Help:    "Time from the receipt of a successful request to its completion.",
 		Buckets: prometheus.ExponentialBuckets(50e-6, 2, 19),
 	}, []string{"command"})
-	for code, name := range map[command]string{
-		commandRead: "read", commandWrite: "write", commandFlush: "flush",
-		commandTrim: "trim", commandWriteZeroes: "write_zeroes", commandBlockStatus: "block_status",
+	for operation, name := range map[Operation]string{
+		OperationRead: "read", OperationWrite: "write", OperationFlush: "flush",
+		OperationTrim: "trim", OperationWriteZeroes: "write_zeroes", OperationBlockStatus: "block_status",
 	} {
-		metrics.durations[code] = durations.WithLabelValues(name)
+		metrics.durations[operation] = durations.WithLabelValues(name)
 	}
 	return metrics
 }
 
-func (m *Metrics) recordSuccess(code command, receivedAt time.Time) {
-	m.durations[code].Observe(time.Since(receivedAt).Seconds())
-}
+// CountErrorReply counts a request that a server has refused, or that has failed.
+func (m *Metrics) CountErrorReply() { m.errors.Inc() }

@@ -1,6 +1,7 @@
-package nbd
+package blockio
 
 import (
+	"context"
 	"math"
 	"sync"
 
@@ -8,7 +9,10 @@ import (
 )
 
 const (
-	maxReadWorkers = 128
+	// MaxRequestsInFlight is the limit that a server must enforce for each Queue.
+	MaxRequestsInFlight = 1024
+	// MaxReadWorkers bounds the concurrent calls of Backend.Read by one Queue.
+	MaxReadWorkers = 128
 	// workerBytes is the typical stack of a goroutine that serves reads.
 	workerBytes = 8 << 10
 	// unlimitedWindowBytes leaves room for the growth of a window.
@@ -18,14 +22,15 @@ const (
 // readQueue reserves the reply memory of a connection's reads and block status requests,
 // and passes them to workers. Only drainBacklog blocks.
 type readQueue struct {
-	connection *connection
-	reserved   chan *request
+	ctx      context.Context
+	memory   *Memory
+	reserved chan *Request
 
 	mutex sync.Mutex
 	// changed is signaled when hasWindow or isClosed may have become true.
 	changed sync.Cond
 	// backlog waits for memory or for the window. drainBacklog runs while it is not empty.
-	backlog                   []*request
+	backlog                   []*Request
 	runningCount, workerCount int
 	// windowBytes bounds reservedBytes. A stall resets it, and each sent reply extends it,
 	// so that a slow client causes at most as many repeated reads as it receives replies.
@@ -33,14 +38,14 @@ type readQueue struct {
 	isStalled, isClosed        bool
 }
 
-func newReadQueue(c *connection) *readQueue {
-	q := &readQueue{connection: c, reserved: make(chan *request, maxRequestsInFlight), windowBytes: unlimitedWindowBytes}
+func newReadQueue(ctx context.Context, memory *Memory) *readQueue {
+	q := &readQueue{ctx: ctx, memory: memory, reserved: make(chan *Request, MaxRequestsInFlight), windowBytes: unlimitedWindowBytes}
 	q.changed.L = &q.mutex
 	return q
 }
 
 // computeReplyMemory returns the bytes that a read or block status request reserves.
-func (r *request) computeReplyMemory() int64 {
+func (r *Request) computeReplyMemory() int64 {
 	return int64(bufferpool.ComputeCapacity(r.getReplyLength()) + workerBytes)
 }
 
@@ -48,20 +53,20 @@ func (r *request) computeReplyMemory() int64 {
 func (q *readQueue) hasWindow() bool { return !q.isStalled && q.reservedBytes <= q.windowBytes }
 
 // tryReserveMemory fails if r would have to wait. After success, releaseMemory must follow.
-func (q *readQueue) tryReserveMemory(r *request) bool {
+func (q *readQueue) tryReserveMemory(r *Request) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	byteCount := r.computeReplyMemory()
-	isReserved := len(q.backlog) == 0 && q.hasWindow() && q.connection.memory.selectReplyAccount(byteCount).TryReserve(byteCount)
+	isReserved := len(q.backlog) == 0 && q.hasWindow() && q.memory.selectReplyAccount(byteCount).TryReserve(byteCount)
 	if isReserved {
 		q.reservedBytes += byteCount
 	}
 	return isReserved
 }
 
-func (q *readQueue) releaseMemory(r *request, wasSent bool) {
+func (q *readQueue) releaseMemory(r *Request, wasSent bool) {
 	byteCount := r.computeReplyMemory()
-	q.connection.memory.selectReplyAccount(byteCount).Release(byteCount)
+	q.memory.selectReplyAccount(byteCount).Release(byteCount)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.reservedBytes -= byteCount
@@ -72,7 +77,7 @@ func (q *readQueue) releaseMemory(r *request, wasSent bool) {
 }
 
 // queueRequest discards r if the connection has ended.
-func (q *readQueue) queueRequest(r *request) {
+func (q *readQueue) queueRequest(r *Request) {
 	isReserved := q.tryReserveMemory(r)
 	if isReserved {
 		q.startRequest(r)
@@ -86,14 +91,14 @@ func (q *readQueue) queueRequest(r *request) {
 	}
 }
 
-func (q *readQueue) drainBacklog(next *request) {
+func (q *readQueue) drainBacklog(next *Request) {
 	for next != nil {
 		r, byteCount := next, next.computeReplyMemory()
 		q.waitForWindow()
-		if q.connection.ctx.Err() != nil {
+		if q.ctx.Err() != nil {
 			return
 		}
-		if err := q.connection.memory.selectReplyAccount(byteCount).Reserve(q.connection.ctx, byteCount); err != nil {
+		if err := q.memory.selectReplyAccount(byteCount).Reserve(q.ctx, byteCount); err != nil {
 			return
 		}
 		q.mutex.Lock()
@@ -116,7 +121,7 @@ func (q *readQueue) waitForWindow() {
 }
 
 // startRequest takes a request whose memory is reserved.
-func (q *readQueue) startRequest(r *request) {
+func (q *readQueue) startRequest(r *Request) {
 	q.mutex.Lock()
 	isClosed, isStalled := q.isClosed, q.isStalled
 	if !isClosed && !isStalled {
@@ -132,9 +137,9 @@ func (q *readQueue) startRequest(r *request) {
 }
 
 // assignWorker requires q.mutex.
-func (q *readQueue) assignWorker(r *request) {
-	if q.runningCount >= q.workerCount && q.workerCount < maxReadWorkers {
-		canStayIdle := q.connection.memory.buffers.TryReserve(workerBytes)
+func (q *readQueue) assignWorker(r *Request) {
+	if q.runningCount >= q.workerCount && q.workerCount < MaxReadWorkers {
+		canStayIdle := q.memory.Buffers.TryReserve(workerBytes)
 		if !canStayIdle {
 			go r.serveQuery()
 			return
@@ -147,7 +152,7 @@ func (q *readQueue) assignWorker(r *request) {
 }
 
 func (q *readQueue) runWorker() {
-	defer q.connection.memory.buffers.Release(workerBytes)
+	defer q.memory.Buffers.Release(workerBytes)
 	for r := range q.reserved {
 		r.serveQuery()
 		q.mutex.Lock()
