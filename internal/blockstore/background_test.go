@@ -1,8 +1,8 @@
 package blockstore
 
 import (
+	"context"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,45 +11,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/scheduling/schedulingtest"
 )
 
-func TestBackgroundWorkSleepsOnlyAfterRecentRequestsOfTheNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var requestCount uint64
-		e := &engine{config: Config{CountNodeRequests: func() uint64 { return requestCount }}}
-		task := e.newBackgroundTask(t.Context())
-		measureSleep := func(workTime time.Duration) time.Duration {
-			time.Sleep(workTime)
-			start := time.Now()
-			require.NoError(t, task.yield())
-			return time.Since(start)
-		}
-		require.Zero(t, measureSleep(backgroundTimeSlice))
-		requestCount++
-		for range 2 {
-			require.Equal(t, backgroundSleepRatio*backgroundTimeSlice, measureSleep(backgroundTimeSlice))
-		}
-		require.Zero(t, measureSleep(idleTimeout))
-	})
-}
-
 func TestCompactLeavesToleratedGarbageOnBusyNode(t *testing.T) {
-	var requestCount, requestsPerCall atomic.Uint64
-	config, blocks := makeConfig(vfs.NewMem()), makeBlocks(0, 500)
-	config.CountNodeRequests = func() uint64 { return requestCount.Add(requestsPerCall.Load()) }
-	store := openStore(t, config)
-	putBlocks(t, store, blocks, 1)
-	measureGarbageAfterDrop := func(dropped []block.Block) uint64 {
-		dropBlocks(t, store, dropped, 1)
-		require.NoError(t, store.Compact(t.Context()))
-		return store.GetUsage().GarbageBytes
-	}
-	requestsPerCall.Store(1)
-	require.Positive(t, measureGarbageAfterDrop(blocks[:10]))
-	require.LessOrEqual(t, measureGarbageAfterDrop(blocks[10:250]), store.GetUsage().FileBytes/toleratedGarbageDivisor)
-	requestsPerCall.Store(0)
-	require.Zero(t, measureGarbageAfterDrop(blocks[250:260]))
-	require.NoError(t, checkBlocks(store, blocks[260:], 1))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stopRequests := context.WithCancel(t.Context())
+		config, blocks := makeConfig(vfs.NewMem()), makeBlocks(0, 500)
+		config.Scheduler = schedulingtest.NewBusyScheduler(ctx)
+		store := openStore(t, config)
+		putBlocks(t, store, blocks, 1)
+		measureGarbageAfterDrop := func(dropped []block.Block) uint64 {
+			dropBlocks(t, store, dropped, 1)
+			require.NoError(t, store.Compact(t.Context()))
+			return store.GetUsage().GarbageBytes
+		}
+		require.Positive(t, measureGarbageAfterDrop(blocks[:10]))
+		require.LessOrEqual(t, measureGarbageAfterDrop(blocks[10:250]), store.GetUsage().FileBytes/toleratedGarbageDivisor)
+		stopRequests()
+		time.Sleep(time.Second)
+		require.Zero(t, measureGarbageAfterDrop(blocks[250:260]))
+		require.NoError(t, checkBlocks(store, blocks[260:], 1))
+	})
 }
 
 func TestToleratedGarbageIsRelativeToRemainingData(t *testing.T) {

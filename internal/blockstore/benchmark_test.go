@@ -21,6 +21,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling/schedulingtest"
 )
 
 // makeHash returns a uniform key without the cost of SHA-256. The store does not verify hashes on put or get.
@@ -100,7 +101,7 @@ func BenchmarkLogSync(b *testing.B) {
 	})
 	// A count that always changes makes the background work paced.
 	openBusyStore := func() *Store {
-		return openStore(b, Config{Directories: []string{b.TempDir()}, CountNodeRequests: rand.Uint64})
+		return openStore(b, Config{Directories: []string{b.TempDir()}, Scheduler: schedulingtest.NewBusyScheduler(b.Context())})
 	}
 	store := openBusyStore()
 	putGeneratedBlocks(b, store, 0, blockCount, batchCount, payload)

@@ -31,10 +31,10 @@ const (
 // one included, for as long as the node is idle. It returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
 	return s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		if err := e.reclaimSpace(task); err != nil || !task.node.IsIdle() {
+		if err := e.reclaimSpace(task); err != nil || !e.config.Scheduler.IsIdle() {
 			return err
 		}
-		if err := e.compactPacks(task, 0, task.node.IsIdle); err != nil {
+		if err := e.compactPacks(task, 0, e.config.Scheduler.IsIdle); err != nil {
 			return err
 		}
 		return e.mergeIndex(task)
@@ -88,7 +88,7 @@ func (e *engine) reclaimSpace(task *backgroundTask) error {
 func (e *engine) runCompactions() {
 	for isDue := len(e.truncatedSizes) > 0; ; isDue = true {
 		if isDue {
-			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime)); err != nil && e.lifetime.Err() == nil {
+			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime, requiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
 				e.config.Logger.Warn("pack compaction failed", "error", err)
 			}
 		}
@@ -241,7 +241,7 @@ func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 
 // removePackGradually frees the space only after the removal is durable and the readers' files are closed.
 func (e *engine) removePackGradually(task *backgroundTask, p *pack) error {
-	if p.disk != nil && !task.node.IsIdle() {
+	if p.disk != nil && !e.config.Scheduler.IsIdle() {
 		if file, err := p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified); err == nil {
 			if err = e.removePackFile(p); err == nil {
 				err = fileio.ShrinkRemovedFile(file, task.yield)

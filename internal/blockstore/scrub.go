@@ -12,17 +12,16 @@ import (
 // Scrub reads every pack sequentially from the disk, verifies each block
 // against its hash, and discards the corrupt copies.
 func (s *Store) Scrub(ctx context.Context) (ScrubResult, error) {
-	return s.scrubPacks(ctx, scrubSleepRatio)
+	return s.scrubPacks(ctx, 0)
 }
 
-// ScrubUrgently is Scrub at the pace of other background work, which is four times as fast on a busy node.
+// ScrubUrgently is Scrub with four times the floor.
 func (s *Store) ScrubUrgently(ctx context.Context) (ScrubResult, error) {
-	return s.scrubPacks(ctx, backgroundSleepRatio)
+	return s.scrubPacks(ctx, requiredWorkFloor)
 }
 
-func (s *Store) scrubPacks(ctx context.Context, sleepRatio int) (result ScrubResult, err error) {
-	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
-		task.sleepRatio = sleepRatio
+func (s *Store) scrubPacks(ctx context.Context, floor float64) (result ScrubResult, err error) {
+	err = s.runTaskWithFloor(ctx, floor, func(e *engine, task *backgroundTask) error {
 		for _, d := range e.disks { // A disk without packs can fail too.
 			if err := e.probeDisk(d); err != nil {
 				return err

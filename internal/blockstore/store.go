@@ -90,9 +90,6 @@ func Open(config Config) (*Store, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if config.CountNodeRequests == nil {
-		config.CountNodeRequests = func() uint64 { return 0 }
-	}
 	if config.OnLoss == nil {
 		config.OnLoss = func(HashRange) {}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 var (
@@ -42,8 +43,8 @@ type Config struct {
 	PackBytes uint64
 	// CheckpointChangeCount is the number of index changes after which a checkpoint is due. The default is 131,072.
 	CheckpointChangeCount int
-	// CountNodeRequests, if set, counts the node's foreground requests. Background work slows down while it rises.
-	CountNodeRequests func() uint64
+	// Scheduler, if set, paces the background work.
+	Scheduler *scheduling.Scheduler
 	// OnLoss is called after the store discarded copies or found them unreadable, with a range that
 	// contains their hashes. It must not block.
 	OnLoss     func(HashRange)

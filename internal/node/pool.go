@@ -11,7 +11,6 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -27,7 +26,7 @@ func (p *process) openBlockStore() (err error) {
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		FS: p.environment.FS, PackBytes: p.environment.PackBytes,
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, KeepFreePercent: p.options.KeepFreePercent, OnLoss: p.reportLoss,
-		CountNodeRequests: scheduling.CountRequests, Logger: p.logger, Registerer: p.registry,
+		Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/repair"
-	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // scrubPublishTimeout keeps a log that cannot be recovered from blocking a scrub.
@@ -22,7 +21,7 @@ func (p *process) openRepair() error {
 		ListAbsentAtSources: func(ctx context.Context, imports []id.Move, hashes []block.Hash) ([]block.Hash, error) {
 			return p.moves.Gateway.ListAbsentAtSources(ctx, imports, hashes)
 		},
-		ScrubLog: p.logServer.ScrubFiles, PublishDirectWrites: p.publishDirectWrites, CountNodeRequests: scheduling.CountRequests,
+		ScrubLog: p.logServer.ScrubFiles, PublishDirectWrites: p.publishDirectWrites, Scheduler: p.scheduler,
 		BytesPerSecond: int(p.options.RepairBitsPerSecond / 8), Logger: p.logger, Registerer: p.registry,
 	}))
 	if loss := p.earlyLoss.Load(); loss != nil {

@@ -57,7 +57,10 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	if err != nil {
 		return err
 	}
-	origin := copySource{node: source, version: version, partition: current.partition, isBusy: response.IsBusy && !current.mayHaveSingleCopy()}
+	origin := copySource{node: source, version: version, partition: current.partition, flow: s.throttle.repairFlow, isBusy: response.IsBusy}
+	if current.mayHaveSingleCopy() {
+		origin.flow, origin.isBusy = s.throttle.urgentFlow, false
+	}
 	unavailableCount, err := s.copyEntries(ctx, origin, response.Entries)
 	if err != nil {
 		return err
@@ -68,7 +71,7 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	}
 	for _, part := range response.Unlisted {
 		if getWidthBits(part.Range) <= bucketWidthBits { // Both nodes will scan it.
-			if err := s.throttle.waitForBytes(ctx, part.BlockCount*scannedEntryCost); err != nil {
+			if err := s.throttle.waitForBytes(ctx, origin.flow, part.BlockCount*scannedEntryCost); err != nil {
 				return err
 			}
 		}
@@ -166,6 +169,6 @@ func (s *Service) handleCompare(ctx context.Context, from id.Node, request compa
 			return response, err
 		}
 	}
-	response.IsBusy, response.HasUnrecordedLoss = !s.throttle.node.IsIdle(), s.diskLosses.hasUnrecordedLoss()
+	response.IsBusy, response.HasUnrecordedLoss = !s.config.Scheduler.IsIdle(), s.diskLosses.hasUnrecordedLoss()
 	return response, s.requireTable(ctx, from, request.Version)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // entriesPerCopy is the number of entries that are looked up and copied under one lock.
@@ -28,6 +29,7 @@ type copySource struct {
 	node      id.Node
 	version   id.TableVersion
 	partition id.Partition
+	flow      *scheduling.Flow
 	// isBusy limits an idle node to the rate of a busy one, to protect the foreground requests of the source.
 	isBusy bool
 }
@@ -46,7 +48,7 @@ func (s *Service) copyEntries(ctx context.Context, source copySource, entries []
 }
 
 func (s *Service) copyBatch(ctx context.Context, source copySource, entries []stampedHash) (unavailableCount int, err error) {
-	if err := s.throttle.waitForBytes(ctx, uint64(len(entries))*lookupCost); err != nil {
+	if err := s.throttle.waitForBytes(ctx, source.flow, uint64(len(entries))*lookupCost); err != nil {
 		return 0, err
 	}
 	lock := s.copyLocks[source.partition%copyLockCount]
@@ -106,7 +108,7 @@ func (s *Service) raiseStamps(ctx context.Context, source copySource, entries []
 		return missing, nil
 	}
 	// The store reads each copy before it raises its stamp.
-	if err := s.throttle.waitForBytes(ctx, uint64(len(outdated))*block.Size); err != nil {
+	if err := s.throttle.waitForBytes(ctx, source.flow, uint64(len(outdated))*block.Size); err != nil {
 		return nil, err
 	}
 	err = s.config.Server.RunUnderTable(ctx, source.node, source.version, func(*placement.Table) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -55,7 +56,7 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
 			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.source }, ListAbsentAtSources: f.listAbsentAtSource,
-			PublishDirectWrites: f.publishDirectWrites,
+			PublishDirectWrites: f.publishDirectWrites, Scheduler: scheduling.NewScheduler(nil),
 		})
 		f.services.Store(node.Name, service)
 		node.ObserveLosses(service.ReportLoss)

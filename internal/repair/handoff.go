@@ -33,7 +33,7 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 		if err := errors.Join(ctx.Err(), s.requireTable(ctx, s.self, latest.table.Version)); err != nil {
 			return err
 		}
-		offer := offerRequest{Version: latest.table.Version, Partition: current.partition, IsDegraded: current.isDegraded, IsBusy: !s.throttle.node.IsIdle()}
+		offer := offerRequest{Version: latest.table.Version, Partition: current.partition, IsDegraded: current.isDegraded, IsBusy: !s.config.Scheduler.IsIdle()}
 		err := s.config.Store.Scan(remaining, func(entry blockstore.Entry) error {
 			if len(offer.Entries) == entriesPerCopy {
 				remaining.First = blockstore.GetPrefix(entry.Hash)
@@ -102,7 +102,7 @@ func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequ
 	if offer.IsDegraded {
 		s.backlog.addLoss(s.backlog.getView().getRange(offer.Partition))
 	}
-	source := copySource{node: from, version: offer.Version, partition: offer.Partition, isBusy: offer.IsBusy}
+	source := copySource{node: from, version: offer.Version, partition: offer.Partition, flow: s.throttle.repairFlow, isBusy: offer.IsBusy}
 	unavailableCount, err := s.copyEntries(ctx, source, offer.Entries)
 	if unavailableCount > 0 {
 		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, unavailableCount)

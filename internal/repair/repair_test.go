@@ -16,6 +16,8 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/scheduling/schedulingtest"
 )
 
 func TestRebootCopiesOnlyWhatItMissed(t *testing.T) {
@@ -253,13 +255,10 @@ func TestPartitionsWithFewestCopiesStartFirst(t *testing.T) {
 
 func TestThrottleSlowsDownBesideForegroundRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var requestCount uint64
-		limited := newThrottle(1<<30, func() uint64 { return requestCount })
-		for _, expectedSeconds := range []float64{1.0 / idleRateFactor, 1} {
-			start := time.Now()
-			require.NoError(t, limited.waitForBytes(t.Context(), 1<<30))
+		for scheduler, expectedSeconds := range map[*scheduling.Scheduler]float64{nil: 1.0 / idleRateFactor, schedulingtest.NewBusyScheduler(t.Context()): 1} {
+			limited, start := newThrottle(1<<30, scheduler), time.Now()
+			require.NoError(t, limited.waitForBytes(t.Context(), limited.urgentFlow, 1<<30))
 			require.InEpsilon(t, expectedSeconds, time.Since(start).Seconds(), 0.01)
-			requestCount++
 		}
 	})
 }
@@ -283,8 +282,9 @@ func TestBusySourceLimitsRateOfIdleNode(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1})
 			blocks := f.putBlocks(1, 3000)
-			if !isSourceBusy {
-				time.Sleep(2 * idleTimeout)
+			if isSourceBusy {
+				schedulingtest.StartRequests(t.Context(), f.getService("n0").config.Scheduler)
+				schedulingtest.StartRequests(t.Context(), f.getService("n1").config.Scheduler)
 			}
 			f.CrashNode("n2")
 			f.StartNode("n2", nil)

@@ -131,7 +131,7 @@ func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map
 
 // handleLookup returns the hashes that are in this node's index.
 func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Hash) ([]block.Hash, error) {
-	if err := s.throttle.waitForBytes(ctx, uint64(len(hashes))*scrubLookupCost); err != nil {
+	if err := s.throttle.waitForBytes(ctx, s.throttle.scrubFlow, uint64(len(hashes))*scrubLookupCost); err != nil {
 		return nil, err
 	}
 	// A store that is unavailable has no copy that counts. Only a get can prove a loss.

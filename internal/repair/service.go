@@ -44,6 +44,7 @@ import (
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -70,8 +71,7 @@ type Config struct {
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int
-	// CountNodeRequests is blockstore.Config.CountNodeRequests.
-	CountNodeRequests func() uint64
+	Scheduler      *scheduling.Scheduler
 	// ScrubInterval is the mean time between background scrubs of this node's disks.
 	ScrubInterval time.Duration
 	// OpenReader returns the reader of a root whose pages may be in another cluster.
@@ -132,7 +132,7 @@ func NewService(config Config) *Service {
 		startTime: time.Now(),
 		self:      config.Endpoint.GetSelf(),
 		backlog:   newBacklog(config.Endpoint.GetSelf(), config.Tables, config.Members, isStoreEmpty),
-		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.countRequests),
+		throttle:  newThrottle(cmp.Or(config.BytesPerSecond, DefaultBytesPerSecond), config.Scheduler),
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store, s.backlog.hasProgress)
 	s.lifetime, s.stop = context.WithCancel(context.Background())

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -11,37 +10,42 @@ import (
 
 const (
 	idleRateFactor = 16
-	// idleTimeout is the time without foreground requests after which a node is idle.
-	idleTimeout = 3 * time.Second
-	burstTokens = 4 << 20
-	// Index work counts against the limit as this many bytes per entry.
+	burstTokens    = 4 << 20
+	// Index work counts as this many bytes per entry.
 	scannedEntryCost = 16
 	lookupCost       = 256
 	// The walk of a scrub consists of lookups alone, which this cost limits to 50,000 per second at the default rate.
 	scrubLookupCost = 1024
 )
 
-// throttle limits the bytes that a node copies. A byte costs one token between idle
-// nodes and idleRateFactor tokens beside foreground requests.
+// throttle applies Config.BytesPerSecond, below which the scheduler may slow the work further.
+// A byte costs one token between idle nodes and idleRateFactor tokens beside foreground requests.
 type throttle struct {
-	limiter *rate.Limiter
-	node    *scheduling.IdleDetector
+	limiter                           *rate.Limiter
+	scheduler                         *scheduling.Scheduler
+	urgentFlow, repairFlow, scrubFlow *scheduling.Flow
 }
 
-func newThrottle(bytesPerSecond int, countRequests func() uint64) *throttle {
+func newThrottle(bytesPerSecond int, scheduler *scheduling.Scheduler) *throttle {
 	return &throttle{
-		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond)*idleRateFactor, burstTokens),
-		node:    scheduling.NewIdleDetector(countRequests, idleTimeout),
+		limiter: rate.NewLimiter(rate.Limit(bytesPerSecond)*idleRateFactor, burstTokens), scheduler: scheduler,
+		urgentFlow: scheduler.NewFlow(scheduling.ClassUrgent),
+		repairFlow: scheduler.NewFlow(scheduling.ClassRepair),
+		scrubFlow:  scheduler.NewFlow(scheduling.ClassMaintenance),
 	}
 }
 
-func (t *throttle) waitForBytes(ctx context.Context, size uint64) error {
-	return t.waitForCopy(ctx, copySource{}, size)
+// waitForBytes charges work that only this node does.
+func (t *throttle) waitForBytes(ctx context.Context, flow *scheduling.Flow, size uint64) error {
+	return t.waitForCopy(ctx, copySource{flow: flow}, size)
 }
 
 func (t *throttle) waitForCopy(ctx context.Context, source copySource, size uint64) error {
+	if size == 0 {
+		return nil
+	}
 	tokens := size
-	if !t.node.IsIdle() || source.isBusy {
+	if source.isBusy || !t.scheduler.IsIdle() {
 		tokens *= idleRateFactor
 	}
 	for ; tokens > 0; tokens -= min(tokens, burstTokens) {
@@ -49,19 +53,5 @@ func (t *throttle) waitForCopy(ctx context.Context, source copySource, size uint
 			return err
 		}
 	}
-	return nil
-}
-
-// pollRequests keeps old requests from counting as recent when a repair starts.
-func (t *throttle) pollRequests(ctx context.Context) error {
-	return runPeriodically(ctx, idleTimeout, func() { t.node.IsIdle() })
-}
-
-// countRequests adds puts to the load that the block store yields to, because a node
-// that holds no log of a busy volume still competes with its destage.
-func (c Config) countRequests() uint64 {
-	if c.CountNodeRequests == nil {
-		return c.Server.CountPuts()
-	}
-	return c.Server.CountPuts() + c.CountNodeRequests()
+	return source.flow.Acquire(ctx, int(size))
 }
