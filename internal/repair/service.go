@@ -161,7 +161,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, run := range []func(context.Context) error{
 		s.replaceUnreadableCopies, s.scrubAfterLosses,
 		s.runTasks, s.publishReleases, s.watchDamage, s.scrubPeriodically, s.comparePeriodically,
-		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial, s.throttle.pollRequests,
+		s.diskLosses.watchRecord, s.resolveDiskLosses, s.maintainSerial,
 		s.watchRecount, s.driveRecount, s.notifySuccessors, s.queryStaleClients,
 	} {
 		group.Go(func() error { return run(groupContext) })

@@ -10,7 +10,7 @@ const (
 	ClassBulk
 	// ClassUrgent is the repair of a last copy, and any work that a request waits for. It never waits.
 	ClassUrgent
-	// ClassDestage is the destage of log tails, and the index merges that it causes.
+	// ClassDestage is the destage of log tails. Like ClassBulk, it yields only to commits.
 	ClassDestage
 	// ClassRepair is repair and hydration.
 	ClassRepair
@@ -28,5 +28,3 @@ func (c Class) String() string { return classNames[c] }
 
 // IsDeferrable reports whether no request waits for work of this class.
 func (c Class) IsDeferrable() bool { return c >= ClassDestage }
-
-func (c Class) canWait() bool { return c == ClassBulk || c.IsDeferrable() }

@@ -140,13 +140,15 @@ func (s *Scheduler) addWaitingFlow(f *Flow) {
 
 // dispatchGrants refills the buckets, grants what they permit, and sets the timer for the rest.
 func (s *Scheduler) dispatchGrants(now time.Time) {
-	s.shared.refillTokens(now, s.controller.updateRate(now, len(s.waitingFlows) > 0), sharedBurstDuration)
+	s.controller.advanceInterval(now)
+	s.shared.refillTokens(now, s.controller.getRate(now), sharedBurstDuration)
 	for class := range s.classes {
 		s.classes[class].floor.refillTokens(now, classPolicies[class].classFloor, sharedBurstDuration)
 	}
 	if len(s.waitingFlows) == 0 {
 		return
 	}
+	s.controller.lastWaitTime = now
 	for _, f := range s.waitingFlows {
 		f.refillFloor(now)
 	}
@@ -178,17 +180,27 @@ func (s *Scheduler) listBuckets(f *Flow) [3]*tokenBucket {
 	return [...]*tokenBucket{&f.floor, &s.classes[f.class].floor, &s.shared}
 }
 
+func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
+	switch {
+	case f.expediteCount > 0 || f.class == ClassForeground || f.class == ClassUrgent:
+		return false
+	case f.class == ClassBulk || f.class == ClassDestage: // Without commits, a node's throughput matters most.
+		return s.controller.hasCommits(now)
+	}
+	return !s.controller.isIdle(now)
+}
+
 // tryCharge takes a quantum, which has waited since startTime, from the first bucket of f that has tokens.
 func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) bool {
-	isExempt := !f.class.canWait() || f.expediteCount > 0 || f.class == ClassBulk && !s.controller.hasCommits(now) ||
-		f.maxDelay > 0 && now.Sub(startTime) >= f.maxDelay
-	if !isExempt {
+	if s.mustYield(f, now) && (f.maxDelay == 0 || now.Sub(startTime) < f.maxDelay) {
 		buckets := s.listBuckets(f)
 		index := slices.IndexFunc(buckets[:], (*tokenBucket).hasTokens)
 		if index < 0 {
 			return false
 		}
-		buckets[index].balanceBytes -= float64(byteCount)
+		if buckets[index].balanceBytes -= float64(byteCount); buckets[index] == &s.shared {
+			s.controller.noteGrant(now, f.class)
+		}
 	}
 	state := &s.classes[f.class]
 	state.virtualTime = max(state.virtualTime, f.virtualTime)

@@ -32,11 +32,13 @@ func newBusyScheduler(t *testing.T) *Scheduler {
 // startWork acquires quanta of byteCount until the test ends.
 func startWork(t *testing.T, flow *Flow, byteCount int) (grantedBytes *atomic.Int64) {
 	grantedBytes = new(atomic.Int64)
-	go func() {
-		for t.Context().Err() == nil && flow.Acquire(t.Context(), byteCount) == nil {
-			grantedBytes.Add(int64(byteCount))
-		}
-	}()
+	for range 16 {
+		go func() {
+			for t.Context().Err() == nil && flow.Acquire(t.Context(), byteCount) == nil {
+				grantedBytes.Add(int64(byteCount))
+			}
+		}()
+	}
 	return grantedBytes
 }
 
