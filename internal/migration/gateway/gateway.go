@@ -67,7 +67,7 @@ type Gateway struct {
 	failover                  link.Failover[id.Node]
 	serveSlots, restampSlots  scheduling.ExpiringSlots
 	prefetchSlots, stampSlots *semaphore.Weighted
-	putFlow                   *scheduling.Flow
+	urgentFlow, hydrationFlow *scheduling.Flow
 	lookups                   lookupSet
 	shards                    sync.Map // From link.Route to *shard.
 
@@ -83,7 +83,8 @@ func New(config Config) *Gateway {
 	}
 	g := &Gateway{
 		config:        config,
-		putFlow:       config.Scheduler.NewFlow(scheduling.ClassRepair),
+		urgentFlow:    config.Scheduler.NewFlow(scheduling.ClassUrgent),
+		hydrationFlow: config.Scheduler.NewFlow(scheduling.ClassRepair),
 		serveSlots:    make(scheduling.ExpiringSlots, backgroundServeConcurrency),
 		prefetchSlots: semaphore.NewWeighted(maxPrefetchCount),
 		stampSlots:    semaphore.NewWeighted(stampConcurrency),

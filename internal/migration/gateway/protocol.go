@@ -43,6 +43,9 @@ func (p Priority) String() string {
 	return [...]string{"demand", "forwarded", "hot", "index", "live", "history", "invalid"}[min(p, priorityCount)]
 }
 
+// isDeferrable reports whether the volume runs at full speed without the blocks.
+func (p Priority) isDeferrable() bool { return p >= PriorityLive }
+
 func (p Priority) getReadMethod() transport.Method {
 	if p == PriorityDemand {
 		return demandReadMethod

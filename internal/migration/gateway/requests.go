@@ -185,7 +185,7 @@ func (s *shard) restampBlocks(ctx context.Context, request pullRequest, hashes [
 		blocks[index] = block.Block{Hash: received.hash, Encoded: received.encoded}
 	}
 	for {
-		if generation, err := s.config.Pool.Put(ctx, blocks, pool.PutOptions{Flow: s.putFlow}); err != nil || generation >= request.Generation {
+		if generation, err := s.config.Pool.Put(ctx, blocks, pool.PutOptions{Flow: s.getFlow(request.Priority)}); err != nil || generation >= request.Generation {
 			return err
 		}
 		if err := s.config.Pool.RefreshGeneration(ctx); err != nil {

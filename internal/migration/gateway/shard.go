@@ -57,12 +57,12 @@ type shard struct {
 	mutex   sync.Mutex
 	fetches map[block.Hash]*fetch
 	// queues may hold stale references to fetches that have moved to a higher priority.
-	queues        [priorityCount][]*fetch
-	budget        budget
-	nextPut       *pendingPut
-	recentlyPut   recentSet
-	unstoredBytes int
-	isDispatching bool
+	queues         [priorityCount][]*fetch
+	budget         budget
+	urgentPuts     putQueue
+	deferrablePuts putQueue
+	recentlyPut    recentSet
+	isDispatching  bool
 }
 
 func (g *Gateway) getShard(ctx context.Context, moveID id.Move, channel int) (*shard, error) {
@@ -191,7 +191,7 @@ func (s *shard) dispatchBatches() (delay time.Duration, isIdle bool) {
 	for priority := range priorityCount {
 		for len(s.queues[priority]) > 0 {
 			if !s.config.Disabled.Priorities {
-				if priority > priorityForwarded && (s.budget.isWindowFull() || s.unstoredBytes > maxUnstoredBytes) {
+				if priority > priorityForwarded && (s.budget.isWindowFull() || s.getPutQueue(priority).unstoredBytes > maxUnstoredBytes) {
 					return 0, false
 				}
 				if delay := s.budget.getDelay(priority, now); delay > 0 {

@@ -49,6 +49,9 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 			return nil, err
 		}
 		transport.PaceReplies(ctx, pacingShare*getShardBytesPerSecond(settings.BitsPerSecond))
+		if err := g.getFlow(request.Priority).Acquire(ctx, len(request.Hashes)*block.Size); err != nil {
+			return nil, err
+		}
 	}
 	return g.readForPeer(withPriority(ctx, request.Priority), move, request.Hashes)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -19,6 +20,26 @@ type pendingPut struct {
 	blocks    []block.Block
 	fetches   []*fetch
 	byteCount int
+}
+
+// putQueue has the received blocks of either the deferrable priorities or the others.
+type putQueue struct {
+	next          *pendingPut
+	unstoredBytes int
+}
+
+func (s *shard) getPutQueue(priority Priority) *putQueue {
+	if priority.isDeferrable() {
+		return &s.deferrablePuts
+	}
+	return &s.urgentPuts
+}
+
+func (g *Gateway) getFlow(priority Priority) *scheduling.Flow {
+	if priority.isDeferrable() {
+		return g.hydrationFlow
+	}
+	return g.urgentFlow
 }
 
 // recentSet holds between recentHashCount and twice as many of the hashes that were added last.
@@ -47,24 +68,25 @@ func (s *shard) acceptReply(charged charge, blocks []block.Block, fetches []*fet
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.budget.settleRequest(charged, byteCount, time.Now())
-	if s.nextPut == nil {
-		s.nextPut = new(pendingPut)
-		time.AfterFunc(putDelay, s.runPendingPut)
+	queue := s.getPutQueue(charged.priority)
+	if queue.next == nil {
+		queue.next = new(pendingPut)
+		time.AfterFunc(putDelay, func() { s.runPendingPut(queue, s.getFlow(charged.priority)) })
 	}
-	s.nextPut.blocks, s.nextPut.fetches = append(s.nextPut.blocks, blocks...), append(s.nextPut.fetches, fetches...)
-	s.nextPut.byteCount += byteCount
-	s.unstoredBytes += byteCount
+	queue.next.blocks, queue.next.fetches = append(queue.next.blocks, blocks...), append(queue.next.fetches, fetches...)
+	queue.next.byteCount += byteCount
+	queue.unstoredBytes += byteCount
 	s.wakeDispatcher()
 }
 
 // runPendingPut leaves a failure to the stores that wait for it, which put again and report the error.
-func (s *shard) runPendingPut() {
+func (s *shard) runPendingPut(queue *putQueue, flow *scheduling.Flow) {
 	s.mutex.Lock()
-	put := s.nextPut
-	s.nextPut = nil
+	put := queue.next
+	queue.next = nil
 	s.mutex.Unlock()
 
-	generation, err := s.config.Pool.Put(s.lifetime, put.blocks, pool.PutOptions{Flow: s.putFlow})
+	generation, err := s.config.Pool.Put(s.lifetime, put.blocks, pool.PutOptions{Flow: flow})
 	for _, pending := range put.fetches {
 		pending.isStored, pending.generation = err == nil && pending.encoded != nil, generation
 	}
@@ -73,7 +95,7 @@ func (s *shard) runPendingPut() {
 	for _, stored := range put.blocks {
 		s.recentlyPut.addHash(stored.Hash)
 	}
-	s.unstoredBytes -= put.byteCount
+	queue.unstoredBytes -= put.byteCount
 	s.wakeDispatcher()
 	s.mutex.Unlock()
 	s.finishFetches(put.fetches)
