@@ -47,7 +47,7 @@ func TestToleratedGarbageIsRelativeToRemainingData(t *testing.T) {
 }
 
 func TestScrubOnDiskReportsExactlyTheCorruptHashes(t *testing.T) {
-	store, blocks := openStoreOnDisk(t), makeBlocks(0, 500)
+	store, blocks := openStoreOnDisk(t, vfs.Default), makeBlocks(0, 500)
 	var expected, reported []HashRange
 	store.engine.config.OnLoss = func(loss HashRange) { reported = append(reported, loss) }
 	putBlocks(t, store, blocks, 1)

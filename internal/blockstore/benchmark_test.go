@@ -84,7 +84,7 @@ func BenchmarkGet(b *testing.B) {
 	var err error
 	measureCPU(b, func() {
 		for i := 0; i < b.N && err == nil; i++ {
-			err = store.GetMany([]block.Hash{makeHash(rand.Uint64N(blockCount))}, func(encoded block.Encoded) { require.True(b, encoded != nil) })
+			err = visitBlocks(store, []block.Hash{makeHash(rand.Uint64N(blockCount))}, func(encoded block.Encoded) { require.True(b, encoded != nil) })
 		}
 	})
 	require.NoError(b, err)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
@@ -65,8 +66,6 @@ type engine struct {
 
 	packsMutex sync.RWMutex
 	packs      map[packID]*pack
-	// getMissHistory allocates at its first call.
-	getMissHistory func() *missHistory
 
 	// labelMutex serializes the writers of label, the content of the disk labels.
 	labelMutex sync.Mutex
@@ -85,7 +84,6 @@ type engine struct {
 
 func newEngine(s *Store) *engine {
 	e := &engine{
-		getMissHistory:   sync.OnceValue(func() *missHistory { return new(missHistory) }),
 		config:           s.config,
 		metrics:          s.metrics,
 		hasWriteFailure:  s.hasWriteFailure,
@@ -168,6 +166,9 @@ func (e *engine) getPack(identifier packID) *pack {
 }
 
 func (e *engine) addPack(p *pack) {
+	if p.disk != nil {
+		p.reader = fileio.NewAsyncReader(p.disk.fs, p.getPath(), p.file)
+	}
 	e.packsMutex.Lock()
 	defer e.packsMutex.Unlock()
 	e.packs[p.id] = p

@@ -87,7 +87,7 @@ func makeEntries(blocks []block.Block, stamp id.Generation) (entries []Entry) {
 func markNothing(Entry) (bool, error) { return false, nil }
 
 func getBlock(store *Store, hash block.Hash) (encoded block.Encoded, err error) {
-	err = store.GetMany([]block.Hash{hash}, func(stored block.Encoded) { encoded = slices.Clone(stored) })
+	err = visitBlocks(store, []block.Hash{hash}, func(stored block.Encoded) { encoded = slices.Clone(stored) })
 	if err == nil && encoded == nil {
 		err = ErrNotFound
 	}

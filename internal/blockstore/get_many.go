@@ -1,76 +1,94 @@
 package blockstore
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/hashindex"
 )
 
 const (
-	// maxReadCount bounds the blocks that GetMany has in memory.
+	// maxReadCount bounds the blocks that a waiting caller has in memory.
 	maxReadCount = 128
-	// maxReadGap is the distance up to which two records share a read. It spans two uncompressed blocks.
-	maxReadGap = 3 * sectorSize
+	// MaxInlineBlockCount is the number of blocks above which a get is worth the wake-up of another
+	// thread, because one thread handles all disk completions, and one the requests of a connection.
+	MaxInlineBlockCount = 32
 )
 
-// GetMany calls visit once per hash, in order, with the block's encoding, or with nil if there is no
-// intact copy. It verifies checksums but not hashes. The encoding is valid only during that call.
-// Neighboring records are read together, and all reads overlap.
-func (s *Store) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
+// StartGetMany calls done with the encoding of each block, or with nil if there is no intact copy. It does not verify hashes.
+// The encodings are valid only during done, which must not block. hashes is retained until then.
+// Neighboring records are read together, and all reads overlap. The call can block on a stalled disk.
+func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, error)) {
 	e, err := s.acquireEngine()
 	if err != nil {
-		return err
+		done(nil, err)
+		return
 	}
-	defer e.release()
 	e.metrics.gets.Add(float64(len(hashes)))
-	for batch := range slices.Chunk(hashes, maxReadCount) {
-		if err := e.readBlocks(batch, visit); err != nil {
-			return err
+	e.index.StartGetMany(hashes, func(stored []hashindex.Entry, err error) {
+		if err != nil {
+			defer e.release()
+			done(nil, e.checkIndexError(err))
+			return
 		}
-	}
-	return nil
+		entries := e.decodeEntries(stored)
+		reads := e.planReads(entries)
+		fileio.StartReads(reads.ranges, fileio.CacheRepeated, func(buffer fileio.DirectBuffer) {
+			finish := func(payloads []block.Encoded, err error) {
+				e.release()
+				done(payloads, err)
+				buffer.Release()
+			}
+			if len(entries) > MaxInlineBlockCount {
+				go e.finishGet(reads, finish)
+			} else {
+				e.finishGet(reads, finish)
+			}
+		})
+	})
 }
 
-func (e *engine) readBlocks(hashes []block.Hash, visit func(block.Encoded)) error {
-	entries, err := e.findEntries(hashes)
-	if err != nil {
-		return err
+// finishGet repeats each failed read with readBlock, which handles a relocated record, a corrupt one and a failed disk.
+func (e *engine) finishGet(reads recordReads, done func([]block.Encoded, error)) {
+	payloads := reads.extractPayloads()
+	var failed []int
+	for i := range payloads {
+		if payloads[i] == nil && e.isPresent(&reads.entries[i]) {
+			failed = append(failed, i)
+		}
 	}
-	return e.visitPayloads(entries, func(i int, data block.Encoded) error {
-		if data != nil {
-			visit(data)
+	if len(failed) > 0 {
+		go func() { done(payloads, e.rereadPayloads(reads.entries, failed, payloads)) }()
+	} else {
+		done(payloads, e.rereadPayloads(reads.entries, nil, payloads))
+	}
+}
+
+// rereadPayloads returns nil only if each payload that stays nil is known to be absent.
+func (e *engine) rereadPayloads(entries []indexEntry, indexes []int, payloads []block.Encoded) error {
+	for _, i := range indexes {
+		err := e.readBlock(entries[i].Hash, func(payload block.Encoded) error {
+			payloads[i] = slices.Clone(payload)
 			return nil
-		}
-		err := ErrNotFound
-		if e.isPresent(&entries[i]) {
-			// readBlock handles a relocated record, a corrupt one and a failed disk.
-			err = e.readBlock(hashes[i], func(payload block.Encoded) error {
-				visit(payload)
-				return nil
-			})
-		}
-		if !errors.Is(err, ErrNotFound) {
+		})
+		if err != nil && !errors.Is(err, ErrNotFound) {
 			return err
 		}
-		if err := e.checkAbsence(); err != nil {
-			return err
-		}
-		visit(nil)
-		return nil
-	})
+	}
+	if slices.ContainsFunc(payloads, func(payload block.Encoded) bool { return payload == nil }) {
+		return e.checkAbsence()
+	}
+	return nil
 }
 
 // visitPayloads reads entries together and visits each, in order. A payload is nil if the
 // entry is absent or its read failed, and is valid only during that call.
 func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
-	spans, totalSize := e.planSpans(entries)
-	buffer := fileio.GetDirectBuffer(totalSize)
-	defer buffer.Release()
-	e.readSpans(spans, buffer.Bytes)
-	for index, payload := range extractPayloads(spans, entries) {
+	reads := e.planReads(entries)
+	defer fileio.ReadAll(reads.ranges, fileio.CacheRepeated).Release()
+	for index, payload := range reads.extractPayloads() {
 		if err := visit(index, payload); err != nil {
 			return err
 		}
@@ -78,46 +96,39 @@ func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, paylo
 	return nil
 }
 
-func (e *engine) planSpans(entries []indexEntry) (spans []readSpan, totalSize int) {
-	order := make([]int, 0, len(entries))
-	for i := range entries {
-		if e.isPresent(&entries[i]) {
-			order = append(order, i)
-		}
-	}
-	slices.SortFunc(order, func(i, j int) int {
-		a, b := entries[i].location, entries[j].location
-		return cmp.Or(cmp.Compare(a.pack, b.pack), cmp.Compare(a.offset, b.offset))
-	})
-	for len(order) > 0 {
-		start := entries[order[0]].location
-		end, count := start.offset, 0
-		for ; count < len(order); count++ {
-			next := &entries[order[count]]
-			if next.location.pack != start.pack || next.location.offset > end+maxReadGap {
-				break
-			}
-			end = next.getRecordEnd()
-		}
-		if p := e.getPack(start.pack); p != nil {
-			span := newReadSpan(p, start.offset, end, order[:count])
-			spans, totalSize = append(spans, span), totalSize+span.getAlignedLength()
-		}
-		order = order[count:]
-	}
-	return spans, totalSize
+// recordReads has one element of sources and of ranges for each of entries whose pack is open.
+type recordReads struct {
+	entries []indexEntry
+	sources []recordSource
+	ranges  []fileio.Read
 }
 
-// extractPayloads returns the payload of each entry, or nil if spans have no intact one.
-func extractPayloads(spans []readSpan, entries []indexEntry) []block.Encoded {
-	payloads := make([]block.Encoded, len(entries))
-	for _, span := range spans {
-		if !span.isRead() {
+type recordSource struct {
+	pack       *pack
+	entryIndex int
+}
+
+func (e *engine) planReads(entries []indexEntry) recordReads {
+	reads := recordReads{entries: entries}
+	for i := range entries {
+		entry := &entries[i]
+		if !e.isPresent(entry) {
 			continue
 		}
-		for _, i := range span.indexes {
-			entry := &entries[i]
-			payloads[i] = span.pack.extractPayload(entry, span.getBytes(entry.location.offset, entry.getRecordEnd()))
+		if p, offset := e.getPack(entry.location.pack), entry.location.offset; p != nil {
+			reads.sources = append(reads.sources, recordSource{p, i})
+			reads.ranges = append(reads.ranges, fileio.Read{Reader: p.reader, Offset: int64(offset), Length: int(entry.getRecordEnd() - offset)})
+		}
+	}
+	return reads
+}
+
+// extractPayloads returns the payload of each entry, or nil if no intact one was read.
+func (r recordReads) extractPayloads() []block.Encoded {
+	payloads := make([]block.Encoded, len(r.entries))
+	for i, source := range r.sources {
+		if r.ranges[i].Err == nil {
+			payloads[source.entryIndex] = source.pack.extractPayload(&r.entries[source.entryIndex], r.ranges[i].Bytes)
 		}
 	}
 	return payloads

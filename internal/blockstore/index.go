@@ -68,11 +68,15 @@ func (e *engine) findEntries(hashes []block.Hash) ([]indexEntry, error) {
 	if err != nil {
 		return nil, e.checkIndexError(err)
 	}
+	return e.decodeEntries(stored), nil
+}
+
+func (e *engine) decodeEntries(stored []hashindex.Entry) []indexEntry {
 	entries := make([]indexEntry, len(stored))
 	for i := range stored {
 		entries[i] = e.decodeEntry(&stored[i])
 	}
-	return entries, nil
+	return entries
 }
 
 func (e *engine) openCursor(hashRange HashRange) (*hashindex.Cursor, error) {

@@ -42,9 +42,8 @@ type pack struct {
 
 	fileMutex sync.RWMutex
 	file      vfs.File
-	// directFile is opened for the first direct read. It stays nil if that fails.
-	directFile vfs.File
-	directOnce sync.Once
+	// reader is constant once the pack is in the engine, and nil without a disk.
+	reader *fileio.AsyncReader
 }
 
 // packState is what the index stores about a pack.
@@ -74,64 +73,12 @@ func (p *pack) readAt(buffer []byte, offset uint32) error {
 	return err
 }
 
-func (p *pack) readCached(buffer []byte, offset uint32) error {
-	p.fileMutex.RLock()
-	defer p.fileMutex.RUnlock()
-	if p.file == nil {
-		return errPackRemoved
-	}
-	return fileio.ReadCached(p.file, buffer, int64(offset))
-}
-
-// startRead starts to load a range into the page cache, and does not wait for it.
-func (p *pack) startRead(start, end uint32) {
-	p.fileMutex.RLock()
-	defer p.fileMutex.RUnlock()
-	if p.file != nil {
-		_ = p.file.Prefetch(int64(start), int64(end-start)) // The read that follows reports a failure.
-	}
-}
-
-func (p *pack) isUncached(start, end uint32) bool {
-	p.fileMutex.RLock()
-	defer p.fileMutex.RUnlock()
-	return p.file != nil && fileio.IsUncached(p.file, int64(start), int64(end-start))
-}
-
-func (p *pack) startDirectReads(reads []*fileio.DirectRead, done func()) {
-	p.fileMutex.RLock()
-	defer p.fileMutex.RUnlock()
-	if p.file != nil {
-		p.directOnce.Do(p.openDirectFile)
-	}
-	if p.directFile != nil {
-		fileio.StartDirectReads(p.directFile, reads, done)
-		return
-	}
-	for range reads {
-		done()
-	}
-}
-
-func (p *pack) openDirectFile() {
-	file, err := p.disk.fs.Open(p.getPath())
-	if err != nil {
-		return
-	}
-	if fileio.EnableDirectIO(file) != nil {
-		_ = file.Close() // The file is read-only.
-		return
-	}
-	p.directFile = file
-}
-
 // closeFile waits for running calls of readAt.
 func (p *pack) closeFile() error {
 	p.fileMutex.Lock()
 	defer p.fileMutex.Unlock()
-	if p.directFile != nil {
-		_ = p.directFile.Close() // The file is read-only.
-		p.directFile = nil
+	if p.reader != nil {
+		p.reader.Close()
 	}
 	file := p.file
 	if p.file = nil; file == nil {

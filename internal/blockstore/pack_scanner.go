@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/fileio"
 )
@@ -66,19 +67,14 @@ func (s *packScanner) readChunk() ([]scannedRecord, error) {
 
 // readBytes returns length bytes from s.offset. It prefers direct I/O, which allocates no page cache.
 func (s *packScanner) readBytes(length uint32) ([]byte, error) {
-	if s.buffer == nil { // The first chunk is the longest.
-		s.buffer = fileio.AllocateAligned(int(length) + 2*sectorSize)
+	s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
+	reads := []fileio.Read{{Reader: s.pack.reader, Offset: int64(s.offset), Length: int(length)}}
+	defer fileio.ReadAll(reads, fileio.BypassCache).Release()
+	if reads[0].Err != nil {
+		return s.buffer, s.readSectors(s.buffer)
 	}
-	span := newReadSpan(s.pack, s.offset, s.offset+length, nil)
-	span.aligned.Buffer = s.buffer[:span.getAlignedLength()]
-	done := make(chan struct{})
-	s.pack.startDirectReads([]*fileio.DirectRead{&span.aligned}, func() { close(done) })
-	<-done
-	data := span.getBytes(span.start, span.end)
-	if span.isRead() {
-		return data, nil
-	}
-	return data, s.readSectors(data)
+	copy(s.buffer, reads[0].Bytes)
+	return s.buffer, nil
 }
 
 // readSectors fills data from s.offset. Isolated unreadable sectors read as zeros.

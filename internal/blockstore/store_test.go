@@ -257,13 +257,13 @@ func TestGetManyMatchesGetAndCoalescesReads(t *testing.T) {
 		}
 		return nil
 	})
-	require.NoError(t, store.GetMany(hashes[20:60], func(encoded block.Encoded) { require.NotNil(t, encoded) }))
+	require.NoError(t, visitBlocks(store, hashes[20:60], func(encoded block.Encoded) { require.NotNil(t, encoded) }))
 	require.EqualValues(t, 1, readCount.Load())
 
 	const corruptIndex = 30
 	corruptRecord(t, store, hashes[corruptIndex], recordHeaderSize+1)
 	checkIndexes := func(t require.TestingT, indexes []int) {
-		require.NoError(t, store.GetMany(collectHashes(indexes, func(i *int) block.Hash { return hashes[*i] }), func(encoded block.Encoded) {
+		require.NoError(t, visitBlocks(store, collectHashes(indexes, func(i *int) block.Hash { return hashes[*i] }), func(encoded block.Encoded) {
 			if i := indexes[0]; i == corruptIndex || i >= 290 {
 				require.Nil(t, encoded)
 			} else {

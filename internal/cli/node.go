@@ -40,6 +40,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			for name, variable := range map[string]string{
 				"log-preallocation": "VARVE_LOG_PREALLOCATION", "busy-poll": "VARVE_BUSY_POLL", "memory-limit": "VARVE_MEMORY_LIMIT",
+				"disk-cache-size": "VARVE_DISK_CACHE_SIZE",
 			} {
 				if text := os.Getenv(variable); text != "" && !command.Flags().Changed(name) {
 					if err := command.Flags().Set(name, text); err != nil {
@@ -76,6 +77,12 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	addSizeFlag(command, &options.CapacityBytes, "capacity", "", "limit of the block pool on this node (default: the free space)")
 	addSizeFlag(command, &options.MemoryLimitBytes, "memory-limit", "",
 		"limit of buffers and caches together, without the hash index (default: 1GiB, or less in a cgroup; or VARVE_MEMORY_LIMIT)")
+	flags.Func("disk-cache-size", "`SIZE` of the read cache in the data directory; 0 turns it off (default: 8 times the memory limit; or VARVE_DISK_CACHE_SIZE)",
+		func(text string) error {
+			sizeBytes, err := units.ParseBytes(text)
+			options.DiskCacheBytes = &sizeBytes
+			return err
+		})
 	flags.Uint64Var(&options.KeepFreePercent, "keep-free-percent", 0, "`PERCENT` of the data directory's file system that the block pool leaves free")
 	flags.BoolVar(&options.StaysRemoved, "stay-removed", false, "after \"node remove\", idle at the next start instead of joining again")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "`HOST:PORT` at which nodes and clients reach this node")

@@ -25,36 +25,6 @@ var (
 	getWriteQueue = sync.OnceValues(func() (*asyncQueue, error) { return newAsyncQueue(maxSyncedWrites) })
 )
 
-// DirectRead is one asynchronous read. Its Buffer and Offset have the Alignment.
-type DirectRead struct {
-	Buffer []byte
-	Offset int64
-	// ReadLength is the number of bytes that were read, which is zero after any failure.
-	ReadLength int
-}
-
-// StartDirectReads starts reads of a file in direct mode. It waits only for room in the disk's queue and for extent metadata.
-// done runs at the end of each read and must not block; file may be closed before that. The caller repeats
-// a short read with ReadAt, because a read also fails beyond maxDirectReads and while the file is locked.
-func StartDirectReads(file vfs.File, reads []*DirectRead, done func()) {
-	operations := make([]operation, len(reads))
-	for index, read := range reads {
-		operations[index] = operation{
-			code: operationRead, flags: unix.RWF_NOWAIT, buffer: read.Buffer, offset: read.Offset,
-			finish: func(result int64) {
-				read.ReadLength = int(max(result, 0))
-				done()
-			},
-		}
-	}
-	if queue, err := getReadQueue(); err == nil {
-		operations = queue.submitOperations(file.Fd(), operations)
-	}
-	for _, refused := range operations {
-		refused.finish(0)
-	}
-}
-
 // SupportsSyncedWrites reports whether file is in direct mode, on a kernel and file system that are known to
 // complete an asynchronous write only after its sync, and not to wait for the disk in the submission.
 func SupportsSyncedWrites(file vfs.File) bool {
@@ -79,7 +49,7 @@ func hasSafeSyncFlag(release string) bool {
 // StartSyncedWrite starts the equivalent of WriteAt and SyncData on a file that SupportsSyncedWrites. If it returns true, done runs
 // once, on another goroutine. Otherwise nothing was written. It can block on the file system's journal and the disk's queue.
 func StartSyncedWrite(file vfs.File, data []byte, offset int64, done func(error)) (isStarted bool) {
-	write := operation{code: operationWrite, flags: unix.RWF_DSYNC, buffer: data, offset: offset, finish: func(result int64) {
+	write := operation{descriptor: file.Fd(), code: operationWrite, flags: unix.RWF_DSYNC, buffer: data, offset: offset, finish: func(result int64) {
 		switch {
 		case result < 0:
 			done(os.NewSyscallError("asynchronous write", unix.Errno(-result)))
@@ -93,5 +63,5 @@ func StartSyncedWrite(file vfs.File, data []byte, offset int64, done func(error)
 		write.flags = 0
 	}
 	queue, err := getWriteQueue()
-	return err == nil && len(queue.submitOperations(file.Fd(), []operation{write})) == 0
+	return err == nil && len(queue.submitOperations([]operation{write})) == 0
 }

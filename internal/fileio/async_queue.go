@@ -37,10 +37,11 @@ type completion struct {
 
 // operation is one read or write.
 type operation struct {
-	code   uint16
-	flags  uint32
-	buffer []byte
-	offset int64
+	descriptor uintptr
+	code       uint16
+	flags      uint32
+	buffer     []byte
+	offset     int64
 	// finish receives the transferred length, or a negated error number.
 	finish func(result int64)
 }
@@ -75,7 +76,7 @@ func newAsyncQueue(capacity uint64) (*asyncQueue, error) {
 }
 
 // submitOperations returns the operations that have no slot or that the kernel refused. They are a suffix.
-func (q *asyncQueue) submitOperations(descriptor uintptr, operations []operation) (refused []operation) {
+func (q *asyncQueue) submitOperations(operations []operation) (refused []operation) {
 	controls := make([]*controlBlock, 0, len(operations))
 	q.mutex.Lock()
 	for _, added := range operations[:min(len(operations), len(q.freeSlots))] {
@@ -83,7 +84,7 @@ func (q *asyncQueue) submitOperations(descriptor uintptr, operations []operation
 		q.freeSlots = q.freeSlots[:len(q.freeSlots)-1]
 		q.operations[slot] = added
 		q.controls[slot] = controlBlock{
-			slot: slot, code: added.code, operationFlags: added.flags, descriptor: uint32(descriptor), offset: added.offset,
+			slot: slot, code: added.code, operationFlags: added.flags, descriptor: uint32(added.descriptor), offset: added.offset,
 			address: uint64(uintptr(unsafe.Pointer(&added.buffer[0]))), length: uint64(len(added.buffer)),
 			flags: flagResultDescriptor, resultDescriptor: uint32(q.eventDescriptor),
 		}

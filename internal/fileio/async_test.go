@@ -96,8 +96,8 @@ func TestSyncFlagReachesTheKernel(t *testing.T) {
 	slot := slices.IndexFunc(queue.controls, func(control controlBlock) bool { return control.offset == offset })
 	require.EqualValues(t, unix.RWF_DSYNC, queue.controls[slot].operationFlags)
 	// The refusal shows that the kernel reads its flags from that field.
-	invalid := operation{code: operationWrite, flags: unknownFlag, buffer: AllocateAligned(Alignment), finish: func(int64) {}}
-	require.Len(t, queue.submitOperations(file.Fd(), []operation{invalid}), 1)
+	invalid := operation{descriptor: file.Fd(), code: operationWrite, flags: unknownFlag, buffer: AllocateAligned(Alignment), finish: func(int64) {}}
+	require.Len(t, queue.submitOperations([]operation{invalid}), 1)
 }
 
 func TestSyncFlagRequiresLinux416(t *testing.T) {

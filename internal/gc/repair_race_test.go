@@ -44,13 +44,14 @@ func (s handoffStore) Put(ctx context.Context, blocks []block.Block, stamp id.Ge
 	return s.Store.Put(ctx, blocks, stamp, options)
 }
 
-func (s handoffStore) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
-	err := s.Store.GetMany(hashes, visit)
-	if handoff := s.current.Load(); slices.Contains(hashes, handoff.hash) {
-		handoff.wasPaused.Store(true)
-		<-handoff.resumed
-	}
-	return err
+func (s handoffStore) StartGetMany(hashes []block.Hash, done func([]block.Encoded, error)) {
+	go s.Store.StartGetMany(hashes, func(copies []block.Encoded, err error) {
+		if handoff := s.current.Load(); slices.Contains(hashes, handoff.hash) {
+			handoff.wasPaused.Store(true)
+			<-handoff.resumed
+		}
+		done(copies, err)
+	})
 }
 
 // raceRepairService is raceHandoff with the puts of a pool.Client and the handoff of a repair.Service.

@@ -130,32 +130,32 @@ func (x *Index) Close() { x.current.release() }
 // Get returns the entry of hash, or one that does not exist.
 func (x *Index) Get(hash block.Hash) (Entry, error) {
 	var entries [1]Entry
-	err := x.findEntries([]block.Hash{hash}, entries[:], []int{0}, (*segment).readAt)
+	v := x.acquireVersion()
+	defer v.release()
+	err := v.findEntries([]block.Hash{hash}, entries[:], []int{0}, (*segment).readAt)
 	return entries[0], err
 }
 
-// GetCached is a Get that does not wait for the disk. A result that does not exist says nothing about the hash.
-func (x *Index) GetCached(hash block.Hash) Entry {
-	var entries [1]Entry
-	readCached := func(s *segment, buffer []byte, offset int64) error { return fileio.ReadCached(s.file, buffer, offset) }
-	if x.findEntries([]block.Hash{hash}, entries[:], []int{0}, readCached) != nil {
-		return Entry{}
-	}
-	return entries[0]
+// GetMany is Get for each of hashes. Its page reads overlap.
+func (x *Index) GetMany(hashes []block.Hash) (entries []Entry, err error) {
+	finished := make(chan struct{})
+	x.StartGetMany(hashes, func(found []Entry, lookupErr error) {
+		entries, err = found, lookupErr
+		close(finished)
+	})
+	<-finished
+	return entries, err
 }
 
-// GetMany is Get for each of hashes.
-func (x *Index) GetMany(hashes []block.Hash) ([]Entry, error) {
+func (v *version) findAllEntries(hashes []block.Hash, read readFunc) ([]Entry, error) {
 	entries, pending := make([]Entry, len(hashes)), make([]int, len(hashes))
 	for i := range pending {
 		pending[i] = i
 	}
-	return entries, x.findEntries(hashes, entries, pending, (*segment).readAt)
+	return entries, v.findEntries(hashes, entries, pending, read)
 }
 
-func (x *Index) findEntries(hashes []block.Hash, entries []Entry, pending []int, read readFunc) (err error) {
-	v := x.acquireVersion()
-	defer v.release()
+func (v *version) findEntries(hashes []block.Hash, entries []Entry, pending []int, read readFunc) (err error) {
 	for _, m := range v.memtables {
 		pending = m.findEntries(hashes, entries, pending)
 	}

@@ -1,6 +1,7 @@
 package hashindex
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -17,7 +18,7 @@ type probe struct {
 }
 
 // findEntries sets entries[i] for each i of pending whose hash it has, and returns the other
-// indexes. It starts all page reads before it waits for the first. probes is empty scratch space.
+// indexes, except those with a pending page. probes is empty scratch space.
 func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int, probes []probe, read readFunc) ([]int, error) {
 	const resolved = -1
 	for position, i := range pending {
@@ -28,15 +29,12 @@ func (r *run) findEntries(hashes []block.Hash, entries []Entry, pending []int, p
 			probes = append(probes, probe{hash: &hashes[i], segment: s, position: position, pageIndex: estimate})
 		}
 	}
-	probes = filterProbes(probes)
-	for i := 1; i < len(probes); i++ {
-		_ = probes[i].segment.file.Prefetch(int64(probes[i].pageIndex)*pageSize, pageSize) // The read that follows reports a failure.
-	}
-	for _, p := range probes {
-		if found, err := p.segment.findEntry(p.hash, p.pageIndex, &entries[pending[p.position]], read); err != nil {
-			return nil, err
-		} else if found {
+	for _, p := range filterProbes(probes) {
+		found, err := p.segment.findEntry(p.hash, p.pageIndex, &entries[pending[p.position]], read)
+		if found || errors.Is(err, errPagePending) {
 			pending[p.position] = resolved
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	return slices.DeleteFunc(pending, func(i int) bool { return i == resolved }), nil

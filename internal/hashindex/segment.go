@@ -46,6 +46,7 @@ type segment struct {
 	segmentDescriptor
 	directory pageDirectory
 	file      vfs.File
+	reader    *fileio.AsyncReader
 	// referenceCount counts the versions that contain the segment.
 	referenceCount atomic.Int32
 }
@@ -58,7 +59,7 @@ func (s *segment) open(config Config) error {
 	} else if err != nil {
 		return err
 	}
-	s.file = file
+	s.file, s.reader = file, fileio.NewAsyncReader(config.FS, config.getPath(s.getName()), file)
 	fileio.DisableReadahead(file)
 	if information, err := file.Stat(); err != nil {
 		return err
@@ -82,6 +83,7 @@ func (s *segment) open(config Config) error {
 func (s *segment) close() {
 	s.directory.freeMemory()
 	if s.file != nil {
+		s.reader.Close()
 		_ = s.file.Close() // The file is read-only.
 	}
 }
@@ -91,8 +93,12 @@ type readFunc func(s *segment, buffer []byte, offset int64) error
 
 func (s *segment) readAt(buffer []byte, offset int64) error {
 	_, err := s.file.ReadAt(buffer, offset)
+	return s.convertReadError(err, offset+int64(len(buffer)))
+}
+
+func (s *segment) convertReadError(err error, end int64) error {
 	if errors.Is(err, io.EOF) {
-		return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, s.getName(), offset+int64(len(buffer)))
+		return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, s.getName(), end)
 	}
 	return err
 }

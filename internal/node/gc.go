@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -25,7 +26,7 @@ func (p *process) openCollector() (err error) {
 
 func (p *process) eraseCopies(ctx context.Context) error {
 	p.pool.ClearCache()
-	return p.logServer.ErasePublished(ctx)
+	return errors.Join(p.diskCache.Clear(), p.logServer.ErasePublished(ctx))
 }
 
 func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {

@@ -27,6 +27,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clocksync"
 	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/diskcache"
 	"github.com/varve-storage/varve/internal/gc"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
@@ -83,6 +84,8 @@ type Options struct {
 	DirectQueueBytes *uint64
 	// MemoryLimitBytes bounds buffers and caches together. Zero selects scheduling.DefaultMemoryBytes.
 	MemoryLimitBytes uint64
+	// DiskCacheBytes, if set, replaces the default size of the read cache in DataDirectory. Zero turns it off.
+	DiskCacheBytes *uint64
 	// CgroupMemoryBytes, unless it is zero, bounds those and the hash index.
 	CgroupMemoryBytes uint64
 	// LimitRuntimeMemory, if set, receives the resulting budget.
@@ -132,6 +135,7 @@ type process struct {
 	memory     *scheduling.MemoryBudget
 	blocks     *blockstore.Store
 	tables     *placement.Cache
+	diskCache  *diskcache.Cache
 	poolServer *pool.Server
 	pool       *pool.Client
 	logStore   *logstore.Store

@@ -51,12 +51,11 @@ func measurePlacementCapacity(fileSystem vfs.FS, directories []string, limitByte
 func (p *process) openPool() error {
 	p.tables = placement.NewCache(placement.CacheConfig{Catalog: p.catalog, Logger: p.logger})
 	p.poolServer = pool.NewServer(pool.ServerConfig{
-		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables,
+		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables, Scheduler: p.scheduler,
 	})
-	p.addInfallibleCleanup(p.poolServer.Close)
 	p.pool = pool.NewClient(pool.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,
-		CacheBytes: p.computeCacheBytes(pool.DefaultCacheBytes), Logger: p.logger, Registerer: p.registry,
+		CacheBytes: p.computeCacheBytes(pool.DefaultCacheBytes), DiskCache: p.openDiskCache(), Logger: p.logger, Registerer: p.registry,
 	})
 	return nil
 }
@@ -72,6 +71,7 @@ func (p *process) startPool(ctx context.Context) error {
 		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), JoinTimeoutPerNode: joinTimeoutPerNode, Logger: p.logger,
 		GetDownTimeout: func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
 	}).Run)
+	p.startTask("disk cache", p.diskCache.Run)
 	p.startTask("pool client", p.pool.Run)
 	p.startTask("repair", p.repair.Load().Run)
 	_, err := p.tables.WaitForVersion(ctx, 1)

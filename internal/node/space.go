@@ -36,6 +36,7 @@ func (p *process) startSpace() {
 	p.startTask("space reports", p.space.Run)
 	p.startTask("spare packs", func(ctx context.Context) (err error) {
 		for ; err == nil; err = retry.SleepAligned(ctx, sparePackInterval) {
+			p.diskCache.ReleaseSpace()
 			p.resizeSparePacks(p.logStore.GetUsage().FileBytes)
 		}
 		return err

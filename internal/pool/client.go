@@ -14,6 +14,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/diskcache"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
@@ -34,6 +35,8 @@ type ClientConfig struct {
 	Local *Server
 	// CacheBytes bounds the content cache. A negative value disables it.
 	CacheBytes int
+	// DiskCache receives blocks of other nodes. It is optional, and background gets ignore it.
+	DiskCache  *diskcache.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -47,16 +50,16 @@ type Client struct {
 
 	cache         *contentCache
 	fetches       [shardCount]fetchShard
+	undispatched  fetchQueue
 	prefetchCount atomic.Int64
 	// cacheFillCount is the number of fetches so far whose block enters the cache.
 	cacheFillCount atomic.Int64
-	// newestFanOut belongs to the last call of advanceFetches with several fetches.
+	// newestFanOut belongs to the last call of advanceFetches with largeGet.
 	newestFanOut atomic.Pointer[fanOut]
 	putBytes     *semaphore.Weighted
 
-	getHedging, backgroundGetHedging, putHedging hedgePolicy
-	// overdueGetPeerCount is the number of peers with an overdue get.
-	overdueGetPeerCount atomic.Int64
+	localGets  getLatencies
+	putHedging hedgePolicy
 	// putSlots has one element per put message in flight.
 	putSlots scheduling.ExpiringSlots
 
@@ -70,20 +73,18 @@ func NewClient(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
 		config:   config,
-		router:   router{self: config.Endpoint.GetSelf(), tables: config.Tables, members: config.Members},
+		router:   router{self: config.Endpoint.GetSelf(), tables: config.Tables, members: config.Members, getTrackers: newGetTrackers()},
 		tables:   &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
 		metrics:  newClientMetrics(config.Registerer),
 		cache:    newContentCache(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		putBytes: semaphore.NewWeighted(maxPutBytesInFlight),
-		// Two paused owners cost a get two delays, which must total well under 100 ms.
-		getHedging:           hedgePolicy{factor: 8, minDelay: 4 * time.Millisecond, maxDelay: 25 * time.Millisecond},
-		backgroundGetHedging: hedgePolicy{factor: 8, minDelay: 250 * time.Millisecond, maxDelay: 2 * time.Second},
 		// No write waits for a put, and a needless hedge costs a copy and its handoff.
 		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
 	}
 	c.putSlots = make(scheduling.ExpiringSlots, putSlotsPerCore*scheduling.CountCores())
 	// Before any sample, a slow cluster must not look like three faulty owners.
 	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
+	c.localGets = c.router.getTrackers.selectPeer(c.router.self)
 	for index := range c.fetches {
 		c.fetches[index].byHash = map[block.Hash]*fetch{}
 	}

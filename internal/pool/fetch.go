@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/peerlatency"
 	"github.com/varve-storage/varve/internal/placement"
 )
 
@@ -17,21 +18,18 @@ import (
 type fetch struct {
 	hash    block.Hash
 	routing *routing
-	// isShared means that concurrent misses join the fetch and that it fills the cache.
+	// isShared means that concurrent misses join the fetch and that it uses the disk cache and fills both caches.
 	isShared bool
 	// isProbe ends the fetch at the first owner that lacks the block.
 	isProbe bool
-	// mayReadInline means that nothing waits for the goroutine that starts the fetch, so it may submit a local
-	// disk read. Later attempts may run on the reader of a connection.
-	mayReadInline bool
 
 	// The mutex of the hash's fetchShard guards the remaining fields.
-	isFinished       bool
-	triedSlots       uint64 // Bit mask of positions in the partition's holders.
-	outstandingCount int8
-	absentCount      int8
-	waiters          []waiter
-	firstWaiter      [1]waiter
+	isFinished, hasTriedDiskCache bool
+	triedSlots                    uint64 // Bit mask of positions in the partition's holders.
+	outstandingCount              int8
+	absentCount                   int8
+	waiters                       []waiter
+	firstWaiter                   [1]waiter
 }
 
 // waiter is one index of a call. A prefetch has no call.
@@ -68,48 +66,76 @@ func (c *Client) joinFetch(routing *routing, hash block.Hash, isShared bool, add
 	return created
 }
 
-// advanceFetches asks one more holder for each unfinished fetch, in as few
+// advanceFetches asks one more source for each unfinished fetch, in as few
 // requests as possible. All fetches rank equal holders in the same order, so
 // blocks that were put together are mostly read from adjacent records.
-func (c *Client) advanceFetches(fetches []*fetch, isBackground bool) {
-	now := readMonotonic()
-	requests := map[*peer]*getRequest{}
+// With mayBlock it submits the local disk reads itself, after every hedge timer has started.
+func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
+	if len(fetches) == 0 {
+		return
+	}
+	now, seed := time.Now(), binary.LittleEndian.Uint64(fetches[0].hash[8:])
 	var fanOuts [2]*fanOut
-	if len(fetches) > 1 && !isBackground {
+	if kind == largeGet {
 		current := new(fanOut)
 		fanOuts = [2]*fanOut{current, c.newestFanOut.Swap(current)}
 	}
+	var requests []*getRequest
+	openRequests := map[getSource]*getRequest{}
 	for _, pending := range fetches {
-		seed := binary.LittleEndian.Uint64(fetches[0].hash[8:])
-		shard := c.lockShard(pending.hash)
-		mayReadInline := pending.mayReadInline && pending.triedSlots == 0
-		next, isExhausted := pending.claimNextHolder(now, seed)
-		shard.mutex.Unlock()
-		if isExhausted {
-			c.finishFetch(pending, nil, nil)
-		}
-		if next == nil {
+		source, exists := c.claimNextSource(pending, kind, now, seed)
+		if !exists {
 			continue
 		}
-		request := requests[next.peer]
-		if request == nil {
-			isLocal := next.distance == distanceLocal && c.config.Local != nil
-			request = &getRequest{client: c, peer: next.peer, isLocal: isLocal, isBackground: isBackground, mayReadInline: mayReadInline, fanOuts: fanOuts}
-			requests[next.peer] = request
+		request := openRequests[source]
+		if request == nil || request.isFull() {
+			request = &getRequest{client: c, source: source, kind: kind, fanOuts: fanOuts}
+			openRequests[source], requests = request, append(requests, request)
 		}
-		if request.fetches = append(request.fetches, pending); request.isFull() {
-			delete(requests, next.peer)
-			request.send()
+		request.fetches = append(request.fetches, pending)
+	}
+	for _, request := range requests {
+		request.startTimer()
+		if request.source.kind == sourceRemoteStore {
+			request.send(mayBlock)
 		}
 	}
 	for _, request := range requests {
-		request.send()
+		if request.source.kind != sourceRemoteStore {
+			request.send(mayBlock)
+		}
 	}
+}
+
+// claimNextSource ends a fetch that has no source left. A slow local disk is not worth its cache.
+func (c *Client) claimNextSource(pending *fetch, kind getKind, now time.Time, seed uint64) (source getSource, exists bool) {
+	isCached := pending.isShared && c.config.DiskCache != nil && c.config.DiskCache.HasBlock(pending.hash) &&
+		c.localGets.getCondition(kind, distanceLocal, now) == peerlatency.Responsive
+	shard := c.lockShard(pending.hash)
+	if isCached && !pending.hasTriedDiskCache && !pending.isFinished {
+		pending.hasTriedDiskCache = true
+		pending.outstandingCount++
+		shard.mutex.Unlock()
+		return getSource{kind: sourceDiskCache, name: c.router.self, latency: c.localGets[kind]}, true
+	}
+	next, isExhausted := pending.claimNextHolder(kind, now, seed)
+	shard.mutex.Unlock()
+	if isExhausted {
+		c.finishFetch(pending, nil, nil)
+	}
+	if next == nil {
+		return getSource{}, false
+	}
+	source = getSource{kind: sourceRemoteStore, name: next.name, latency: next.gets[kind]}
+	if next.distance == distanceLocal && c.config.Local != nil {
+		source.kind = sourceLocalStore
+	}
+	return source, true
 }
 
 // claimNextHolder returns the best holder that was not asked yet, if any, and
 // whether the fetch should end without the block.
-func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, isExhausted bool) {
+func (f *fetch) claimNextHolder(kind getKind, now time.Time, seed uint64) (next *route, isExhausted bool) {
 	if f.isFinished {
 		return nil, false
 	}
@@ -129,7 +155,7 @@ func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, is
 			continue
 		}
 		tieBreaker := uint8(rand.NewPCG(seed, uint64(holder)).Uint64())
-		if cost := computeCost(slot, &f.routing.routes[holder], now)<<8 | int(tieBreaker); cost < bestCost {
+		if cost := computeCost(slot, &f.routing.routes[holder], kind, now)<<8 | int(tieBreaker); cost < bestCost {
 			bestSlot, bestCost = slot, cost
 		}
 	}
@@ -141,25 +167,25 @@ func (f *fetch) claimNextHolder(now time.Duration, seed uint64) (next *route, is
 	return &f.routing.routes[holders[bestSlot]], false
 }
 
-// computeCost orders holders: responsive owners, penalized owners, other holders,
+// computeCost orders holders: responsive owners, slow owners, other holders,
 // unresponsive nodes. Within each class the nearest is first.
-func computeCost(slot int, candidate *route, now time.Duration) int {
+func computeCost(slot int, candidate *route, kind getKind, now time.Time) int {
 	class := 0
-	switch condition := candidate.gets.getCondition(candidate.isUp, now); {
-	case condition == conditionUnresponsive:
+	switch condition := candidate.gets.getCondition(kind, candidate.distance, now); {
+	case !candidate.isUp || condition == peerlatency.Stalled:
 		class = 3
 	case slot >= placement.OwnerCount:
 		class = 2
-	case condition == conditionPenalized:
+	case condition == peerlatency.Slow:
 		class = 1
 	}
 	return class<<8 | int(candidate.distance)
 }
 
-// finishFetch passes a verified block, or its lack if encoded is nil, to the
+// finishFetch passes a verified block, or its lack if content is nil, to the
 // waiters. Only the first call for a fetch has an effect.
 func (c *Client) finishFetch(finished *fetch, encoded block.Encoded, content []byte) {
-	if encoded != nil && finished.isShared {
+	if content != nil && finished.isShared {
 		c.cache.addContent(finished.hash, content)
 	}
 	shard := c.lockShard(finished.hash)
@@ -173,7 +199,7 @@ func (c *Client) finishFetch(finished *fetch, encoded block.Encoded, content []b
 		switch {
 		case waiting.call == nil:
 			c.prefetchCount.Add(-1)
-		case encoded == nil:
+		case content == nil:
 			waiting.call.reportMissing(waiting.index)
 		default:
 			waiting.call.deliverBlock(waiting.index, encoded, content)

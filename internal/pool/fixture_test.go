@@ -3,6 +3,7 @@ package pool_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,8 +26,8 @@ const (
 // storeHooks run before the servers' store calls. An error fails the call.
 type storeHooks struct {
 	beforeGet, beforePut func(id.Node) error
-	// beforeTryGet reports whether the store gets the call.
-	beforeTryGet func(id.Node) bool
+	// beforeSubmit runs on the goroutine that starts a get, unlike beforeGet.
+	beforeSubmit func(id.Node)
 }
 
 type fixture struct {
@@ -35,6 +36,7 @@ type fixture struct {
 	ctx      context.Context
 	hooks    atomic.Pointer[storeHooks]
 	getCount atomic.Int64
+	hookRuns sync.WaitGroup
 }
 
 type hookedStore struct {
@@ -43,25 +45,26 @@ type hookedStore struct {
 	fixture *fixture
 }
 
-func (s hookedStore) GetMany(hashes []block.Hash, visit func(block.Encoded)) error {
+func (s hookedStore) StartGetMany(hashes []block.Hash, done func([]block.Encoded, error)) {
 	s.fixture.getCount.Add(int64(len(hashes)))
-	if hook := s.fixture.hooks.Load().beforeGet; hook != nil {
-		if err := hook(s.name); errors.Is(err, blockstore.ErrNotFound) {
-			hashes = make([]block.Hash, len(hashes)) // No block has the zero hash.
-		} else if err != nil {
-			return err
-		}
+	hooks := s.fixture.hooks.Load()
+	if hooks.beforeSubmit != nil {
+		hooks.beforeSubmit(s.name)
 	}
-	return s.Store.GetMany(hashes, visit)
-}
-
-// TryGet declines by default, because beforeGet may block.
-func (s hookedStore) TryGet(hash block.Hash, done func(block.Encoded)) {
-	if hook := s.fixture.hooks.Load().beforeTryGet; hook != nil && hook(s.name) {
-		s.Store.TryGet(hash, done)
+	if hooks.beforeGet == nil {
+		s.Store.StartGetMany(hashes, done)
 		return
 	}
-	done(nil)
+	s.fixture.hookRuns.Go(func() {
+		switch err := hooks.beforeGet(s.name); {
+		case err == nil:
+			s.Store.StartGetMany(hashes, done)
+		case errors.Is(err, blockstore.ErrNotFound):
+			done(make([]block.Encoded, len(hashes)), nil)
+		default:
+			done(nil, err)
+		}
+	})
 }
 
 func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options blockstore.PutOptions) error {
@@ -76,6 +79,7 @@ func (s hookedStore) Put(ctx context.Context, blocks []block.Block, generation i
 func newFixture(t *testing.T, options pooltest.ClusterOptions) *fixture {
 	f := &fixture{t: t, ctx: newTimeoutContext(t, testTimeout)}
 	f.hooks.Store(&storeHooks{})
+	t.Cleanup(f.hookRuns.Wait)
 	options.WrapStore = func(name id.Node, store pool.Store) pool.Store { return hookedStore{store, name, f} }
 	f.Cluster = pooltest.NewCluster(t, options)
 	return f

@@ -47,19 +47,6 @@ func (c *Client) TryGetMany(
 	return c.fetchBlocks(ctx, hashes, true, false, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
-// StartGetMany is TryGetMany for a few blocks, with a callback in place of the wait. done runs once, after the
-// last deliver, and must not block. The call itself can block on the local disk, which does not delay done.
-func (c *Client) StartGetMany(hashes []block.Hash, deliver func(index int, content []byte), done func(isComplete bool)) {
-	routing := c.router.getRouting()
-	if routing == nil || len(hashes) == 0 {
-		done(len(hashes) == 0)
-		return
-	}
-	call := &getCall{deliver: func(index int, _ block.Encoded, content []byte) { deliver(index, content) }, mayReadInline: true}
-	call.done = func() { done(len(call.missing) == 0) }
-	c.startFetches(routing, call, hashes, 0, true, false)
-}
-
 // AddToCache caches content, which the caller has verified against hash.
 func (c *Client) AddToCache(hash block.Hash, content []byte) { c.cache.addContent(hash, content) }
 
@@ -68,6 +55,10 @@ func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bo
 	if err != nil {
 		return err
 	}
+	return c.searchMissing(ctx, hashes, missing, deliver)
+}
+
+func (c *Client) searchMissing(ctx context.Context, hashes []block.Hash, missing []int, deliver deliverFunc) error {
 	for indexes := range slices.Chunk(missing, MaxHashesPerGet) {
 		if err := c.searchBlocks(ctx, hashes, indexes, deliver); err != nil {
 			return err
@@ -76,7 +67,7 @@ func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bo
 	return nil
 }
 
-// fetchBlocks is the fast path. It returns the indexes that it did not deliver.
+// fetchBlocks asks one holder after the other. It returns the indexes that it did not deliver.
 func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache, isProbe bool, deliver deliverFunc) ([]int, error) {
 	finished := make(chan struct{}, 1)
 	call := &getCall{deliver: deliver, isProbe: isProbe, done: func() { finished <- struct{}{} }}
@@ -85,7 +76,8 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 		if err != nil {
 			return nil, err
 		}
-		c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache && mayUseCache(ctx), IsBackground(ctx))
+		started := c.startFetches(ctx, routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache)
+		c.advanceFetches(started, selectGetKind(len(started), IsBackground(ctx)), false)
 		select {
 		case <-finished:
 		case <-ctx.Done():
@@ -97,11 +89,12 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 	return call.missing, nil
 }
 
-// startFetches completes call for hashes[first:], from the cache or later.
-func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Hash, first int, useCache, isBackground bool) {
+// startFetches completes call for hashes[first:], from the cache or later. The caller must advance the result.
+func (c *Client) startFetches(ctx context.Context, routing *routing, call *getCall, hashes []block.Hash, first int, useCache bool) (started []*fetch) {
+	useCache = useCache && mayUseCache(ctx)
+	isShared := useCache && !IsBackground(ctx)
 	call.remainingCount.Store(int32(len(hashes) - first))
 	buffer := bufferpool.Get(block.MaxPageSize)
-	var started []*fetch
 	for index := first; index < len(hashes); index++ {
 		if useCache {
 			if content, isCached := c.cache.appendContent(buffer.Bytes[:0], hashes[index]); isCached {
@@ -110,24 +103,24 @@ func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Ha
 				continue
 			}
 		}
-		if created := c.joinFetch(routing, hashes[index], useCache && !isBackground, waiter{call, index}); created != nil {
-			created.isProbe, created.mayReadInline = call.isProbe, call.mayReadInline && len(hashes) == 1
+		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}); created != nil {
+			created.isProbe = call.isProbe
 			started = append(started, created)
 		}
 	}
 	buffer.Release()
-	if len(started) > 0 && started[0].isShared {
+	if isShared {
 		c.cacheFillCount.Add(int64(len(started)))
 	}
-	c.advanceFetches(started, isBackground)
+	return started
 }
 
 // getCall collects the outcomes of one caller's fetches.
 type getCall struct {
 	remainingCount atomic.Int32
 	done           func()
-	// These are copied to the fetches that the call starts.
-	isProbe, mayReadInline bool
+	// isProbe is copied to the fetches that the call starts.
+	isProbe bool
 
 	mutex   sync.RWMutex // Held for reading during deliver.
 	deliver deliverFunc  // Nil after the caller has returned.

@@ -8,19 +8,58 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/peerlatency"
 )
 
 const (
 	hedgeDelayPerBlock = 100 * time.Microsecond
 	// overdueTimeout is how long fetches with no holder left wait for an overdue request.
 	overdueTimeout = 500 * time.Millisecond
-	// slowGetPenaltyFactor times the latency of an overdue get is how long its peer is avoided.
-	slowGetPenaltyFactor = 20
-	// More than maxFaultyPeerCount overdue peers indicate overload, to which hedges add. Each
-	// further one extends the hedge delay by its normal value, up to maxOverloadHedgeDelay.
-	maxFaultyPeerCount    = 5
-	maxOverloadHedgeDelay = 2 * time.Second
+	// More than maxFaultyPeerCount overdue requests of a fanOut indicate overload, to which hedges add. Each
+	// further one extends the hedge delay by its normal value, up to maxHedgeDelay.
+	maxFaultyPeerCount = 5
+	maxHedgeDelay      = 2 * time.Second
+	// maxHashesPerLocalGet spreads the verification of a large read over several cores.
+	maxHashesPerLocalGet = 48
 )
+
+type sourceKind uint8
+
+const (
+	sourceRemoteStore sourceKind = iota
+	sourceLocalStore
+	sourceDiskCache
+)
+
+// getSource is the target of a request. The disk cache and the local store share the latencies of this node.
+type getSource struct {
+	kind    sourceKind
+	name    id.Node
+	latency *peerlatency.Peer
+}
+
+// fanOut is a set of requests that were sent together. Their replies queue at the
+// client's link and processor, so a late one does not indicate a slow peer.
+type fanOut struct {
+	lastReplyAt  atomic.Int64 // A value of readMonotonic, or zero.
+	overdueCount atomic.Int64
+}
+
+// getRequest is one multi-get to one source.
+type getRequest struct {
+	client  *Client
+	source  getSource
+	kind    getKind
+	fetches []*fetch
+	sentAt  time.Duration
+	tracked peerlatency.Request
+	// fanOuts are the request's own and the one before it. Either may be nil.
+	fanOuts [2]*fanOut
+
+	mutex sync.Mutex
+	state requestState
+	timer *time.Timer
+}
 
 type requestState uint8
 
@@ -31,110 +70,77 @@ const (
 	requestAnswered
 )
 
-// fanOut is a set of requests that were sent together. Their replies queue at the
-// client's link and processor, so a late one does not indicate a slow peer.
-type fanOut struct {
-	lastReplyAt atomic.Int64 // A value of readMonotonic, or zero.
-}
-
-// getRequest is one multi-get to one peer.
-type getRequest struct {
-	client                *Client
-	peer                  *peer
-	isLocal, isBackground bool
-	mayReadInline         bool
-	fetches               []*fetch
-	sentAt                time.Duration
-	// fanOuts are the request's own and the one before it. Either may be nil.
-	fanOuts [2]*fanOut
-
-	mutex sync.Mutex
-	state requestState
-	timer *time.Timer
-}
-
-// isFull limits a local request to one read task, so that its reader also
-// verifies the blocks and the reply has one part.
 func (r *getRequest) isFull() bool {
-	return len(r.fetches) == MaxHashesPerGet || (r.isLocal && len(r.fetches) == hashesPerReadTask)
+	return len(r.fetches) == MaxHashesPerGet || r.source.kind != sourceRemoteStore && len(r.fetches) == maxHashesPerLocalGet
 }
 
-func (r *getRequest) getHedgePolicy() *hedgePolicy {
-	if r.isBackground {
-		return &r.client.backgroundGetHedging
-	}
-	return &r.client.getHedging
-}
-
-// computeHedgeDelay returns the time until the request is overdue, which each reply to one of its fanOuts restarts.
+// computeHedgeDelay returns the least time until the request is overdue, which each reply to one of its fanOuts restarts.
 func (r *getRequest) computeHedgeDelay() time.Duration {
-	start := r.sentAt
+	start, factor := r.sentAt, int64(1)
 	for _, related := range r.fanOuts {
 		if related != nil {
 			start = max(start, time.Duration(related.lastReplyAt.Load()))
+			factor = max(factor, 1+related.overdueCount.Load()-maxFaultyPeerCount)
 		}
 	}
-	factor := 1 + max(r.client.overdueGetPeerCount.Load()-maxFaultyPeerCount, 0)
-	return start + min(time.Duration(factor)*r.getHedgePolicy().getDelay(), maxOverloadHedgeDelay) + time.Duration(len(r.fetches))*hedgeDelayPerBlock - readMonotonic()
+	delay := min(time.Duration(factor)*r.client.router.getTrackers[r.kind].GetHedgeDelay(), maxHedgeDelay)
+	return start + delay + time.Duration(len(r.fetches))*hedgeDelayPerBlock - readMonotonic()
 }
 
-func (r *getRequest) send() {
-	hashes := bufferpool.Get(len(r.fetches) * block.HashSize)
-	defer hashes.Release()
-	for index, requested := range r.fetches {
-		copy(hashes.Bytes[index*block.HashSize:], requested.hash[:])
-	}
-	r.client.metrics.fetchedBlocks.Add(float64(len(r.fetches)))
-	r.sentAt = readMonotonic()
+// startTimer must precede send.
+func (r *getRequest) startTimer() {
+	r.sentAt, r.tracked = readMonotonic(), r.source.latency.StartRequest(time.Now())
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.timer = time.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
-	r.mutex.Unlock()
-	if r.isLocal {
-		if readers := r.client.config.Local.selectReaders(r.isBackground); r.mayReadInline {
-			readers.startInlineRead(hashes.Bytes, r)
+}
+
+// send uses the local disk on the calling goroutine only with mayBlock.
+func (r *getRequest) send(mayBlock bool) {
+	config, hashes := &r.client.config, make([]block.Hash, len(r.fetches))
+	for index, requested := range r.fetches {
+		hashes[index] = requested.hash
+	}
+	if r.source.kind == sourceDiskCache {
+		if mayBlock && r.kind == smallGet {
+			config.DiskCache.StartRead(hashes, r.handleCachedContents)
 		} else {
-			readers.startRead(hashes.Bytes, r)
+			go config.DiskCache.StartRead(hashes, r.handleCachedContents)
 		}
+		return
+	}
+	r.client.metrics.fetchedBlocks.Add(float64(len(hashes)))
+	if r.source.kind == sourceLocalStore {
+		config.Local.selectReadLimiter(r.kind == backgroundGet).startRead(hashes, mayBlock, r.handleCopies)
 		return
 	}
 	method := getMethod
-	if r.isBackground {
+	if r.kind == backgroundGet {
 		method = backgroundGetMethod
 	}
-	if err := r.client.config.Endpoint.Send(r.peer.name, method, r.handleReply, hashes.Bytes); err != nil {
-		r.Fail(err)
+	if err := config.Endpoint.Send(r.source.name, method, r.handleReply, encodeHashes(hashes)); err != nil {
+		r.handleCopies(nil, err)
 	}
 }
 
-// Reply implements readResponder for a local request.
-func (r *getRequest) Reply(parts ...[]byte) {
-	if len(parts) == 1 {
-		r.handleReply(parts[0], nil)
-		return
-	}
-	joined := bufferpool.Join(parts)
-	defer joined.Release()
-	r.handleReply(joined.Bytes, nil)
-}
-
-// Fail implements readResponder.
-func (r *getRequest) Fail(err error) { r.handleReply(nil, err) }
-
-// handleTimeout hedges the request when it first runs, and expires it the second
-// time. A later reply is still used.
+// handleTimeout hedges the request once that is due, and expires it overdueTimeout later. A later reply is still used.
 func (r *getRequest) handleTimeout() {
 	r.mutex.Lock()
 	previous := r.state
 	switch previous {
 	case requestSent:
-		if delay := r.computeHedgeDelay(); delay > 0 {
+		delay := r.computeHedgeDelay()
+		if delay <= 0 {
+			delay = r.tracked.TryHedge(time.Now())
+		}
+		if delay > 0 {
 			r.timer.Reset(delay)
 			r.mutex.Unlock()
 			return
 		}
 		r.state = requestOverdue
-		if r.peer.gets.overdueCount.Add(1) == 1 {
-			r.client.overdueGetPeerCount.Add(1)
+		if own := r.fanOuts[0]; own != nil {
+			own.overdueCount.Add(1)
 		}
 		r.timer.Reset(overdueTimeout)
 		r.client.metrics.hedgedGets.Inc()
@@ -146,51 +152,50 @@ func (r *getRequest) handleTimeout() {
 	}
 	r.mutex.Unlock()
 	if previous != requestAnswered {
-		r.client.advanceFetches(r.fetches, r.isBackground)
+		r.client.advanceFetches(r.fetches, r.kind, false)
 	}
 }
 
 func (r *getRequest) handleReply(reply []byte, err error) {
+	if err != nil {
+		r.handleCopies(nil, err)
+		return
+	}
+	r.handleCopies(decodeCopies(reply, len(r.fetches)))
+}
+
+func (r *getRequest) handleCopies(copies []block.Encoded, err error) {
 	wasExpired := r.recordAnswer(err)
 	content := bufferpool.Get(block.MaxPageSize)
 	defer content.Release()
 	var remaining []*fetch
-	for _, pending := range r.fetches {
-		var encoded block.Encoded
-		if err == nil {
-			encoded, reply, err = cutEncoded(reply)
-		}
-		if r.client.verifyCopy(r.peer.name, block.Block{Hash: pending.hash, Encoded: encoded}, content) {
-			r.client.finishFetch(pending, encoded, content.Bytes)
+	for index, pending := range r.fetches {
+		isIntact := err == nil && r.client.verifyCopy(r.source.name, block.Block{Hash: pending.hash, Encoded: copies[index]}, content)
+		if isIntact {
+			r.client.finishFetch(pending, copies[index], content.Bytes)
+			r.client.offerToDiskCache(pending, content.Bytes)
 		} else if !wasExpired {
 			r.client.endAttempt(pending, err == nil)
 			remaining = append(remaining, pending)
 		}
 	}
-	if len(remaining) > 0 {
-		r.client.advanceFetches(remaining, r.isBackground)
-	}
+	r.client.advanceFetches(remaining, r.kind, false)
 }
 
-// recordAnswer stops the timer and updates what is known about the peer.
+// recordAnswer stops the timer and updates what is known about the source.
 func (r *getRequest) recordAnswer(err error) (wasExpired bool) {
 	r.mutex.Lock()
 	previous := r.state
 	r.state = requestAnswered
 	r.timer.Stop()
 	r.mutex.Unlock()
-	now := readMonotonic()
 	if own := r.fanOuts[0]; own != nil {
-		own.lastReplyAt.Store(int64(now))
+		own.lastReplyAt.Store(int64(readMonotonic()))
 	}
-	latency := now - r.sentAt
 	if err != nil {
-		r.peer.gets.recordFailure()
+		r.tracked.RecordFailure(time.Now())
 	} else {
-		r.getHedgePolicy().recordLatency(latency)
-	}
-	if previous != requestSent && r.peer.gets.finishOverdue(slowGetPenaltyFactor*latency) == 0 {
-		r.client.overdueGetPeerCount.Add(-1)
+		r.tracked.RecordReply(time.Now())
 	}
 	return previous == requestExpired
 }

@@ -14,7 +14,7 @@ import (
 // peer is what a client remembers about one node, across tables.
 type peer struct {
 	name        id.Node
-	gets, puts  responsiveness
+	puts        responsiveness
 	queue       putQueue
 	pacingPhase time.Duration
 	// lastConfirmation is the value of readMonotonic at the last reply that counted as a copy.
@@ -100,6 +100,7 @@ type routing struct {
 
 type route struct {
 	*peer
+	gets              getLatencies
 	boot              id.Boot
 	isUp, isDestroyed bool
 	distance          distance
@@ -121,11 +122,12 @@ const (
 
 // router keeps the routing of the newest table and membership.
 type router struct {
-	self    id.Node
-	tables  *placement.Cache
-	members membership.View
-	mutex   sync.Mutex
-	current atomic.Pointer[routing]
+	self        id.Node
+	tables      *placement.Cache
+	members     membership.View
+	getTrackers getTrackers
+	mutex       sync.Mutex
+	current     atomic.Pointer[routing]
 }
 
 // getRouting returns nil before the first table.
@@ -151,7 +153,7 @@ func (r *router) buildRouting(previous *routing) *routing {
 	for _, node := range next.table.GetNodes() {
 		member, _ := next.members.GetNode(node.Name)
 		added := route{
-			peer: previous.getOrCreatePeer(node.Name), distance: distanceOtherZone,
+			peer: previous.getOrCreatePeer(node.Name), gets: r.getTrackers.selectPeer(node.Name), distance: distanceOtherZone,
 			boot: member.Boot, isUp: member.IsStoreUp(), isDestroyed: member.State == membership.Destroyed,
 		}
 		if node.Name == r.self {

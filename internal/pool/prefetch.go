@@ -55,5 +55,5 @@ func (c *Client) Prefetch(hashes []block.Hash) {
 		}
 	}
 	c.cacheFillCount.Add(int64(len(started)))
-	c.advanceFetches(started, false)
+	c.advanceFetches(started, selectGetKind(len(started), false), false)
 }

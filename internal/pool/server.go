@@ -21,27 +21,27 @@ import (
 type Store interface {
 	Put(context.Context, []block.Block, id.Generation, blockstore.PutOptions) error
 	RaiseStamps(context.Context, []blockstore.Entry) (missing []block.Hash, err error)
-	GetMany(hashes []block.Hash, visit func(block.Encoded)) error
-	TryGet(hash block.Hash, done func(block.Encoded))
+	StartGetMany(hashes []block.Hash, done func([]block.Encoded, error))
 	Verify(block.Hash) error
 }
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
-	Endpoint *transport.Endpoint
-	Store    Store
-	Tables   *placement.Cache
+	Endpoint  *transport.Endpoint
+	Store     Store
+	Tables    *placement.Cache
+	Scheduler *scheduling.Scheduler
 }
 
 // Server answers puts and gets from one node's block store.
 type Server struct {
-	config                               ServerConfig
-	tables                               *tableFetcher
-	foregroundReaders, backgroundReaders *readerPool
-	putGrouper                           putGrouper
-	onSparePut                           atomic.Pointer[func([]id.Partition)]
-	putCount                             atomic.Uint64
-	lastRepairStart                      atomic.Int64 // A value of readMonotonic, or zero.
+	config                           ServerConfig
+	tables                           *tableFetcher
+	foregroundReads, backgroundReads *readLimiter
+	putGrouper                       putGrouper
+	onSparePut                       atomic.Pointer[func([]id.Partition)]
+	putCount                         atomic.Uint64
+	lastRepairStart                  atomic.Int64 // A value of readMonotonic, or zero.
 
 	// tableMutex is held for reading during RunUnderTable. All calls under
 	// versions below installedVersion have ended.
@@ -52,36 +52,20 @@ type Server struct {
 // NewServer registers the pool's methods on config.Endpoint.
 func NewServer(config ServerConfig) *Server {
 	s := &Server{
-		config:            config,
-		tables:            &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
-		putGrouper:        putGrouper{openGroups: map[putHeader]*putGroup{}},
-		foregroundReaders: newReaderPool(config.Store, maxForegroundReaders),
-		backgroundReaders: newReaderPool(config.Store, maxBackgroundReaders),
+		config:     config,
+		tables:     &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
+		putGrouper: putGrouper{openGroups: map[putHeader]*putGroup{}},
 	}
-	config.Endpoint.HandleInline(getMethod, func(_ id.Node, body []byte, responder transport.Responder) {
-		scheduling.NoteRequest(len(body) == block.HashSize && s.foregroundReaders.isIdle())
-		s.selectReaders(false).startInlineRead(body, responder)
-	})
-	config.Endpoint.HandleInline(backgroundGetMethod, func(_ id.Node, body []byte, responder transport.Responder) {
-		s.selectReaders(true).startRead(body, responder)
-	})
+	s.registerGetMethods()
 	config.Endpoint.Handle(putMethod, func(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
 		return s.handlePut(ctx, from, body, false)
 	})
 	config.Endpoint.Handle(pacedPutMethod, func(ctx context.Context, from id.Node, body []byte) ([]byte, error) {
 		return s.handlePut(ctx, from, body, true)
 	})
-	config.Endpoint.Handle(verifyMethod, s.handleVerify)
-	transport.HandleTyped(config.Endpoint, searchMethod, s.handleSearch)
 	transport.HandleTyped(config.Endpoint, raiseStampsMethod, s.handleRaiseStamps)
 	transport.HandleTyped(config.Endpoint, tableMethod, s.handleTable)
 	return s
-}
-
-// Close stops the server's goroutines. Later gets that need one fail.
-func (s *Server) Close() {
-	s.foregroundReaders.close()
-	s.backgroundReaders.close()
 }
 
 // ObserveSparePuts sets the function that receives the partitions in which a put
@@ -114,13 +98,6 @@ func (s *Server) RunUnderTable(
 		return fmt.Errorf("%w: request has version %d, node has %d", ErrStaleTable, version, table.Version)
 	}
 	return operation(table)
-}
-
-func (s *Server) selectReaders(isBackground bool) *readerPool {
-	if isBackground {
-		return s.backgroundReaders
-	}
-	return s.foregroundReaders
 }
 
 func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte, isPaced bool) ([]byte, error) {
@@ -181,27 +158,6 @@ func (s *Server) reportSparePuts(table *placement.Table, blocks []block.Block) {
 	if observe := s.onSparePut.Load(); observe != nil && len(partitions) > 0 {
 		(*observe)(partitions)
 	}
-}
-
-func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchRequest) (reply []byte, err error) {
-	if err := request.Hashes.validateLength(); err != nil {
-		return nil, err
-	}
-	err = s.RunUnderTable(ctx, from, request.Version, func(*placement.Table) error {
-		buffer, err := readBlocks(s.config.Store, request.Hashes)
-		defer buffer.Release()
-		reply = slices.Clone(buffer.Bytes)
-		return err
-	})
-	return reply, err
-}
-
-// handleVerify makes the store discard a copy that a reader found corrupt, which starts its repair.
-func (s *Server) handleVerify(_ context.Context, _ id.Node, body []byte) ([]byte, error) {
-	if len(body) != block.HashSize {
-		return nil, fmt.Errorf("%w: %d bytes are not a hash", errMalformed, len(body))
-	}
-	return nil, s.config.Store.Verify(block.Hash(body))
 }
 
 func (s *Server) handleTable(ctx context.Context, _ id.Node, version id.TableVersion) (*placement.Table, error) {

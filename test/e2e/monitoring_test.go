@@ -16,17 +16,21 @@ import (
 
 const alertRulesPath = "../../deploy/prometheus/alerts.yaml"
 
+func scrapeMetrics(t *testing.T, node harness.Node) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.MetricsURL, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return string(body)
+}
+
 // waitForSample returns the first scrape of node that has the line sample.
 func waitForSample(t *testing.T, node harness.Node, sample string) (exposition string) {
 	harness.WaitUntil(t, node.Name+" exports "+sample, func() bool {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.MetricsURL, nil)
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		exposition = string(body)
+		exposition = scrapeMetrics(t, node)
 		return strings.Contains(exposition, "\n"+sample+"\n")
 	})
 	return exposition

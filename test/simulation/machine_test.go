@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	dataDirectory = "/data"
-	diskBytes     = 8 << 30
+	dataDirectory  = "/data"
+	diskBytes      = 8 << 30
+	diskCacheBytes = 1 << 20
 	// maxResetDelay bounds the time until peers learn that a machine has lost its connections in a power loss.
 	maxResetDelay = 20 * time.Second
 )
@@ -95,6 +96,7 @@ func (m *machine) startNode() {
 	options := node.Options{
 		JoinPath: c.joinPath, DataDirectory: dataDirectory, Name: m.name, ListenAddress: m.address, AdvertiseAddress: cmp.Or(m.advertisedAddress, m.address),
 		DirectQueueBytes: &c.directQueueBytes, Logger: slog.New(processLogHandler{c.logger.Handler(), started}), Environment: m.newEnvironment(),
+		DiskCacheBytes: new(uint64(diskCacheBytes)),
 	}
 	if string(m.host) != string(m.name) {
 		options.Logger = options.Logger.With("host", m.host)

@@ -192,7 +192,6 @@ func (c *Cluster) stopNode(node *Node) {
 	node.cancel()
 	node.Endpoint.Close()
 	require.NoError(c.t, node.components.Wait())
-	node.Server.Close()
 	require.NoError(c.t, node.Store.Close())
 }
 

@@ -6,38 +6,69 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/heat"
 )
 
 const (
 	// warmBlockCount of the hottest blocks, a quarter of the default cache, are prefetched after an attach.
 	warmBlockCount = 4096
+	// The further hot blocks of one volume fill at most 1/refillShareDivisor of the disk cache.
+	refillShareDivisor = 2
+	// refillDelay lets the first reads after an attach go first, and spares a short attachment the refill.
+	refillDelay = time.Second
 	// heatSaveTimeout bounds the delay that a heat map adds to a detach or a move.
 	heatSaveTimeout = 2 * time.Second
 )
 
-// loadHeat continues the heat map of the previous writer, and prefetches its hottest blocks.
+// loadHeat continues the heat map of the previous writer, and moves its hottest blocks into the caches.
 func (w *Writer) loadHeat() {
 	hotSet, err := w.config.Heat.LoadMap(pool.WithBackground(w.ctx), w.volumeID, w.heat)
 	close(w.heatLoaded)
 	if err != nil && w.ctx.Err() == nil {
 		w.logger.Warn("cannot load the heat map", "error", err)
 	}
-	var ranges []timeindex.Range
-	var blockCount block.Index
-	for hot := range hotSet.ListRanges() {
-		if blockCount += hot.End - hot.First; blockCount > warmBlockCount {
-			break
-		}
-		ranges = append(ranges, hot)
+	var firstBatch []timeindex.Range
+	for firstBatch = range hotSet.ListBatches(warmBlockCount) {
+		break
+	}
+	if len(firstBatch) == 0 {
+		return
 	}
 	image := w.tail.getImage()
-	if reader, canPrefetch := image.Reader.(pool.Prefetcher); canPrefetch && len(ranges) > 0 {
+	if reader, canPrefetch := image.Reader.(pool.Prefetcher); canPrefetch {
 		// A failure is left to the read that needs the blocks.
-		if hashes, err := image.View.ListHashes(w.ctx, ranges); err == nil {
+		if hashes, err := image.View.ListHashes(w.ctx, firstBatch); err == nil {
 			reader.Prefetch(hashes)
 		}
 	}
+	if filler, hasDiskCache := image.Reader.(pool.DiskCacheFiller); hasDiskCache {
+		err := w.refillDiskCache(filler, hotSet)
+		w.logger.Debug("refill of the disk cache has ended", "error", err)
+	}
+}
+
+func (w *Writer) refillDiskCache(filler pool.DiskCacheFiller, hotSet heat.HotSet) error {
+	if err := retry.Sleep(w.ctx, refillDelay); err != nil {
+		return err
+	}
+	remainingBytes := filler.GetDiskCacheCapacity() / refillShareDivisor
+	for ranges := range hotSet.ListBatches(warmBlockCount) {
+		if remainingBytes <= 0 {
+			break
+		}
+		remainingBytes -= warmBlockCount * block.Size
+		view := w.tail.getImage().View
+		hashes, err := view.ListHashes(pool.WithBackground(w.destager.withViewCheck(w.ctx, view)), ranges)
+		if err != nil {
+			return err
+		}
+		if err := filler.FillDiskCache(w.ctx, hashes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // SaveHeat stores the heat map if isForced is set or the map has changed enough. It only logs a failure.

@@ -52,6 +52,26 @@ func (h HotSet) ListRanges() iter.Seq[timeindex.Range] {
 	}
 }
 
+// ListBatches yields ListRanges in groups of at most blockCount blocks, which is at least 16.
+func (h HotSet) ListBatches(blockCount block.Index) iter.Seq[[]timeindex.Range] {
+	return func(yield func([]timeindex.Range) bool) {
+		var batch []timeindex.Range
+		var length block.Index
+		for hot := range h.ListRanges() {
+			if length+hot.End-hot.First > blockCount {
+				if !yield(batch) {
+					return
+				}
+				batch, length = nil, 0
+			}
+			batch, length = append(batch, hot), length+hot.End-hot.First
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
 // encodeEntries orders entries by the magnitude of their heat and then by offset, so that neighbors share index pages.
 func encodeEntries(entries []entry) []block.Block {
 	slices.SortFunc(entries, func(a, b entry) int {

@@ -1,0 +1,76 @@
+package pool
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/diskcache"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+// DiskCacheFiller is a Reader with a cache on the node's disk. Client documents the methods.
+type DiskCacheFiller interface {
+	GetDiskCacheCapacity() (byteCount int64)
+	FillDiskCache(context.Context, []block.Hash) error
+}
+
+// GetDiskCacheCapacity returns zero if the client has no disk cache.
+func (c *Client) GetDiskCacheCapacity() (byteCount int64) {
+	if c.config.DiskCache == nil {
+		return 0
+	}
+	return c.config.DiskCache.GetCapacityBytes()
+}
+
+// FillDiskCache copies blocks from other nodes, as fast as the cache writes them. It skips
+// those that no responsive holder has, and returns diskcache.ErrFull instead of evicting any.
+func (c *Client) FillDiskCache(ctx context.Context, hashes []block.Hash) error {
+	cache := c.config.DiskCache
+	if cache == nil {
+		return diskcache.ErrFull
+	}
+	routing, err := c.waitForRouting(ctx)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(hashes, diskcache.MaxBatchBytes/block.Size) {
+		if err := cache.WaitForRoom(ctx); err != nil {
+			return err
+		}
+		batch = slices.DeleteFunc(slices.Clone(batch), func(hash block.Hash) bool { return routing.isOwnedLocally(hash) || cache.HasBlock(hash) })
+		_, err := c.TryGetMany(WithBackground(ctx), batch, func(index int, content []byte) { cache.AddBlock(batch[index], content) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *routing) isOwnedLocally(hash block.Hash) bool {
+	return slices.ContainsFunc(r.table.GetOwners(r.table.GetPartition(hash)), func(owner placement.NodeIndex) bool {
+		return r.routes[owner].distance == distanceLocal
+	})
+}
+
+// offerToDiskCache follows the delivery of a block from another node.
+func (c *Client) offerToDiskCache(finished *fetch, content []byte) {
+	if c.config.DiskCache != nil && finished.isShared && !finished.routing.isOwnedLocally(finished.hash) {
+		c.config.DiskCache.OfferBlock(finished.hash, content)
+	}
+}
+
+// handleCachedContents is the reply to a request to the disk cache. A miss says nothing about any holder.
+func (r *getRequest) handleCachedContents(contents [][]byte) {
+	wasExpired := r.recordAnswer(nil)
+	var remaining []*fetch
+	for index, pending := range r.fetches {
+		if contents[index] != nil {
+			r.client.finishFetch(pending, nil, contents[index])
+		} else if !wasExpired {
+			r.client.endAttempt(pending, false)
+			remaining = append(remaining, pending)
+		}
+	}
+	r.client.advanceFetches(remaining, r.kind, false)
+}
