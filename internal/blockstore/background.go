@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"context"
+	"time"
 
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -11,6 +12,8 @@ const (
 	requiredWorkFloor = scheduling.TaskBytesPerSecond / 4
 	// Space is low below 1/lowSpaceDivisor of the size of the files.
 	lowSpaceDivisor = 4
+	// collectionTimePerPut is twice the measured time of sweeps and compactions per stored block, when all blocks expire.
+	collectionTimePerPut = 80 * time.Microsecond
 )
 
 // backgroundTask is a sweep, a compaction, an index write or a scrub.
@@ -19,15 +22,22 @@ type backgroundTask struct {
 	yield func() error
 }
 
+// runBackgroundTask runs work that frees space. Its floor lets it keep up with the puts since its start.
 func (s *Store) runBackgroundTask(ctx context.Context, run func(*engine, *backgroundTask) error) error {
-	usage, floor := s.GetUsage(), 0.0
+	usage, minFloor := s.GetUsage(), 0.0
 	if usage.AvailableBytes < usage.FileBytes/lowSpaceDivisor {
-		floor = requiredWorkFloor
+		minFloor = requiredWorkFloor
 	}
-	return s.runTaskWithFloor(ctx, floor, run)
+	startTime, startCount := time.Now(), s.putBlockCount.Load()
+	return s.runTaskWithFloor(ctx, func() float64 {
+		owedTime := time.Duration(s.putBlockCount.Load()-startCount) * collectionTimePerPut
+		return max(minFloor, scheduling.TaskBytesPerSecond*owedTime.Seconds()/max(time.Since(startTime).Seconds(), 1))
+	}, run)
 }
 
-func (s *Store) runTaskWithFloor(ctx context.Context, floor float64, run func(*engine, *backgroundTask) error) error {
+func getRequiredWorkFloor() float64 { return requiredWorkFloor }
+
+func (s *Store) runTaskWithFloor(ctx context.Context, getFloor func() float64, run func(*engine, *backgroundTask) error) error {
 	e, err := s.acquireEngine()
 	if err != nil {
 		return err
@@ -35,11 +45,14 @@ func (s *Store) runTaskWithFloor(ctx context.Context, floor float64, run func(*e
 	defer e.release()
 	ctx, cancel := e.bindContext(ctx)
 	defer cancel()
-	return run(e, e.newBackgroundTask(ctx, floor))
+	return run(e, e.newBackgroundTask(ctx, getFloor))
 }
 
-func (e *engine) newBackgroundTask(ctx context.Context, floor float64) *backgroundTask {
+func (e *engine) newBackgroundTask(ctx context.Context, getFloor func() float64) *backgroundTask {
 	flow := e.config.Scheduler.NewFlow(scheduling.ClassMaintenance)
-	flow.SetFloor(floor)
-	return &backgroundTask{ctx: ctx, yield: flow.StartTask(ctx).Yield}
+	task := flow.StartTask(ctx)
+	return &backgroundTask{ctx: ctx, yield: func() error {
+		flow.SetFloor(getFloor())
+		return task.Yield()
+	}}
 }

@@ -65,7 +65,7 @@ func (e *engine) runOnSignal(signal <-chan struct{}, name string, run func(*back
 			return
 		case <-signal:
 		}
-		if err := run(e.newBackgroundTask(e.lifetime, requiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
+		if err := run(e.newBackgroundTask(e.lifetime, getRequiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
 			e.config.Logger.Warn("background task failed", "task", name, "error", err)
 		}
 	}

@@ -88,7 +88,7 @@ func (e *engine) reclaimSpace(task *backgroundTask) error {
 func (e *engine) runCompactions() {
 	for isDue := len(e.truncatedSizes) > 0; ; isDue = true {
 		if isDue {
-			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime, requiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
+			if err := e.reclaimSpace(e.newBackgroundTask(e.lifetime, getRequiredWorkFloor)); err != nil && e.lifetime.Err() == nil {
 				e.config.Logger.Warn("pack compaction failed", "error", err)
 			}
 		}

@@ -18,6 +18,7 @@ const maxBatchCount = 2048
 // Put durably stores blocks with a stamp of at least generation. It does not
 // verify their hashes or retain them. After an error, any subset may be stored.
 func (s *Store) Put(ctx context.Context, blocks []block.Block, generation id.Generation, options PutOptions) error {
+	s.putBlockCount.Add(uint64(len(blocks)))
 	stamped := make([]StampedBlock, len(blocks))
 	for i, b := range blocks {
 		stamped[i] = StampedBlock{Block: b, Stamp: generation}

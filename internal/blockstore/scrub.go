@@ -12,16 +12,16 @@ import (
 // Scrub reads every pack sequentially from the disk, verifies each block
 // against its hash, and discards the corrupt copies.
 func (s *Store) Scrub(ctx context.Context) (ScrubResult, error) {
-	return s.scrubPacks(ctx, 0)
+	return s.scrubPacks(ctx, func() float64 { return 0 })
 }
 
 // ScrubUrgently is Scrub with four times the floor.
 func (s *Store) ScrubUrgently(ctx context.Context) (ScrubResult, error) {
-	return s.scrubPacks(ctx, requiredWorkFloor)
+	return s.scrubPacks(ctx, getRequiredWorkFloor)
 }
 
-func (s *Store) scrubPacks(ctx context.Context, floor float64) (result ScrubResult, err error) {
-	err = s.runTaskWithFloor(ctx, floor, func(e *engine, task *backgroundTask) error {
+func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result ScrubResult, err error) {
+	err = s.runTaskWithFloor(ctx, getFloor, func(e *engine, task *backgroundTask) error {
 		for _, d := range e.disks { // A disk without packs can fail too.
 			if err := e.probeDisk(d); err != nil {
 				return err

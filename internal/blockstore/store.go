@@ -28,6 +28,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +53,8 @@ type Store struct {
 	config  Config
 	disks   []*disk
 	metrics *metrics
+	// putBlockCount omits the copies of repair.
+	putBlockCount atomic.Uint64
 
 	lifetime   context.Context
 	stop       context.CancelCauseFunc

@@ -31,6 +31,7 @@ import (
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -51,6 +52,8 @@ type Config struct {
 	Store    *blockstore.Store
 	Index    *timeindex.Store
 	Pool     pool.Reader
+	// Scheduler is optional.
+	Scheduler *scheduling.Scheduler
 	// OpenReader returns the reader for roots whose pages may still be in other clusters. If it is nil, Pool is used.
 	OpenReader func(imports []id.Move) pool.Reader
 	// ApplyRetention trims the history of all volumes. Collect calls it first, unless it is nil.

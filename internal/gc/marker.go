@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,16 +14,16 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 const (
 	// markBatchCount marks are sorted and sent together. One holder's share fits in a message.
 	markBatchCount = 1 << 18
-	// maxMarksPerSecond limits the CPU and the index reads of a worker.
-	maxMarksPerSecond = 2_000_000
-	maxParallelSends  = 16
+	// marksPerQuantum gives a worker a million marks per second at the floor of its class.
+	marksPerQuantum  = scheduling.QuantumBytes / 8
+	maxParallelSends = 16
 )
 
 // marker walks one shard and sends each mark to the holders of its partition.
@@ -97,6 +96,9 @@ func (m *marker) addMark(hash block.Hash) {
 	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == markBatchCount {
 		m.sendBatch()
 	}
+	if len(m.batch)%marksPerQuantum == 0 {
+		_ = m.markFlow.Acquire(m.ctx, scheduling.QuantumBytes) // handleMark checks the context.
+	}
 }
 
 // sendBatch returns when each holder has acknowledged its marks or is in failedHolders, or when ctx has ended.
@@ -104,7 +106,7 @@ func (m *marker) sendBatch() {
 	batch := m.batch
 	m.batch = m.batch[:0]
 	m.metrics.marks.Add(float64(len(batch)))
-	if retry.Sleep(m.ctx, m.markLimiter.ReserveN(time.Now(), len(batch)).Delay()) != nil {
+	if m.ctx.Err() != nil {
 		return
 	}
 	nodes := m.table.GetNodes()

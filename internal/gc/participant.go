@@ -9,13 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -24,9 +23,9 @@ const tableTimeout = 10 * time.Second
 
 // participant answers the coordinator's and the workers' requests on one node.
 type participant struct {
-	config      *Config
-	metrics     *metrics
-	markLimiter *rate.Limiter
+	config   *Config
+	metrics  *metrics
+	markFlow *scheduling.Flow
 
 	mutex   sync.Mutex
 	current *session
@@ -47,7 +46,7 @@ type session struct {
 }
 
 func newParticipant(config *Config, counters *metrics) *participant {
-	p := &participant{config: config, metrics: counters, markLimiter: rate.NewLimiter(maxMarksPerSecond, maxMarksPerSecond)}
+	p := &participant{config: config, metrics: counters, markFlow: config.Scheduler.NewFlow(scheduling.ClassMaintenance)}
 	transport.HandleTyped(config.Endpoint, beginMethod, p.handleBegin)
 	transport.HandleTyped(config.Endpoint, markMethod, p.handleMark)
 	transport.HandleTyped(config.Endpoint, addMarksMethod, p.handleAddMarks)
