@@ -10,6 +10,7 @@ import (
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
@@ -87,7 +88,11 @@ func (m *podMount) publishVolume(isReadOnly bool) error {
 	return err
 }
 
+// unpublishVolume first waits for the end of the pod, as a kubelet does. A child of a
+// parallel test holds copies of this process's descriptors between fork and exec.
 func (m *podMount) unpublishVolume() error {
+	// MNT_EXPIRE only marks an unused mount, and the next access clears the mark.
+	harness.WaitUntil(m.t, m.targetPath+" has no open file", func() bool { return !errors.Is(unix.Unmount(m.targetPath, unix.MNT_EXPIRE), unix.EBUSY) })
 	_, err := m.driver.NodeUnpublishVolume(harness.NewContext(m.t), &spec.NodeUnpublishVolumeRequest{VolumeId: m.id, TargetPath: m.targetPath})
 	return err
 }

@@ -2,6 +2,7 @@ package devices
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -89,10 +90,16 @@ func testDetachInUse(t *testing.T, cluster *harness.Cluster) {
 	require.Contains(t, cluster.RequireFailure(t, 1, "volume", "detach", "busy"), f.device+" is mounted at "+f.directory)
 	writeSyncedFile(t, filepath.Join(f.directory, "file"), []byte("content"))
 	f.unmountAndCheck(t)
-	file, err := os.Open(f.device)
+	// A descriptor of this process could outlive its Close in a child of a parallel test.
+	reader := exec.CommandContext(t.Context(), "sh", "-c", `exec <"$0" && echo && exec sleep infinity`, f.device)
+	output, err := reader.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, reader.Start())
+	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
 	require.Contains(t, cluster.RequireFailure(t, 1, "volume", "detach", "busy"), f.device+" is open in process")
-	require.NoError(t, file.Close())
+	require.NoError(t, reader.Process.Kill())
+	require.Error(t, reader.Wait())
 	cluster.Run(t, "volume", "detach", "busy")
 	waitUntilRemoved(t, f.device)
 }

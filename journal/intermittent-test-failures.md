@@ -1,0 +1,23 @@
+# Intermittent test failures
+
+CI runs several hundred process tests once each, and one or two failed in every run. The packages were then run in loops,
+on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating a failed test was rejected: two causes were in the product.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| "data directory is in use" after a kill | `dev status` reported a node as stopped once its main thread was exiting. The last thread closes the files. | A node counts as running until its last thread has exited. |
+| A cold start waited for three voters | Probably the same: the test restarts them directly after the kill. Their logs were not kept. A port collision was a first guess, without evidence. | The test prints those logs. |
+| A timeout named the wrong cause | The deadline cut the last search short. gRPC compares the deadline with the clock, so it fails before `ctx.Err()` does. | The client compares it too. |
+| "target is busy" in `NodeUnpublishVolume` | Inferred: a child of a parallel test holds copies of all descriptors between fork and exec. | The test waits until the mount has no open file. Holding `ForkLock` during I/O would deadlock tests that restart a node under a blocked write. |
+| "the workload never exercised single-writer" | Ten faults ended before the first fenced write. | A campaign injects up to 40 more faults until each promise was checked. |
+| A closed client's write was admitted | The test closed the client and opened the gate during one admission attempt, which correctly counts as earlier. | The test waits for the attempt. |
+| Most voter tests timed out together | Probably their syncs, on a disk shared with linkers | Their data is in memory, like that of the other test clusters. |
+
+Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and
+`TestCommitsApplyExactlyOnceUnderRandomFaults` needed over 90 s at a load average of 280 on 8 cores.
+
+## The short tier
+
+With a warm build cache on two cores, the packages outside `test/` took 373 s, of which `internal/voter` ran for 213 s.
+`-short` skips the tests that start a cluster or SPIN, in the few functions that start them, and `./...` takes 176 s.
+Compiling and linking all tests without a cache takes 12.5 CPU minutes. CI has no step for `-short`, because the full run includes its tests.
