@@ -7,10 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -18,7 +16,6 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
-	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -56,12 +53,9 @@ type Client struct {
 	cacheFillCount atomic.Int64
 	// newestFanOut belongs to the last call of advanceFetches with largeGet.
 	newestFanOut atomic.Pointer[fanOut]
-	putBytes     *semaphore.Weighted
+	putLanes     putLanes
 
-	localGets  getLatencies
-	putHedging hedgePolicy
-	// putSlots has one element per put message in flight.
-	putSlots scheduling.ExpiringSlots
+	localGets getLatencies
 
 	generationMutex sync.Mutex
 	generation      id.Generation
@@ -77,13 +71,8 @@ func NewClient(config ClientConfig) *Client {
 		tables:   &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
 		metrics:  newClientMetrics(config.Registerer),
 		cache:    newContentCache(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		putBytes: semaphore.NewWeighted(maxPutBytesInFlight),
-		// No write waits for a put, and a needless hedge costs a copy and its handoff.
-		putHedging: hedgePolicy{factor: 5, minDelay: 200 * time.Millisecond, maxDelay: 2 * time.Second},
+		putLanes: newPutLanes(),
 	}
-	c.putSlots = make(scheduling.ExpiringSlots, putSlotsPerCore*scheduling.CountCores())
-	// Before any sample, a slow cluster must not look like three faulty owners.
-	c.putHedging.meanLatency.Store(int64(c.putHedging.minDelay))
 	c.localGets = c.router.getTrackers.selectPeer(c.router.self)
 	for index := range c.fetches {
 		c.fetches[index].byHash = map[block.Hash]*fetch{}

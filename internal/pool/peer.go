@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,83 +12,17 @@ import (
 
 // peer is what a client remembers about one node, across tables.
 type peer struct {
-	name        id.Node
-	puts        responsiveness
-	queue       putQueue
-	pacingPhase time.Duration
+	name id.Node
 	// lastConfirmation is the value of readMonotonic at the last reply that counted as a copy.
 	lastConfirmation atomic.Int64
 }
 
 func (p *peer) recordConfirmation() { p.lastConfirmation.Store(int64(readMonotonic())) }
 
-// peerCondition orders peers from the most to the least likely to answer soon.
-type peerCondition uint8
-
-const (
-	conditionResponsive peerCondition = iota
-	// conditionPenalized means that a recent request was slow.
-	conditionPenalized
-	// conditionUnresponsive means down, or that a request is overdue or has just failed.
-	conditionUnresponsive
-)
-
-const (
-	failurePenalty = 250 * time.Millisecond
-	maxSlowPenalty = 2 * time.Second
-)
-
-// responsiveness tracks one kind of request to one peer.
-type responsiveness struct {
-	overdueCount           atomic.Int32
-	slowUntil, failedUntil atomic.Int64 // Values of readMonotonic.
-}
-
 // monotonicOrigin is a century ago, so that a zero deadline has always passed, in simulated time too.
 var monotonicOrigin = time.Now().Add(-100 * 365 * 24 * time.Hour)
 
 func readMonotonic() time.Duration { return time.Since(monotonicOrigin) }
-
-func (r *responsiveness) recordFailure() {
-	r.failedUntil.Store(int64(readMonotonic() + failurePenalty))
-}
-
-// finishOverdue ends an overdue request and keeps the peer penalized for penalty.
-func (r *responsiveness) finishOverdue(penalty time.Duration) (remainingCount int32) {
-	r.slowUntil.Store(int64(readMonotonic() + min(penalty, maxSlowPenalty)))
-	return r.overdueCount.Add(-1)
-}
-
-func (r *responsiveness) getCondition(isUp bool, now time.Duration) peerCondition {
-	switch {
-	case !isUp || r.overdueCount.Load() > 0 || int64(now) < r.failedUntil.Load():
-		return conditionUnresponsive
-	case int64(now) < r.slowUntil.Load():
-		return conditionPenalized
-	default:
-		return conditionResponsive
-	}
-}
-
-// hedgePolicy derives the time after which a request is overdue from the mean
-// latency of all peers, so that uniform load does not cause hedging.
-type hedgePolicy struct {
-	factor             int64
-	minDelay, maxDelay time.Duration
-	meanLatency        atomic.Int64
-}
-
-func (p *hedgePolicy) getDelay() time.Duration {
-	return min(max(time.Duration(p.factor*p.meanLatency.Load()), p.minDelay), p.maxDelay)
-}
-
-// recordLatency updates a moving average that rises faster than it falls, so that
-// a rise in load causes few hedges. Concurrent calls may lose a sample.
-func (p *hedgePolicy) recordLatency(latency time.Duration) {
-	mean := p.meanLatency.Load()
-	deviation := int64(min(latency, p.getDelay())) - mean
-	p.meanLatency.Store(mean + max(deviation/4, deviation/16))
-}
 
 // routing joins one table with one membership snapshot. It is immutable.
 type routing struct {
@@ -172,5 +105,5 @@ func (r *routing) getOrCreatePeer(name id.Node) *peer {
 			return r.routes[index].peer
 		}
 	}
-	return &peer{name: name, pacingPhase: rand.N(maxPacingPeriod)}
+	return &peer{name: name}
 }

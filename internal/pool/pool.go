@@ -9,6 +9,7 @@
 //     blocks that already exist: existence is never cached.
 //   - A server refuses a put made under an older table than its own, and
 //     reports a table as installed only after the puts of older tables ended.
+//   - A spare receives a copy only if an owner is down, fails, or lags behind its peers. Load alone adds no copy.
 //   - A get returns only content that matches its hash.
 //   - A get returns ErrNotFound only after every holder has answered, in an
 //     order that cannot miss a block that is being handed off.
@@ -30,6 +31,8 @@ var (
 	ErrNotFound = errors.New("block not found")
 	// ErrFull reports that too few holders of a block have space for it.
 	ErrFull = errors.New("block pool is full")
+	// ErrUnavailable reports that too few holders of a block are reachable. Only PutOptions.FailsFast causes it.
+	ErrUnavailable = errors.New("too few holders are available")
 )
 
 // Reader gets blocks by hash. While a holder that may have the only copy of a
@@ -64,9 +67,12 @@ type Writer interface {
 
 // PutOptions describes the urgency of a put. The zero value suits one that a request waits for.
 type PutOptions struct {
-	// Flow is charged for the content of the blocks. The holders obey its class.
-	Flow *scheduling.Flow
-	// MaxDelay is how long copies may wait to share a message with those of other puts, unless Flow is expedited.
+	// Flow is charged for one copy of the blocks, unless IsCharged is set. The holders obey its class.
+	Flow      *scheduling.Flow
+	IsCharged bool
+	// FailsFast makes the put return ErrUnavailable instead of waiting for nodes that are down or have failed.
+	FailsFast bool
+	// MaxDelay is how long copies may wait to share messages and syncs with other puts, while the class of Flow is deferrable.
 	MaxDelay time.Duration
 	// Reserve is the part of the space that a full pool reserves which the put may use.
 	Reserve blockstore.Reserve

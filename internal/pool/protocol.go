@@ -46,17 +46,21 @@ type putHeader struct {
 	reserve    blockstore.Reserve
 }
 
-func appendPutHeader(message []byte, header putHeader) []byte {
-	message = binary.LittleEndian.AppendUint64(message, uint64(header.version))
-	message = binary.LittleEndian.AppendUint64(message, uint64(header.generation))
-	return append(message, byte(header.reserve))
-}
-
 func getPutSize(added block.Block) int { return block.HashSize + lengthSize + len(added.Encoded) }
 
-func appendPutBlock(message []byte, added block.Block) []byte {
-	message = append(message, added.Hash[:]...)
-	return append(binary.LittleEndian.AppendUint32(message, uint32(len(added.Encoded))), added.Encoded...)
+// encodePut returns the parts of a message. They alias the encodings of blocks.
+func encodePut(header putHeader, blocks []block.Block) [][]byte {
+	fields := make([]byte, 0, putHeaderSize+len(blocks)*(block.HashSize+lengthSize))
+	fields = binary.LittleEndian.AppendUint64(fields, uint64(header.version))
+	fields = binary.LittleEndian.AppendUint64(fields, uint64(header.generation))
+	fields = append(fields, byte(header.reserve))
+	parts := append(make([][]byte, 0, 1+2*len(blocks)), fields)
+	for _, added := range blocks {
+		fields = append(fields[len(fields):], added.Hash[:]...)
+		fields = binary.LittleEndian.AppendUint32(fields, uint32(len(added.Encoded)))
+		parts = append(parts, fields, added.Encoded)
+	}
+	return parts
 }
 
 // decodePut returns blocks that alias message.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,7 +11,7 @@ import (
 )
 
 func FuzzDecodePut(f *testing.F) {
-	valid := appendPutBlock(appendPutHeader(nil, putHeader{version: 3, generation: 7, reserve: blockstore.IndexReserve}), block.New([]byte("content")))
+	valid := slices.Concat(encodePut(putHeader{version: 3, generation: 7, reserve: blockstore.IndexReserve}, []block.Block{block.New([]byte("content"))})...)
 	for length := range len(valid) + 1 {
 		f.Add(valid[:length])
 	}
@@ -20,10 +21,6 @@ func FuzzDecodePut(f *testing.F) {
 			require.ErrorIs(t, err, errMalformed)
 			return
 		}
-		encoded := appendPutHeader(nil, header)
-		for _, decoded := range blocks {
-			encoded = appendPutBlock(encoded, decoded)
-		}
-		require.Equal(t, message, encoded)
+		require.Equal(t, message, slices.Concat(encodePut(header, blocks)...))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -14,50 +13,19 @@ import (
 	"github.com/varve-storage/varve/internal/version"
 )
 
-const (
-	// maxPutBytesInFlight bounds the unpaced puts of one client. A larger put runs alone.
-	maxPutBytesInFlight = 128 << 20
-	// windowBlocksPerNode scales a window with the cluster, so that each node still receives large messages.
-	windowBlocksPerNode = 20
-	// putPlanInterval is how often a waiting put looks for overdue targets.
-	putPlanInterval = 25 * time.Millisecond
-	// putRetryDelay is how long a put waits before it sends to a failed target again.
-	putRetryDelay = 100 * time.Millisecond
-)
+// A put passes these steps. journal/put-flow-control.md has the measurements.
+//  1. putAttempt.planCopies selects three targets per block, and divides each target's copies into batches.
+//  2. The flow grants the batches one at a time.
+//  3. The target's putQueue joins batches into messages.
+//  4. The target's scheduler admits each message, and its putGrouper joins messages into one sync.
 
 var errRoutingChanged = errors.New("the table changed or a target restarted")
 
-// Put implements Writer. In the background it sends one window of blocks at a time, so concurrent
-// puts alternate whatever their sizes, and log syncs do not queue behind a burst on the disks.
+// Put implements Writer.
 func (c *Client) Put(ctx context.Context, blocks []block.Block, options PutOptions) (id.Generation, error) {
-	if options.Flow == nil {
-		return c.putWindow(ctx, blocks, Pacing{}, options.Reserve)
-	}
-	routing, err := c.waitForRouting(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("put %d blocks: %w", len(blocks), err)
-	}
-	windowCount := max(1, len(blocks)/(windowBlocksPerNode*len(routing.routes)))
-	pacing := Pacing{Deadline: time.Now().Add(options.MaxDelay), Expedited: options.Flow.Expedited()}
-	lowest := id.Generation(math.MaxUint64)
-	for index := range windowCount {
-		window := blocks[index*len(blocks)/windowCount : (index+1)*len(blocks)/windowCount]
-		if err := options.Flow.Acquire(ctx, len(window)*block.Size); err != nil {
-			return 0, err
-		}
-		generation, err := c.putWindow(ctx, window, pacing.divideTime(windowCount-index), options.Reserve)
-		if err != nil {
-			return 0, err
-		}
-		lowest = min(lowest, generation)
-	}
-	return lowest, nil
-}
-
-func (c *Client) putWindow(ctx context.Context, blocks []block.Block, pacing Pacing, reserve blockstore.Reserve) (id.Generation, error) {
 	start := time.Now()
 	for isRepeated := false; ; {
-		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, pacing, reserve)
+		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, options, start.Add(options.MaxDelay))
 		if err == nil && overlapsRepair && !isRepeated {
 			// Once is enough: the repair of a later loss finds the copies of this attempt.
 			isRepeated = true
@@ -82,7 +50,9 @@ func (c *Client) selectReserve(reserve blockstore.Reserve) blockstore.Reserve {
 	return reserve
 }
 
-func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pacing, reserve blockstore.Reserve) (generation id.Generation, overlapsRepair bool, err error) {
+func (c *Client) attemptPut(
+	ctx context.Context, blocks []block.Block, options PutOptions, deadline time.Time,
+) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
 		return 0, false, err
@@ -91,19 +61,15 @@ func (c *Client) attemptPut(ctx context.Context, blocks []block.Block, pacing Pa
 		return 0, false, err
 	}
 	attempt := &putAttempt{
-		client: c, routing: routing, blocks: blocks,
-		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(reserve)},
+		client: c, routing: routing, blocks: blocks, options: options, deadline: deadline,
+		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(options.Reserve)},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),
 		failures:        map[placement.NodeIndex]targetFailure{},
-		hasAnswers:      make(chan struct{}, 1),
+		answers:         putAnswers{ready: make(chan struct{}, 1)},
 	}
-	defer attempt.releaseBlocks()
+	defer attempt.withdrawBatches()
 	start := readMonotonic()
-	if period := pacing.selectPeriod(len(routing.routes)); period > 0 {
-		err = attempt.runPaced(ctx, period, pacing.Expedited)
-	} else {
-		err = attempt.runUnpaced(ctx)
-	}
+	err = attempt.completeCopies(ctx)
 	return generation, attempt.lastRepairStart >= start, err
 }

@@ -5,105 +5,75 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
-// slotMask is a set of positions in a partition's targets.
-type slotMask uint8
-
-func (m slotMask) countSlots() int       { return bits.OnesCount8(uint8(m)) }
-func (m slotMask) hasSlot(slot int) bool { return m&(1<<slot) != 0 }
-
-// copyState is the progress of one block.
-type copyState struct {
-	pending, synced, refusedAsFull slotMask
-}
-
-func (s copyState) isComplete() bool { return s.synced.countSlots() >= placement.OwnerCount }
+// putRetryDelay is how long a put waits before it sends to a failed target again.
+const putRetryDelay = 100 * time.Millisecond
 
 type targetFailure struct {
-	err     error
-	retryAt time.Duration // A value of readMonotonic.
+	err       error
+	retryTime time.Time
 }
 
-// putAttempt puts blocks under one table. The goroutine of Put owns all fields
-// that have no mutex.
+// putAttempt puts blocks under one table. Only the goroutine of Put modifies its fields, apart from answers.
 type putAttempt struct {
-	client          *Client
-	routing         *routing
-	header          putHeader
+	client  *Client
+	routing *routing
+	header  putHeader
+	blocks  []block.Block
+	options PutOptions
+	// deadline ends the waits for shared messages and syncs.
+	deadline time.Time
+
 	copies          []copyState // By index into blocks.
 	incompleteCount int
-	failures        map[placement.NodeIndex]targetFailure
-	lastRepairStart time.Duration // The maximum of putBatch.lastRepairStart.
-
-	isPaced atomic.Bool
-	// isGrouped lets servers delay the syncs while isPaced is set. It does not change after the first send.
-	isGrouped bool
-
-	blocksMutex sync.RWMutex
-	blocks      []block.Block // The caller's; nil once the attempt has ended.
-
-	answersMutex sync.Mutex
-	answers      []*putBatch
-	hasAnswers   chan struct{}
+	// The first planned batch waits for grant. The dispatched ones are queued or in flight.
+	planned, dispatched []*putBatch
+	grant               *scheduling.Grant
+	answers             putAnswers
+	failures            map[placement.NodeIndex]targetFailure
+	lastRepairStart     time.Duration // The maximum of putBatch.lastRepairStart.
 }
 
-func (a *putAttempt) runUnpaced(ctx context.Context) error {
-	size := int64(0)
-	for _, added := range a.blocks {
-		size = min(size+int64(getPutSize(added)), maxPutBytesInFlight)
-	}
-	if err := a.client.putBytes.Acquire(ctx, size); err != nil {
-		return err
-	}
-	defer a.client.putBytes.Release(size)
-	return a.completeCopies(ctx, putPlanInterval, nil)
-}
-
-// runPaced takes nothing from putBytes, for which other puts would then wait a whole period.
-func (a *putAttempt) runPaced(ctx context.Context, period time.Duration, expedited <-chan struct{}) error {
-	a.isPaced.Store(true)
-	a.isGrouped = period >= minGroupedPeriod
-	a.sendMissingCopies(func(batch *putBatch) { a.client.deferBatch(batch, period) })
-	return a.completeCopies(ctx, period, expedited)
-}
-
-// completeCopies ends any pacing after firstTickDelay, or when expedited is closed.
-func (a *putAttempt) completeCopies(ctx context.Context, firstTickDelay time.Duration, expedited <-chan struct{}) error {
-	ticker := time.NewTicker(firstTickDelay)
-	defer ticker.Stop()
+func (a *putAttempt) completeCopies(ctx context.Context) error {
+	checkTimer, expedited := time.NewTimer(a.getCheckInterval()), a.options.Flow.Expedited()
+	defer checkTimer.Stop()
 	for needsPlan := true; a.incompleteCount > 0; {
+		if a.client.config.Tables.GetTable() != a.routing.table {
+			return errRoutingChanged
+		}
 		if needsPlan {
-			if a.client.config.Tables.GetTable() != a.routing.table {
-				return errRoutingChanged
+			if err := a.planCopies(); err != nil {
+				return err
 			}
-			a.sendMissingCopies(func(batch *putBatch) { a.client.enqueueBatches(batch.getPeer(), batch) })
 		}
-		var err error
+		granted, isCheckDue := a.dispatchBatches(), false
 		select {
-		case <-a.hasAnswers:
-			needsPlan, err = a.applyAnswers(ctx)
-		case <-ticker.C:
-			needsPlan = true
-			a.endPacing(ticker)
+		case <-granted:
+		case <-a.answers.ready:
+		case <-checkTimer.C:
+			isCheckDue = true
 		case <-expedited:
-			expedited = nil
-			a.endPacing(ticker)
+			expedited, isCheckDue = nil, true
+			a.expediteBatches()
 		case <-ctx.Done():
-			err = fmt.Errorf("%w: %s", context.Cause(ctx), a.describeWait())
+			return fmt.Errorf("%w: %s", context.Cause(ctx), a.describeWait())
 		}
+		hasFailure, err := a.applyAnswers(ctx)
 		if err != nil {
 			return err
+		}
+		needsPlan = false
+		if isCheckDue || hasFailure {
+			checkTimer.Reset(a.markOverdueBatches())
+			needsPlan = len(a.failures) > 0 || slices.ContainsFunc(a.dispatched, func(batch *putBatch) bool { return batch.isOverdue })
 		}
 	}
 	if a.hasRestartedHolder() {
@@ -116,26 +86,106 @@ func (a *putAttempt) getTargets(index int) []placement.NodeIndex {
 	return a.routing.table.GetTargets(a.routing.table.GetPartition(a.blocks[index].Hash))
 }
 
-func (a *putAttempt) releaseBlocks() {
-	a.blocksMutex.Lock()
-	defer a.blocksMutex.Unlock()
-	a.blocks = nil
+func (a *putAttempt) getSlot(index int, target placement.NodeIndex) slotMask {
+	return 1 << slices.Index(a.getTargets(index), target)
 }
 
-func (a *putAttempt) addAnswer(batch *putBatch) {
-	a.answersMutex.Lock()
-	a.answers = append(a.answers, batch)
-	a.answersMutex.Unlock()
-	notify.Send(a.hasAnswers)
+func (a *putAttempt) getLane() *putLane {
+	return a.client.putLanes.selectLane(a.options.Flow.GetClass())
+}
+
+func (a *putAttempt) getCheckInterval() time.Duration {
+	interval := a.getLane().latencies.GetHedgeDelay()
+	if len(a.failures) > 0 {
+		return min(interval, putRetryDelay)
+	}
+	return interval
+}
+
+// isTargetUp uses the current membership, which may be newer than that of a.routing.
+func (a *putAttempt) isTargetUp(target placement.NodeIndex) bool {
+	member, _ := a.client.config.Members.GetSnapshot().GetNode(a.routing.routes[target].name)
+	return member.IsStoreUp()
+}
+
+// dispatchBatches queues the planned batches that the flow grants. It returns the channel of the next grant, or nil.
+func (a *putAttempt) dispatchBatches() <-chan struct{} {
+	for ; len(a.planned) > 0; a.planned, a.grant = a.planned[1:], nil {
+		batch := a.planned[0]
+		if a.grant == nil && a.options.Flow != nil && !a.options.IsCharged {
+			a.grant = a.options.Flow.StartAcquire(batch.size / placement.OwnerCount)
+		}
+		if a.grant != nil && !a.grant.IsGranted() {
+			return a.grant.Granted()
+		}
+		a.dispatched = append(a.dispatched, batch)
+		a.enqueueBatch(batch)
+	}
+	return nil
+}
+
+func (a *putAttempt) enqueueBatch(batch *putBatch) {
+	batch.class, batch.deadline = a.options.Flow.GetClass(), time.Time{}
+	if batch.class.IsDeferrable() {
+		batch.deadline = a.deadline
+	}
+	// The rest of the time is for the target's putGrouper.
+	remaining := max(time.Until(batch.deadline), 0)
+	maxDelay := remaining - min(remaining/2, 2*putGroupDelay)
+	// In the smallest clusters, each target has most blocks of a put anyway.
+	maxDelay = min(maxDelay, sendDelayPerNode*time.Duration(max(len(a.routing.routes)-placement.MaxTargetCount, 0)))
+	batch.queue = a.client.getPutQueue(a.client.putLanes.selectLane(batch.class), a.routing.routes[batch.target].name)
+	batch.queue.addBatch(batch, maxDelay)
+}
+
+// expediteBatches moves the queued batches to the lane of the flow's new class.
+func (a *putAttempt) expediteBatches() {
+	a.deadline = time.Time{}
+	for _, batch := range a.dispatched {
+		isRemoved := batch.queue.removeBatch(batch)
+		if isRemoved {
+			a.enqueueBatch(batch)
+		}
+	}
+}
+
+// withdrawBatches ends the use of a.blocks.
+func (a *putAttempt) withdrawBatches() {
+	if a.grant != nil {
+		a.grant.Cancel()
+	}
+	for _, batch := range a.dispatched {
+		batch.queue.removeBatch(batch)
+	}
+}
+
+// markOverdueBatches returns the delay of its next call. A batch for a running target is overdue only once
+// the attempt's other answers have ceased, so a put that is slow on all targets is not hedged.
+func (a *putAttempt) markOverdueBatches() (delay time.Duration) {
+	now := time.Now()
+	remaining := a.answers.computeLagDelay(now, a.getLane().latencies.GetHedgeDelay())
+	for _, batch := range a.dispatched {
+		if batch.isOverdue {
+			continue
+		}
+		batch.isOverdue = !a.isTargetUp(batch.target) || remaining <= 0 && batch.queue.tryHedge(batch, now)
+		if !batch.isOverdue {
+			continue
+		}
+		a.answers.signalEachAnswer()
+		for _, index := range batch.indexes {
+			a.copies[index].overdue |= a.getSlot(index, batch.target)
+		}
+	}
+	if remaining > 0 {
+		return min(remaining, a.getCheckInterval())
+	}
+	return a.getCheckInterval()
 }
 
 func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err error) {
-	a.answersMutex.Lock()
-	answers := a.answers
-	a.answers = nil
-	a.answersMutex.Unlock()
-	for _, batch := range answers {
-		a.lastRepairStart = max(a.lastRepairStart, batch.lastRepairStart)
+	for _, batch := range a.answers.takeBatches() {
+		batch.isAnswered, a.lastRepairStart = true, max(a.lastRepairStart, batch.lastRepairStart)
 		switch {
 		case errors.Is(batch.err, ErrInvalidBlock):
 			// The invalid block may belong to another put in the same message.
@@ -149,32 +199,33 @@ func (a *putAttempt) applyAnswers(ctx context.Context) (hasFailure bool, err err
 			cancel()
 		}
 		if batch.err != nil {
-			hasFailure, a.failures[batch.target] = true, targetFailure{err: batch.err, retryAt: readMonotonic() + putRetryDelay}
+			hasFailure, a.failures[batch.target] = true, targetFailure{err: batch.err, retryTime: time.Now().Add(putRetryDelay)}
 		}
 		if err := a.updateCopies(batch); err != nil {
 			return true, err
 		}
 	}
+	a.dispatched = slices.DeleteFunc(a.dispatched, func(batch *putBatch) bool { return batch.isAnswered })
 	return hasFailure, nil
 }
 
 func (a *putAttempt) updateCopies(batch *putBatch) error {
 	isFull := errors.Is(batch.err, errNodeFull)
 	for _, index := range batch.indexes {
-		state, targets := &a.copies[index], a.getTargets(index)
+		state, slot := &a.copies[index], a.getSlot(index, batch.target)
 		if state.isComplete() {
 			continue
 		}
-		slot := slotMask(1) << slices.Index(targets, batch.target)
-		state.pending &^= slot
+		state.pending, state.overdue = state.pending&^slot, state.overdue&^slot
 		if batch.err == nil {
-			if state.synced |= slot; state.isComplete() {
-				a.incompleteCount--
-			}
+			state.synced |= slot
 		} else if isFull {
-			if state.refusedAsFull |= slot; len(targets)-state.refusedAsFull.countSlots() < placement.OwnerCount {
-				return fmt.Errorf("%w: node %s has no space", ErrFull, a.routing.routes[batch.target].name)
-			}
+			state.refusedAsFull |= slot
+		}
+		if state.isComplete() {
+			a.incompleteCount--
+		} else if isFull && len(a.getTargets(index))-state.refusedAsFull.countSlots() < placement.OwnerCount {
+			return fmt.Errorf("%w: node %s has no space", ErrFull, a.routing.routes[batch.target].name)
 		}
 	}
 	return nil

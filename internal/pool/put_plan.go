@@ -1,75 +1,134 @@
 package pool
 
 import (
+	"fmt"
+	"math/bits"
 	"time"
 
 	"github.com/varve-storage/varve/internal/placement"
 )
 
-// sendMissingCopies passes the copies that selectSlots calls for to send.
-func (a *putAttempt) sendMissingCopies(send func(*putBatch)) {
-	now, spareCount := readMonotonic(), 0
-	batches := map[placement.NodeIndex]*putBatch{}
+// slotMask is a set of positions in a partition's targets.
+type slotMask uint8
+
+func (m slotMask) countSlots() int       { return bits.OnesCount8(uint8(m)) }
+func (m slotMask) hasSlot(slot int) bool { return m&(1<<slot) != 0 }
+
+// copyState is the progress of one block. overdue is a subset of pending.
+type copyState struct {
+	pending, overdue, synced, refusedAsFull slotMask
+}
+
+func (s copyState) isComplete() bool { return s.synced.countSlots() >= placement.OwnerCount }
+
+// targetRank orders the targets for a new copy.
+type targetRank uint8
+
+const (
+	rankPreferred targetRank = iota
+	rankAvoided
+	rankDown
+)
+
+// targetPlan is the state of one target during planCopies, and the copies that it gets.
+type targetPlan struct {
+	rank                   targetRank
+	hasFailed, isInBackoff bool
+	indexes                []int
+	size                   int
+}
+
+// planCopies appends the copies that selectSlots calls for to a.planned.
+func (a *putAttempt) planCopies() error {
+	now, lane, spareCount := time.Now(), a.getLane(), 0
+	plans := map[placement.NodeIndex]*targetPlan{}
+	targets := make([]*targetPlan, 0, placement.MaxTargetCount)
 	for index := range a.copies {
 		state := &a.copies[index]
 		if state.isComplete() {
 			continue
 		}
-		targets := a.getTargets(index)
-		selected := a.selectSlots(*state, targets, now)
+		targets = targets[:0]
+		for _, target := range a.getTargets(index) {
+			plan := plans[target]
+			if plan == nil {
+				plan = a.rankTarget(lane, target, now)
+				plans[target] = plan
+			}
+			targets = append(targets, plan)
+		}
+		if a.options.FailsFast && !state.canComplete(targets) {
+			return fmt.Errorf("%w: %s", ErrUnavailable, a.describeWait())
+		}
+		selected := state.selectSlots(targets)
 		state.pending |= selected
 		spareCount += (selected >> placement.OwnerCount).countSlots()
-		for slot, target := range targets {
-			if !selected.hasSlot(slot) {
-				continue
-			}
-			batch := batches[target]
-			if batch == nil {
-				batch = &putBatch{attempt: a, target: target}
-				batches[target] = batch
-			}
-			batch.indexes = append(batch.indexes, index)
-			if batch.size += getPutSize(a.blocks[index]); batch.size >= maxPutBatchBytes {
-				send(batch)
-				delete(batches, target)
+		for slot, plan := range targets {
+			if selected.hasSlot(slot) {
+				plan.indexes, plan.size = append(plan.indexes, index), plan.size+getPutSize(a.blocks[index])
 			}
 		}
-	}
-	for _, batch := range batches {
-		send(batch)
 	}
 	a.client.metrics.spareCopies.Add(float64(spareCount))
+	a.cutBatches(plans, lane.batchBytes)
+	return nil
 }
 
-// selectSlots returns the targets to which a block should be sent now, so that
-// three copies are synced or expected. Responsive targets come first, and among
-// equals the owners.
-func (a *putAttempt) selectSlots(state copyState, targets []placement.NodeIndex, now time.Duration) (selected slotMask) {
-	var conditions [placement.MaxTargetCount]peerCondition
-	expectedCount := state.synced.countSlots()
-	for slot, target := range targets {
-		candidate := &a.routing.routes[target]
-		conditions[slot] = candidate.puts.getCondition(candidate.isUp, now)
-		if candidate.isUp && a.isPaced.Load() && a.failures[target].err == nil {
-			conditions[slot] = conditionResponsive // A slow owner has the whole period.
-		}
-		// With at most two faulty nodes, one of three targets answers. If none has,
-		// the delay is general, and more copies would only add to it.
-		if state.pending.hasSlot(slot) && (conditions[slot] != conditionUnresponsive || state.synced == 0) {
-			expectedCount++
+func (a *putAttempt) rankTarget(lane *putLane, target placement.NodeIndex, now time.Time) *targetPlan {
+	failure, hasFailed := a.failures[target]
+	plan := &targetPlan{hasFailed: hasFailed, isInBackoff: now.Before(failure.retryTime)}
+	if !a.isTargetUp(target) {
+		plan.rank = rankDown
+	} else if a.client.getPutQueue(lane, a.routing.routes[target].name).isAvoided(now) {
+		plan.rank = rankAvoided
+	}
+	return plan
+}
+
+// cutBatches empties plans into batches of at least batchBytes each, as far as possible. The targets alternate.
+func (a *putAttempt) cutBatches(plans map[placement.NodeIndex]*targetPlan, batchBytes int) {
+	for len(plans) > 0 {
+		for target, plan := range plans {
+			count, size := 0, 0
+			for ; count < len(plan.indexes) && (size < batchBytes || plan.size-size < batchBytes); count++ {
+				size += getPutSize(a.blocks[plan.indexes[count]])
+			}
+			if count == 0 {
+				delete(plans, target)
+				continue
+			}
+			a.planned = append(a.planned, &putBatch{attempt: a, target: target, indexes: plan.indexes[:count], size: size})
+			a.answers.expectAnswer()
+			plan.indexes, plan.size = plan.indexes[count:], plan.size-size
 		}
 	}
-	unavailable := state.pending | state.synced | state.refusedAsFull
-	for condition := conditionResponsive; condition <= conditionUnresponsive; condition++ {
+}
+
+// selectSlots returns the targets to which the block should be sent now, so that three copies
+// are synced or expected. Targets are ordered by rank, and among equals the owners come first.
+func (s copyState) selectSlots(targets []*targetPlan) (selected slotMask) {
+	used, overdue := s.pending|s.synced, s.overdue
+	for rank := rankPreferred; rank <= rankDown; rank++ {
 		for slot, target := range targets {
-			if expectedCount >= placement.OwnerCount {
+			if (used&^overdue | selected).countSlots() >= placement.OwnerCount {
 				return selected
 			}
-			if conditions[slot] == condition && !unavailable.hasSlot(slot) && now >= a.failures[target].retryAt {
+			if target.rank == rank && !target.isInBackoff && !(used | s.refusedAsFull).hasSlot(slot) {
 				selected |= 1 << slot
-				expectedCount++
 			}
 		}
+		overdue = 0 // The remaining targets are no better than an overdue one.
 	}
 	return selected
+}
+
+// canComplete reports whether three targets have a copy, or are up and have not failed.
+func (s copyState) canComplete(targets []*targetPlan) bool {
+	available := s.synced
+	for slot, target := range targets {
+		if target.rank != rankDown && !target.hasFailed {
+			available |= 1 << slot
+		}
+	}
+	return available.countSlots() >= placement.OwnerCount
 }

@@ -1,28 +1,75 @@
 package pool
 
 import (
-	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/peerlatency"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
-	maxPutBatchBytes      = 960 << 10
-	maxPutMessageBytes    = 2000 << 10
-	maxPutMessagesPerPeer = 4
-	// putSlotsPerCore limits the messages in flight to all peers. A put in a large cluster is
-	// hundreds of messages, and log appends would otherwise wait behind all of them.
-	putSlotsPerCore = 4
-	// putSlotTimeout is how long a message holds its slot, so that slow peers do not block others.
-	putSlotTimeout = 20 * time.Millisecond
-	// slowPutPenaltyFactor times the latency of an overdue put is how long its peer is avoided.
-	slowPutPenaltyFactor = 2
+	// maxPutMessagesInFlight applies to each putQueue. Further batches share the next message.
+	maxPutMessagesInFlight = 4
+	// sendDelayPerNode scales the wait of a small batch with the cluster, so that the rate of
+	// small messages does not grow with it.
+	sendDelayPerNode = 100 * time.Millisecond
 )
+
+// putLane is shared by the classes whose puts have comparable latencies. A put never waits for one of another lane.
+type putLane struct {
+	// A message has from batchBytes to twice as many, unless it is due earlier.
+	batchBytes int
+	latencies  *peerlatency.Tracker
+	// avoidsSlowPeers sends the copies of a slow peer to spares, as those of a stalled one are.
+	avoidsSlowPeers bool
+	queues          sync.Map // From id.Node to *putQueue.
+}
+
+// putLanes has the lanes of one client.
+type putLanes struct {
+	immediate, bulk, deferrable *putLane
+}
+
+func newPutLanes() putLanes {
+	newLane := func(batchBytes int, minHedgeDelay time.Duration, avoidsSlowPeers bool) *putLane {
+		policy := peerlatency.Policy{Factor: 5, MinDelay: minHedgeDelay, MaxDelay: 10 * time.Second}
+		return &putLane{batchBytes: batchBytes, latencies: peerlatency.NewTracker(policy), avoidsSlowPeers: avoidsSlowPeers}
+	}
+	const minHedgeDelay = 25 * time.Millisecond
+	return putLanes{
+		// A closed loop queues at its slowest peer, however small the difference, so these two lanes do not avoid it.
+		immediate: newLane(1<<20, minHedgeDelay, false),
+		bulk:      newLane(1<<20, minHedgeDelay+scheduling.MaxPeerDelay, false),
+		// The tracker ignores differences below a quarter of the hedge delay.
+		deferrable: newLane(scheduling.QuantumBytes, 5*(scheduling.MaxPeerDelay+putGroupDelay), true),
+	}
+}
+
+func (l putLanes) selectLane(class scheduling.Class) *putLane {
+	switch {
+	case class.IsDeferrable():
+		return l.deferrable
+	case class == scheduling.ClassBulk:
+		return l.bulk
+	default:
+		return l.immediate
+	}
+}
+
+func (c *Client) getPutQueue(lane *putLane, target id.Node) *putQueue {
+	queue, exists := lane.queues.Load(target)
+	if !exists {
+		queue, _ = lane.queues.LoadOrStore(target, &putQueue{client: c, lane: lane, target: target, latency: lane.latencies.GetPeer(target)})
+	}
+	return queue.(*putQueue)
+}
 
 // putBatch is the blocks of one attempt that go to one target together.
 type putBatch struct {
@@ -30,136 +77,170 @@ type putBatch struct {
 	target  placement.NodeIndex
 	indexes []int
 	size    int
-	err     error // The target's answer.
-	// lastRepairStart is the result of decodeRepairStart for that answer.
+
+	// The attempt owns these fields, and changes class and deadline only while the batch is in no queue.
+	queue                 *putQueue
+	class                 scheduling.Class
+	deadline              time.Time
+	isOverdue, isAnswered bool
+
+	// request is set while the batch is in flight. queue.mutex guards it.
+	request  *peerlatency.Request
+	sendTime time.Time
+	// err is the target's answer, and lastRepairStart the result of decodeRepairStart for it.
+	err             error
 	lastRepairStart time.Duration
 }
 
-// putQueue holds the batches for one peer. Batches that wait for a free sender
-// share a message, whichever volumes they are from.
+// putQueue holds the batches of one lane for one peer, whichever volumes they are from. It has no goroutine.
 type putQueue struct {
-	mutex       sync.Mutex
-	batches     []*putBatch
-	senderCount int
-	// timer moves deferred to batches at dueAt, which is a value of readMonotonic.
-	deferred []*putBatch
-	timer    *time.Timer
-	dueAt    time.Duration
+	client  *Client
+	lane    *putLane
+	target  id.Node
+	latency *peerlatency.Peer
+
+	// mutex is held while the transport copies blocks, so no block is read after the removal of its batch.
+	mutex        sync.Mutex
+	batches      []*putBatch
+	queuedBytes  int
+	messageCount int
+	// isSuspect is set from a hedge or a failure until the next reply.
+	isSuspect bool
+	// dueTime is when batches are sent even if they do not fill a message.
+	dueTime time.Time
+	timer   *time.Timer
 }
 
-func (c *Client) enqueueBatches(target *peer, batches ...*putBatch) {
-	if len(batches) == 0 {
-		return
-	}
-	queue := &target.queue
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if len(queue.batches)+len(batches) > cap(queue.batches) {
-		queue.batches = slices.DeleteFunc(queue.batches, (*putBatch).isObsolete)
-	}
-	queue.batches = append(queue.batches, batches...)
-	if queue.senderCount < maxPutMessagesPerPeer {
-		queue.senderCount++
-		go func() {
-			for c.sendNextMessage(target) {
-			}
-		}()
-	}
-}
-
-// sendNextMessage waits for a slot in putSlots, and reports whether target had a batch.
-func (c *Client) sendNextMessage(target *peer) (hadBatch bool) {
-	// Neither the context nor the operation can fail.
-	_ = c.putSlots.RunOperation(context.Background(), putSlotTimeout, func() error {
-		batches := target.queue.takeBatches()
-		if hadBatch = len(batches) > 0; hadBatch {
-			c.sendBatches(target, batches)
-		}
-		return nil
-	})
-	return hadBatch
-}
-
-// takeBatches removes the batches of the next message. If there are none, the
-// calling sender must end.
-func (q *putQueue) takeBatches() []*putBatch {
+// addBatch sends batch within maxDelay, unless the queue's messages are all in flight.
+func (q *putQueue) addBatch(batch *putBatch, maxDelay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if now := time.Now(); len(q.batches) == 0 || q.dueTime.Sub(now) > maxDelay {
+		// The jitter spreads the messages to different peers.
+		q.dueTime = now.Add(maxDelay - rand.N(maxDelay/2+1))
+	}
+	q.batches, q.queuedBytes = append(q.batches, batch), q.queuedBytes+batch.size
+	q.sendMessagesLocked()
+}
+
+// removeBatch reports false if batch has been sent.
+func (q *putQueue) removeBatch(batch *putBatch) (isRemoved bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index := slices.Index(q.batches, batch)
+	if index >= 0 {
+		q.batches, q.queuedBytes = slices.Delete(q.batches, index, index+1), q.queuedBytes-batch.size
+	}
+	return index >= 0
+}
+
+// tryHedge reports whether other targets may receive the copies of batch. It may draw on the hedge budget.
+func (q *putQueue) tryHedge(batch *putBatch, now time.Time) (isHedged bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if batch.request != nil {
+		isHedged = batch.request.TryHedge(now) == 0
+	} else {
+		isHedged = q.latency.GetCondition(now) == peerlatency.Stalled
+	}
+	q.isSuspect = q.isSuspect || isHedged
+	return isHedged
+}
+
+// isAvoided reports whether spares should receive the peer's new copies. Silence alone is
+// no reason, because a sudden overload makes all peers silent, at different times.
+func (q *putQueue) isAvoided(now time.Time) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	condition := q.latency.GetCondition(now)
+	return condition == peerlatency.Stalled && q.isSuspect || condition == peerlatency.Slow && q.lane.avoidsSlowPeers
+}
+
+func (q *putQueue) sendMessages() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.sendMessagesLocked()
+}
+
+func (q *putQueue) sendMessagesLocked() {
+	if q.timer != nil {
+		q.timer.Stop()
+	}
+	for len(q.batches) > 0 && q.messageCount < maxPutMessagesInFlight {
+		if delay := time.Until(q.dueTime); delay > 0 && q.queuedBytes < q.lane.batchBytes {
+			q.timer = time.AfterFunc(delay, q.sendMessages)
+			return
+		}
+		q.sendMessageLocked(q.takeBatchesLocked())
+	}
+}
+
+// takeBatchesLocked removes the batches of the next message.
+func (q *putQueue) takeBatchesLocked() []*putBatch {
 	count, size := 0, 0
 	for _, batch := range q.batches {
-		size += batch.size
-		if count > 0 && (size > maxPutMessageBytes || batch.attempt.header != q.batches[0].attempt.header) {
+		if count > 0 && (size+batch.size > 2*q.lane.batchBytes || batch.attempt.header != q.batches[0].attempt.header) {
 			break
 		}
-		count++
-	}
-	if count == 0 {
-		q.senderCount--
+		count, size = count+1, size+batch.size
 	}
 	taken := slices.Clone(q.batches[:count])
-	q.batches = slices.Delete(q.batches, 0, count)
+	q.batches, q.queuedBytes = slices.Delete(q.batches, 0, count), q.queuedBytes-size
 	return taken
 }
 
-func (c *Client) sendBatches(target *peer, batches []*putBatch) {
-	size, canGroup := putHeaderSize, true
+func (q *putQueue) sendMessageLocked(batches []*putBatch) {
+	now, endpoint := time.Now(), q.client.config.Endpoint
+	method, class := pacedPutMethod, batches[0].class
+	var blocks []block.Block
 	for _, batch := range batches {
-		size, canGroup = size+batch.size, canGroup && batch.attempt.canGroup()
-	}
-	message := bufferpool.Get(size)
-	defer message.Release()
-	message.Bytes = appendPutHeader(message.Bytes[:0], batches[0].attempt.header)
-	for _, batch := range batches {
-		message.Bytes = batch.appendBlocks(message.Bytes)
-	}
-	if len(message.Bytes) == putHeaderSize {
-		return
-	}
-	reply, err := c.sendPutMessage(target, message.Bytes, canGroup)
-	for _, batch := range batches {
-		batch.err, batch.lastRepairStart = err, decodeRepairStart(reply)
-		batch.attempt.addAnswer(batch)
-	}
-}
-
-// sendPutMessage waits until the peer answers or the transport gives up on it.
-func (c *Client) sendPutMessage(target *peer, message []byte, canGroup bool) ([]byte, error) {
-	c.metrics.putMessages.Inc()
-	start, method, serverDelay := time.Now(), putMethod, time.Duration(0)
-	if canGroup {
-		method, serverDelay = pacedPutMethod, putGroupDelay
-	}
-	overdueTimer := time.AfterFunc(serverDelay+c.putHedging.getDelay(), func() { target.puts.overdueCount.Add(1) })
-	reply, err := c.config.Endpoint.Call(context.Background(), target.name, method, message)
-	latency := max(time.Since(start)-serverDelay, 0)
-	if err == nil {
-		target.recordConfirmation()
-		c.putHedging.recordLatency(latency)
-	} else if !errors.Is(err, ErrStaleTable) {
-		target.puts.recordFailure()
-	}
-	if !overdueTimer.Stop() {
-		target.puts.finishOverdue(slowPutPenaltyFactor * latency)
-	}
-	return reply, err
-}
-
-func (b *putBatch) getPeer() *peer { return b.attempt.routing.routes[b.target].peer }
-
-func (b *putBatch) isObsolete() bool {
-	b.attempt.blocksMutex.RLock()
-	defer b.attempt.blocksMutex.RUnlock()
-	return b.attempt.blocks == nil
-}
-
-// appendBlocks appends nothing if the attempt has ended.
-func (b *putBatch) appendBlocks(message []byte) []byte {
-	b.attempt.blocksMutex.RLock()
-	defer b.attempt.blocksMutex.RUnlock()
-	if b.attempt.blocks != nil {
-		for _, index := range b.indexes {
-			message = appendPutBlock(message, b.attempt.blocks[index])
+		if batch.deadline.Sub(now) < putGroupDelay {
+			method = putMethod
+		}
+		class, blocks = min(class, batch.class), slices.Grow(blocks, len(batch.indexes))
+		for _, index := range batch.indexes {
+			blocks = append(blocks, batch.attempt.blocks[index])
 		}
 	}
-	return message
+	if class.IsDeferrable() { // Otherwise a first scan would start a TLS handshake with every peer at once.
+		endpoint.StartConnecting(q.target, getMethod.Lane)
+	}
+	q.client.metrics.putMessages.Inc()
+	q.messageCount++
+	request := q.latency.StartRequest(now)
+	for _, batch := range batches {
+		batch.request, batch.sendTime = &request, now
+	}
+	err := endpoint.Send(q.target, method.WithClass(class), func(reply []byte, err error) {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		q.finishMessageLocked(batches, reply, err)
+		if len(q.batches) > 0 {
+			go q.sendMessages() // The transport's goroutine may also serve commits.
+		}
+	}, encodePut(batches[0].attempt.header, blocks)...)
+	if err != nil {
+		q.finishMessageLocked(batches, nil, err)
+	}
+}
+
+func (q *putQueue) finishMessageLocked(batches []*putBatch, reply []byte, err error) {
+	now, request := time.Now(), batches[0].request
+	switch {
+	case err == nil:
+		request.RecordReply(now)
+	case errors.Is(err, ErrStaleTable):
+		request.RecordCancellation()
+	default:
+		request.RecordFailure(now)
+	}
+	q.messageCount--
+	q.isSuspect = err != nil
+	for _, batch := range batches {
+		if err == nil {
+			batch.attempt.routing.routes[batch.target].recordConfirmation()
+		}
+		batch.request, batch.err, batch.lastRepairStart = nil, err, decodeRepairStart(reply)
+		batch.attempt.answers.addAnswer(batch, now)
+	}
 }

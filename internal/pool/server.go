@@ -105,15 +105,16 @@ func (s *Server) handlePut(ctx context.Context, from id.Node, body []byte, isPac
 	if err != nil {
 		return nil, err
 	}
+	if err := s.config.Scheduler.AdmitPeerRequest(ctx, transport.GetClass(ctx), len(body)/placement.OwnerCount); err != nil {
+		return nil, err
+	}
 	if err := verifyBlocks(blocks); err != nil {
 		return nil, err
 	}
-	store := func(blocks []block.Block) error { return s.storeBlocks(ctx, from, header, blocks) }
-	if !isPaced {
-		err = store(blocks)
-	} else if err = s.tables.fetchVersion(ctx, from, header.version); err == nil { // No group waits for one sender's table.
-		err = s.putGrouper.storeInGroup(header, blocks, store)
+	if err := s.tables.fetchVersion(ctx, from, header.version); err != nil { // No group waits for one sender's table.
+		return nil, err
 	}
+	err = s.putGrouper.storeInGroup(header, blocks, isPaced, func(blocks []block.Block) error { return s.storeBlocks(ctx, from, header, blocks) })
 	if errors.Is(err, blockstore.ErrFull) {
 		return nil, errNodeFull
 	}

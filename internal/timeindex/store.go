@@ -15,6 +15,8 @@ const (
 	DefaultCacheBytes = 48 << 20
 	// mergeConcurrency limits the merge jobs that run at once.
 	mergeConcurrency = 2
+	// minMergeBytesPerSecond keeps up with about 5,000 writes per second, whatever the commit latency.
+	minMergeBytesPerSecond = 1 << 20
 )
 
 // Config configures a Store. The zero value selects the defaults.
@@ -87,11 +89,13 @@ func NewStore(config Config) *Store {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	mergeFlow := config.Scheduler.NewFlow(scheduling.ClassDestage)
+	mergeFlow.SetFloor(minMergeBytesPerSecond)
 	return &Store{
 		geometry:        defaultGeometry,
 		cache:           cache,
 		mergeSlots:      make(scheduling.ExpiringSlots, mergeConcurrency),
-		mergeFlow:       config.Scheduler.NewFlow(scheduling.ClassDestage),
+		mergeFlow:       mergeFlow,
 		logger:          cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		fetchedPages:    newCounter("varve_timeindex_fetched_pages_total", "Index pages read from the pool."),
 		publishedBytes:  newCounter("varve_timeindex_published_bytes_total", "Bytes of index pages put by publishes."),

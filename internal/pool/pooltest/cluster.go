@@ -23,6 +23,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership/membershiptest"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
 	"github.com/varve-storage/varve/internal/version"
@@ -71,6 +72,7 @@ type Node struct {
 	Members      membership.View
 	Tables       *placement.Cache
 	Store        *blockstore.Store
+	Scheduler    *scheduling.Scheduler
 	Server       *pool.Server
 	Client       *pool.Client
 
@@ -124,14 +126,14 @@ func (c *Cluster) GetNode(name id.Node) *Node {
 func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	node := &Node{
 		Name: name, Boot: id.NewRandom[id.Boot](), Disk: cmp.Or(disk, vfs.NewCrashableMem()),
-		CatalogStore: c.database.NewClient(), Members: c.Members,
+		CatalogStore: c.database.NewClient(), Members: c.Members, Scheduler: scheduling.NewScheduler(nil),
 	}
 	node.lifetime, node.cancel = context.WithCancel(context.Background())
 	node.Catalog = catalog.New(node.CatalogStore)
 	node.Tables = placement.NewCache(placement.CacheConfig{Catalog: node.Catalog})
 	store := c.openStore(node)
 	node.Endpoint = c.options.NewEndpoint(name)
-	node.Server = pool.NewServer(pool.ServerConfig{Endpoint: node.Endpoint, Store: store, Tables: node.Tables})
+	node.Server = pool.NewServer(pool.ServerConfig{Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler})
 	node.Client = pool.NewClient(pool.ClientConfig{
 		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Tables: node.Tables,
 		Local: node.Server, CacheBytes: cmp.Or(c.options.CacheBytes, -1),

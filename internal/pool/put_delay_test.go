@@ -61,13 +61,13 @@ func (f *pacingFixture) startPuts(duration time.Duration, blockCount int, sender
 	}
 }
 
-func TestPacedPutsShareOneMessagePerPeerAndPeriod(t *testing.T) {
+func TestPacedPutsShareOneMessagePerPeer(t *testing.T) {
 	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
 		start := time.Now()
-		f.startPuts(pacingDuration, 100, "n0", "n0", "n0", "n0")()
+		f.startPuts(pacingDuration, 50, "n0", "n0", "n0", "n0")()
 		require.Len(t, f.storeTimes, pacedNodeCount)
 		require.Equal(t, 2*(pacedNodeCount-1), f.GetNode("n0").Endpoint.CountConnections(), "connections for puts and gets")
-		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), pacingDuration/5)
+		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), 300*time.Millisecond, "the messages are spread")
 		require.Less(t, time.Since(start), pacingDuration)
 	})
 }
@@ -83,15 +83,15 @@ func TestPacedPutsOfDifferentSendersShareSyncs(t *testing.T) {
 	})
 }
 
-func TestExpeditedPutDoesNotWaitForItsPeriod(t *testing.T) {
+func TestExpeditedPutDoesNotWait(t *testing.T) {
 	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
 		f.Network.Isolate("n7")
-		waitForCopies := f.startPuts(pacingDuration, 1000, "n0")
-		time.Sleep(time.Second)
+		waitForCopies := f.startPuts(pacingDuration, 200, "n0")
+		time.Sleep(100 * time.Millisecond)
 		start := time.Now()
 		defer f.flow.Expedite()()
 		waitForCopies()
-		require.Less(t, time.Since(start), 2*time.Second)
+		require.Less(t, time.Since(start), 100*time.Millisecond)
 	})
 }
 
@@ -101,7 +101,7 @@ func TestPacedPutCompletesDespiteFaults(t *testing.T) {
 		"partition":    func(f *pacingFixture) { f.Network.Isolate("n7") },
 		"table change": func(f *pacingFixture) { f.Members.SetState("n7", membership.Draining) },
 		"empty disk": func(f *pacingFixture) {
-			time.Sleep(5 * time.Second)
+			time.Sleep(1400 * time.Millisecond)
 			f.CrashNode("n7")
 			f.StartNode("n7", nil)
 		},
@@ -117,23 +117,19 @@ func TestPacedPutCompletesDespiteFaults(t *testing.T) {
 	}
 }
 
-func TestSmallClusterUsesShortPeriods(t *testing.T) {
+func TestSmallClusterWaitsOnlyForSharedSyncs(t *testing.T) {
 	runWithPacing(t, 5, func(t *testing.T, f *pacingFixture) {
 		start := time.Now()
-		f.startPuts(pacingDuration, 50, "n0")()
-		require.Less(t, time.Since(start), 100*time.Millisecond)
+		f.startPuts(pacingDuration, 50, "n0", "n1", "n2")()
+		require.Less(t, time.Since(start), 300*time.Millisecond)
+		require.Len(t, f.storeTimes, 5)
 	})
 }
 
-func TestPacedPutDoesNotHedgeWithinItsPeriod(t *testing.T) {
-	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
-		f.Network.Isolate("n7")
-		waitForCopies := f.startPuts(pacingDuration, 200, "n0")
-		time.Sleep(7 * time.Second) // The transport reports no failure before that.
-		synctest.Wait()
-		for _, stored := range pooltest.GenerateBlocks(1, 200) {
-			require.Subset(t, f.GetNode("n0").ListHolders(stored.Hash)[:3], f.ListCopies(stored.Hash))
-		}
-		waitForCopies()
+func TestDeferrablePutOutlastsShortStallWithoutSpares(t *testing.T) {
+	runWithPacing(t, 5, func(t *testing.T, f *pacingFixture) {
+		f.delayPuts(func(name id.Node) time.Duration { return map[id.Node]time.Duration{"n3": time.Second}[name] })
+		f.startPuts(0, 200, "n0")()
+		require.Zero(t, f.countSpareCopies(pooltest.GenerateBlocks(1, 200)))
 	})
 }
