@@ -9,16 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
-	// maxWriteSize bounds each write. The appender waits for one write to reach
-	// the device before it submits the next, so a sync of the write log on the
-	// same disk queues behind at most this many bytes.
-	maxWriteSize = 256 << 10
 	// maxGroupSize is the size at which a commit group takes no further request.
 	maxGroupSize = 4 << 20
 	// writeRetryInterval is how long other disks are preferred after a write failure.
@@ -41,7 +36,7 @@ type appender struct {
 	// turn is a lock that guards the fields below it.
 	turn   chan struct{}
 	active *pack // nil until the next append
-	buffer []byte
+	writer *packWriter
 	// spareName is the spare pack that becomes the next active one.
 	spareName string
 }
@@ -99,7 +94,7 @@ func (a *appender) dequeueGroup() (group []*appendRequest, size uint64) {
 func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 	for _, request := range group {
 		if a.active != nil && a.active.id < request.minimumPack {
-			a.active = nil
+			a.sealPack()
 		}
 	}
 	var err error
@@ -119,13 +114,13 @@ func (a *appender) commitGroup(group []*appendRequest, size uint64) {
 			break
 		}
 		start := time.Now()
-		if err = a.writeGroup(target, group); err == nil {
+		if err = a.writeGroup(target, group, size); err == nil {
 			target.recordWriteResult(nil)
 			a.engine.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 			break
 		}
 		err = a.engine.recordWriteFailure(target, err)
-		a.active = nil
+		a.sealPack()
 	}
 	for _, request := range group {
 		request.err = err
@@ -149,7 +144,7 @@ func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 	}
 	for _, d := range e.rankDisks(a.diskIndex) {
 		if e.hasSpace(d, size, keepFreeBytes) {
-			a.active = nil
+			a.sealPack()
 			return d, nil
 		}
 	}
@@ -165,70 +160,32 @@ func (a *appender) createPack(target *disk) error {
 	}
 	fileio.DisableReadahead(p.file)
 	a.engine.addPack(p)
-	a.active = p
+	a.active, a.writer = p, newPackWriter(a.engine, p)
 	a.newestPackID.Store(uint32(p.id))
 	notify.Send(a.engine.reserveSignal)
-	a.buffer = appendFileHeader(a.buffer, *a.engine.label.Load())
 	return fileio.SyncDirectory(target.fs, target.directory)
 }
 
-func (a *appender) writeGroup(target *disk, group []*appendRequest) error {
-	a.buffer = a.buffer[:0]
+// sealPack makes the next append create a pack.
+func (a *appender) sealPack() {
 	if a.active != nil {
-		return a.writeRecords(group)
+		a.writer.endDirectWrites()
+	}
+	a.active, a.writer = nil, nil
+}
+
+func (a *appender) writeGroup(target *disk, group []*appendRequest, size uint64) error {
+	if a.active != nil {
+		return a.writer.writeGroup(group, size)
 	}
 	err := a.createPack(target)
 	if err == nil {
-		err = a.writeRecords(group)
+		err = a.writer.writeGroup(group, size)
 	}
 	if err != nil && a.active != nil {
 		// Otherwise every retry on a failing disk would leave a file and a descriptor.
 		err = errors.Join(err, a.engine.removePackFile(a.active))
 	}
-	return err
-}
-
-func (a *appender) writeRecords(group []*appendRequest) error {
-	p := a.active
-	getOffset := func() uint32 { return p.size.Load() + uint32(len(a.buffer)) }
-	for _, request := range group {
-		request.start = location{p.id, getOffset()}
-		for i := range request.records {
-			a.buffer = appendRecord(a.buffer, &request.records[i], p.salt, getOffset())
-			// An aligned end keeps the next write off the pages under writeback, and lets the kernel use large folios.
-			length := maxWriteSize - int(p.size.Load()%maxWriteSize)
-			if len(a.buffer) <= length {
-				continue
-			}
-			if err := a.writeBuffer(length); err != nil {
-				return err
-			}
-			if _, err := p.file.SyncTo(int64(p.size.Load())); err != nil {
-				return err
-			}
-		}
-	}
-	if err := a.writeBuffer(len(a.buffer)); err != nil || defect.IsEnabled(defect.SkipPackSync) {
-		return err
-	}
-	if err := p.file.SyncData(); err != nil {
-		return err
-	}
-	// Most blocks are not read for hours. Caching them would evict the pages of other programs, and
-	// allocating the pages stalls cores. The last chunk stays, because the next write continues it.
-	if start, end := group[0].start.offset&^(maxWriteSize-1), p.size.Load()&^(maxWriteSize-1); end > start {
-		fileio.EvictRange(p.file, int64(start), int64(end-start))
-	}
-	return nil
-}
-
-// writeBuffer moves the first length bytes of the buffer to the active pack.
-func (a *appender) writeBuffer(length int) error {
-	written, err := a.active.file.Write(a.buffer[:length])
-	a.active.size.Add(uint32(written))
-	a.engine.packBytes.Add(int64(written))
-	a.engine.metrics.writtenBytes.Add(float64(written))
-	a.buffer = a.buffer[:copy(a.buffer, a.buffer[length:])]
 	return err
 }
 

@@ -49,7 +49,7 @@ func (s *appenderSet) sealPacks(packs []*pack) []*pack {
 		case a.engine.holdsLastReserve(a.active):
 			packs = slices.Delete(packs, index, index+1)
 		default:
-			a.active = nil
+			a.sealPack()
 		}
 		<-a.turn
 	}

@@ -147,6 +147,11 @@ func (e *engine) bindContext(ctx context.Context) (context.Context, context.Canc
 // close must be called after lifetime has ended.
 func (e *engine) close() (err error) {
 	e.users.Wait()
+	if e.appenders != nil {
+		for _, a := range e.appenders.appenders {
+			a.sealPack()
+		}
+	}
 	if e.index != nil {
 		if e.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
 			err = e.writeFinalCheckpoint()

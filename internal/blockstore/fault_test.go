@@ -183,8 +183,8 @@ func TestFailedWriteIsNeverAcknowledged(t *testing.T) {
 		cause, expected error
 	}{
 		"sync":     {errorfs.OpFileSyncData, unix.EIO, unix.EIO},
-		"write":    {errorfs.OpFileWrite, unix.EIO, unix.EIO},
-		"no space": {errorfs.OpFileWrite, unix.ENOSPC, ErrFull},
+		"write":    {errorfs.OpFileWriteAt, unix.EIO, unix.EIO},
+		"no space": {errorfs.OpFileWriteAt, unix.ENOSPC, ErrFull},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var injector faultInjector
@@ -324,7 +324,7 @@ func TestIndexOutOfSpaceKeepsReadsWorking(t *testing.T) {
 	store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 100)
 	putBlocks(t, store, blocks, 1)
 	injector.setFunction(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
 			return unix.ENOSPC
 		}
 		return nil

@@ -46,7 +46,7 @@ func TestStoreOpensOnFullDisk(t *testing.T) {
 	putBlocks(t, openStore(t, makeConfig(fs)), blocks, 1)
 	var injector faultInjector
 	injector.setFunction(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt {
 			return unix.ENOSPC
 		}
 		return nil

@@ -172,7 +172,7 @@ func (a *appender) selectSparePack(size uint64, access reserveAccess) *disk {
 	for _, d := range e.rankDisks(a.diskIndex) {
 		a.spareName = d.spares.takePack(keptCount)
 		if a.spareName != "" {
-			a.active = nil
+			a.sealPack()
 			return d
 		}
 	}

@@ -2,6 +2,7 @@ package hashindex
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -12,6 +13,8 @@ const (
 	chainBits       = 12
 	chainShift      = 64 - chainBits
 	entriesPerChunk = 256
+	// bucketCount is about the number of entries at which the owner freezes a memtable.
+	bucketCount = 1 << 17
 )
 
 // entryNumber counts the entries of a memtable from 1. Zero ends a chain.
@@ -19,7 +22,7 @@ type entryNumber uint32
 
 type memtableEntry struct {
 	Entry
-	previous entryNumber
+	previous, previousInBucket entryNumber
 }
 
 // memtable is an append-only log of changes, so a count of entries is a snapshot.
@@ -29,11 +32,17 @@ type memtable struct {
 	mutex      sync.RWMutex
 	count      entryNumber
 	chunks     []*[entriesPerChunk]memtableEntry
-	latest     map[block.Hash]entryNumber
 	chainHeads [1 << chainBits]entryNumber
+	// bucketHeads starts the lists of a hash table, newest entry first. It is nil while count is zero.
+	bucketHeads *[bucketCount]entryNumber
 }
 
-func newMemtable() *memtable { return &memtable{latest: map[block.Hash]entryNumber{}} }
+var bucketSeed = maphash.MakeSeed()
+
+// getBucket is seeded, because the hashes of one node share prefixes, and a client can choose further bits.
+func getBucket(hash *block.Hash) uint64 { return maphash.Bytes(bucketSeed, hash[:]) % bucketCount }
+
+func newMemtable() *memtable { return &memtable{} }
 
 func (m *memtable) getEntry(number entryNumber) *memtableEntry {
 	return &m.chunks[(number-1)/entriesPerChunk][(number-1)%entriesPerChunk]
@@ -48,15 +57,18 @@ func (m *memtable) getCount() entryNumber {
 func (m *memtable) appendChanges(changes []Change) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.bucketHeads == nil {
+		m.bucketHeads = new([bucketCount]entryNumber)
+	}
 	for i := range changes {
 		if m.count%entriesPerChunk == 0 {
 			m.chunks = append(m.chunks, new([entriesPerChunk]memtableEntry))
 		}
 		m.count++
 		entry := &changes[i].Entry
-		head := &m.chainHeads[getPrefix(&entry.Hash)>>chainShift]
-		*m.getEntry(m.count) = memtableEntry{*entry, *head}
-		*head, m.latest[entry.Hash] = m.count, m.count
+		head, bucketHead := &m.chainHeads[getPrefix(&entry.Hash)>>chainShift], &m.bucketHeads[getBucket(&entry.Hash)]
+		*m.getEntry(m.count) = memtableEntry{*entry, *head, *bucketHead}
+		*head, *bucketHead = m.count, m.count
 	}
 }
 
@@ -64,12 +76,19 @@ func (m *memtable) appendChanges(changes []Change) {
 func (m *memtable) findEntries(hashes []block.Hash, entries []Entry, pending []int) []int {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
+	if m.count == 0 {
+		return pending
+	}
 	return slices.DeleteFunc(pending, func(i int) bool {
-		number, found := m.latest[hashes[i]]
-		if found {
-			entries[i] = m.getEntry(number).Entry
+		for number := m.bucketHeads[getBucket(&hashes[i])]; number != 0; {
+			entry := m.getEntry(number)
+			if entry.Hash == hashes[i] {
+				entries[i] = entry.Entry
+				return true
+			}
+			number = entry.previousInBucket
 		}
-		return found
+		return false
 	})
 }
 

@@ -1,0 +1,126 @@
+package blockstore
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/fileio"
+)
+
+const (
+	// maxWriteSize bounds each write. One write reaches the device before the next is submitted,
+	// so a sync of the write log on the same disk queues behind at most this many bytes.
+	maxWriteSize = 256 << 10
+	// minDirectWriteSize is the length from which the page cache costs more than another disk request.
+	minDirectWriteSize = 64 << 10
+)
+
+// packWriter appends commit groups to one pack. Runs of whole pages use direct I/O, and a page
+// that two groups share uses the page cache. No page is written both ways.
+type packWriter struct {
+	*pack
+	engine *engine
+	// directWriteFile is nil if the file system has no direct I/O.
+	directWriteFile vfs.File
+}
+
+func newPackWriter(e *engine, p *pack) *packWriter {
+	w := &packWriter{pack: p, engine: e}
+	if p.file.Fd() == vfs.InvalidFd {
+		return w
+	}
+	file, err := p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		w.directWriteFile, err = file, fileio.EnableDirectIO(file)
+	}
+	if err != nil {
+		w.endDirectWrites()
+	}
+	return w
+}
+
+func (w *packWriter) endDirectWrites() {
+	if w.directWriteFile != nil {
+		_ = w.directWriteFile.Close() // Its writes are synced through w.file.
+		w.directWriteFile = nil
+	}
+}
+
+// writeGroup writes and syncs the records of group, which have size bytes.
+func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
+	memory := fileio.GetDirectBuffer(fileio.Alignment + fileHeaderSize + int(min(size, maxWriteSize+recordHeaderSize+maxPayloadSize)))
+	defer memory.Release()
+	// An address in pending has the alignment of its offset in the pack.
+	startOffset := w.size.Load()
+	pending := memory.Bytes[startOffset%fileio.Alignment:][:0]
+	if startOffset == 0 {
+		pending = appendFileHeader(pending, *w.engine.label.Load())
+	}
+	for _, request := range group {
+		request.start = location{w.id, w.size.Load() + uint32(len(pending))}
+		for i := range request.records {
+			pending = appendRecord(pending, &request.records[i], w.salt, w.size.Load()+uint32(len(pending)))
+			length := maxWriteSize - int(w.size.Load()%fileio.Alignment)
+			if len(pending) <= length {
+				continue
+			}
+			if err := w.writeChunk(pending[:length]); err != nil {
+				return err
+			}
+			pending = memory.Bytes[:copy(memory.Bytes, pending[length:])]
+		}
+	}
+	if err := w.writeBytes(pending); err != nil || defect.IsEnabled(defect.SkipPackSync) {
+		return err
+	}
+	if err := w.file.SyncData(); err != nil {
+		return err
+	}
+	// Most blocks are not read for hours, and caching them would evict the pages of other programs.
+	if start, end := startOffset&^(maxGroupSize-1), w.size.Load()&^(maxGroupSize-1); end > start {
+		fileio.EvictRange(w.file, int64(start), int64(end-start))
+	}
+	return nil
+}
+
+// writeChunk returns once data has reached the device.
+func (w *packWriter) writeChunk(data []byte) error {
+	err := w.writeBytes(data)
+	if err == nil && w.directWriteFile == nil {
+		_, err = w.file.SyncTo(int64(w.size.Load()))
+	}
+	return err
+}
+
+func (w *packWriter) writeBytes(data []byte) error {
+	headLength := int(-w.size.Load() % fileio.Alignment)
+	directLength := (len(data) - headLength) &^ (fileio.Alignment - 1)
+	if w.directWriteFile == nil || directLength < minDirectWriteSize {
+		return w.appendBytes(w.file, data)
+	}
+	startOffset := w.size.Load()
+	if err := w.appendBytes(w.file, data[:headLength]); err != nil {
+		return err
+	}
+	err := w.appendBytes(w.directWriteFile, data[headLength:][:directLength])
+	if errors.Is(err, unix.EINVAL) { // The file system requires another alignment.
+		w.endDirectWrites()
+	} else if err != nil {
+		return err
+	}
+	return w.appendBytes(w.file, data[w.size.Load()-startOffset:])
+}
+
+func (w *packWriter) appendBytes(file vfs.File, data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	written, err := file.WriteAt(data, int64(w.size.Load()))
+	w.size.Add(uint32(written))
+	w.engine.packBytes.Add(int64(written))
+	w.engine.metrics.writtenBytes.Add(float64(written))
+	return err
+}
