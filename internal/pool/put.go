@@ -25,7 +25,7 @@ var errRoutingChanged = errors.New("the table changed or a target restarted")
 func (c *Client) Put(ctx context.Context, blocks []block.Block, options PutOptions) (id.Generation, error) {
 	start := time.Now()
 	for isRepeated := false; ; {
-		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, options, start.Add(options.MaxDelay))
+		generation, overlapsRepair, err := c.attemptPut(ctx, blocks, options, putDelay{startTime: start, maxDelay: options.MaxDelay})
 		if err == nil && overlapsRepair && !isRepeated {
 			// Once is enough: the repair of a later loss finds the copies of this attempt.
 			isRepeated = true
@@ -51,7 +51,7 @@ func (c *Client) selectReserve(reserve blockstore.Reserve) blockstore.Reserve {
 }
 
 func (c *Client) attemptPut(
-	ctx context.Context, blocks []block.Block, options PutOptions, deadline time.Time,
+	ctx context.Context, blocks []block.Block, options PutOptions, delay putDelay,
 ) (generation id.Generation, overlapsRepair bool, err error) {
 	routing, err := c.waitForRouting(ctx)
 	if err != nil {
@@ -61,7 +61,7 @@ func (c *Client) attemptPut(
 		return 0, false, err
 	}
 	attempt := &putAttempt{
-		client: c, routing: routing, blocks: blocks, options: options, deadline: deadline,
+		client: c, routing: routing, blocks: blocks, options: options, delay: delay,
 		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(options.Reserve)},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),

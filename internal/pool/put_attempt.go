@@ -29,8 +29,7 @@ type putAttempt struct {
 	header  putHeader
 	blocks  []block.Block
 	options PutOptions
-	// deadline ends the waits for shared messages and syncs.
-	deadline time.Time
+	delay   putDelay
 
 	copies          []copyState // By index into blocks.
 	incompleteCount int
@@ -125,22 +124,16 @@ func (a *putAttempt) dispatchBatches() <-chan struct{} {
 }
 
 func (a *putAttempt) enqueueBatch(batch *putBatch) {
-	batch.class, batch.deadline = a.options.Flow.GetClass(), time.Time{}
-	if batch.class.IsDeferrable() {
-		batch.deadline = a.deadline
-	}
-	// The rest of the time is for the target's putGrouper.
-	remaining := max(time.Until(batch.deadline), 0)
-	maxDelay := remaining - min(remaining/2, 2*putGroupDelay)
-	// In the smallest clusters, each target has most blocks of a put anyway.
-	maxDelay = min(maxDelay, sendDelayPerNode*time.Duration(max(len(a.routing.routes)-placement.MaxTargetCount, 0)))
+	var maxSendDelay time.Duration
+	batch.class = a.options.Flow.GetClass()
+	batch.deadline, maxSendDelay = a.delay.planBatch(batch.class, len(a.routing.routes))
 	batch.queue = a.client.getPutQueue(a.client.putLanes.selectLane(batch.class), a.routing.routes[batch.target].name)
-	batch.queue.addBatch(batch, maxDelay)
+	batch.queue.addBatch(batch, maxSendDelay)
 }
 
 // expediteBatches moves the queued batches to the lane of the flow's new class.
 func (a *putAttempt) expediteBatches() {
-	a.deadline = time.Time{}
+	a.delay.maxDelay = 0
 	for _, batch := range a.dispatched {
 		isRemoved := batch.queue.removeBatch(batch)
 		if isRemoved {

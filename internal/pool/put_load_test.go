@@ -86,17 +86,31 @@ func TestOneSlowHolderDoesNotLimitPuts(t *testing.T) {
 	})
 }
 
-func TestBusyNodesDelayOnlyDeferrablePuts(t *testing.T) {
-	for role, busyNode := range map[string]id.Node{"sender": "n0", "receiver": "n1"} {
-		t.Run(role, func(t *testing.T) {
-			runForEachLane(t, func(t *testing.T, f *fixture, class scheduling.Class) {
-				f.GetNode(busyNode).Scheduler.NoteRequests(1)
-				start := time.Now()
-				f.putConcurrently(pooltest.GenerateBlocks(1, 2000), 2000, 1, class)
-				require.Equal(t, class.IsDeferrable(), time.Since(start) > 0)
-			})
-		})
+func TestSenderAndHoldersChargeTheClassOfAPut(t *testing.T) {
+	runForEachLane(t, func(t *testing.T, f *fixture, class scheduling.Class) {
+		const blockCount = 2000
+		f.putConcurrently(pooltest.GenerateBlocks(1, blockCount), blockCount, 1, class)
+		for _, node := range f.ListNodes() {
+			expected := node.Store.GetUsage().StoredBytes / placement.OwnerCount
+			if node.Name == "n0" {
+				expected += blockCount * block.Size
+			}
+			require.InEpsilon(t, expected, readGrantedBytes(t, node, class), 0.02)
+		}
+	})
+}
+
+func readGrantedBytes(t *testing.T, node *pooltest.Node, class scheduling.Class) float64 {
+	families, err := node.SchedulerMetrics.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == "varve_scheduler_granted_bytes_total" && metric.GetLabel()[0].GetValue() == class.String() {
+				return metric.GetCounter().GetValue()
+			}
+		}
 	}
+	return 0
 }
 
 func TestPutFailsFastOnlyWithoutThreeTargets(t *testing.T) {

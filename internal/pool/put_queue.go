@@ -14,13 +14,8 @@ import (
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
-const (
-	// maxPutMessagesInFlight applies to each putQueue. Further batches share the next message.
-	maxPutMessagesInFlight = 4
-	// sendDelayPerNode scales the wait of a small batch with the cluster, so that the rate of
-	// small messages does not grow with it.
-	sendDelayPerNode = 100 * time.Millisecond
-)
+// maxPutMessagesInFlight applies to each putQueue. Further batches share the next message.
+const maxPutMessagesInFlight = 4
 
 // putLane is shared by the classes whose puts have comparable latencies. A put never waits for one of another lane.
 type putLane struct {

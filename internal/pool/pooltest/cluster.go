@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -66,15 +67,16 @@ type Node struct {
 	Boot id.Boot
 	Disk *vfs.MemFS
 	// CatalogStore injects faults into this node's Catalog.
-	CatalogStore *catalogtest.Store
-	Catalog      *catalog.Catalog
-	Endpoint     *transport.Endpoint
-	Members      membership.View
-	Tables       *placement.Cache
-	Store        *blockstore.Store
-	Scheduler    *scheduling.Scheduler
-	Server       *pool.Server
-	Client       *pool.Client
+	CatalogStore     *catalogtest.Store
+	Catalog          *catalog.Catalog
+	Endpoint         *transport.Endpoint
+	Members          membership.View
+	Tables           *placement.Cache
+	Store            *blockstore.Store
+	Scheduler        *scheduling.Scheduler
+	SchedulerMetrics *prometheus.Registry
+	Server           *pool.Server
+	Client           *pool.Client
 
 	onLoss     atomic.Pointer[func(blockstore.HashRange)]
 	lifetime   context.Context
@@ -126,8 +128,9 @@ func (c *Cluster) GetNode(name id.Node) *Node {
 func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	node := &Node{
 		Name: name, Boot: id.NewRandom[id.Boot](), Disk: cmp.Or(disk, vfs.NewCrashableMem()),
-		CatalogStore: c.database.NewClient(), Members: c.Members, Scheduler: scheduling.NewScheduler(nil),
+		CatalogStore: c.database.NewClient(), Members: c.Members, SchedulerMetrics: prometheus.NewRegistry(),
 	}
+	node.Scheduler = scheduling.NewScheduler(node.SchedulerMetrics)
 	node.lifetime, node.cancel = context.WithCancel(context.Background())
 	node.Catalog = catalog.New(node.CatalogStore)
 	node.Tables = placement.NewCache(placement.CacheConfig{Catalog: node.Catalog})
