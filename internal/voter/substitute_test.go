@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/membership"
 )
@@ -23,20 +24,42 @@ import (
 // moveVoterUntil restarts node 0 at a new address, together with otherRestarted. It suspends
 // the replacement after lastChange, with a running learner, until resume is called.
 func (c *testCluster) moveVoterUntil(lastChange changeKind, otherRestarted ...int) (resume func()) {
-	require.NoError(c.t, os.WriteFile(c.settings[0].BreakpointPath, []byte(lastChange), 0o600))
-	c.killNodes(0)
 	c.createVolume("before")
-	c.killNodes(otherRestarted...)
-	c.changeAddresses(newAddress)
-	c.startNodes(otherRestarted...)
-	c.startNodes(0)
+	for isSuspended := false; !isSuspended; {
+		c.setBreakpoint(addLearner)
+		c.killNodes(0)
+		_, err := c.catalog.RaiseGeneration(c.ctx) // A cold start then does not need the log of node 0.
+		require.NoError(c.t, err)
+		c.killNodes(otherRestarted...)
+		c.changeAddresses(newAddress)
+		c.startNodes(otherRestarted...)
+		c.startNodes(0)
+		isSuspended = c.advanceReplacement(lastChange)
+	}
+	return func() { require.NoError(c.t, os.Remove(c.settings[0].BreakpointPath)) }
+}
+
+func (c *testCluster) setBreakpoint(kind changeKind) {
+	require.NoError(c.t, atomicfile.Write(c.settings[0].BreakpointPath, []byte(kind)))
+}
+
+// advanceReplacement returns false if another leader has completed the replacement of node 0.
+func (c *testCluster) advanceReplacement(lastChange changeKind) (isSuspended bool) {
 	c.waitUntil("the learner runs after the change", func() bool {
 		result := c.service.pollVoters(c.ctx, false)
-		learner, exists := result.newest.findLearner()
-		r, _ := result.findReport(learner)
-		return exists && r.IsFollowing && (lastChange == addLearner || len(result.newest.listVoters()) == 4)
+		successor, exists := result.newest.findMemberAt(c.settings[0].Address)
+		switch r, _ := result.findReport(successor); {
+		case !exists: // The leader removes a learner again if nodes seem down.
+			c.setBreakpoint(addLearner)
+		case !successor.IsLearner:
+			return true
+		case r.IsFollowing && r.MemberID == successor.ID:
+			c.setBreakpoint(lastChange)
+			isSuspended = lastChange == addLearner || len(result.newest.listVoters()) == 4
+		}
+		return isSuspended
 	})
-	return func() { require.NoError(c.t, os.Remove(c.settings[0].BreakpointPath)) }
+	return isSuspended
 }
 
 func (c *testCluster) declareDestroyed(indexes ...int) {
