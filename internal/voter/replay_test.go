@@ -38,9 +38,12 @@ func TestCommitIndexCoversOnlyPrefixesOfTheCommittedLog(t *testing.T) {
 
 // appendLogEntry extends the log of the stopped member in directory, and leaves its commit index unchanged.
 func appendLogEntry(t testing.TB, directory string, entry *raftpb.Entry) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
+	// A child that a parallel test forks would keep the log locked until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	snapshot, err := readLastSnapshot(directory)
 	require.NoError(t, err)
-	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(directory), snapshots[len(snapshots)-1])
+	log, err := wal.Open(zap.NewNop(), datadir.ToWALDir(directory), snapshot)
 	require.NoError(t, err)
 	_, hardState, _, err := log.ReadAll()
 	require.NoError(t, err)
