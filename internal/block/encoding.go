@@ -43,6 +43,14 @@ func AppendEncoded(destination, content []byte) Encoded {
 	return append(append(destination, codec), payload...)
 }
 
+// AppendRaw appends the encoding of content without compression.
+func AppendRaw(destination, content []byte) Encoded {
+	return append(append(destination, codecRaw), content...)
+}
+
+// IsRawBlock reports whether the payload is the uncompressed content of a data block.
+func (e Encoded) IsRawBlock() bool { return len(e) == EncodingOverhead+Size && e[0] == codecRaw }
+
 // ContentLength returns the uncompressed length without decoding the payload.
 func (e Encoded) ContentLength() (int, error) {
 	if len(e) == 0 {

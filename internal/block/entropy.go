@@ -19,7 +19,7 @@ const (
 // len(e), except that only random content gets Size or more, which the timeline counts as incompressible.
 // The codec has no entropy coder, so it also stores content such as random decimal digits uncompressed.
 func (e Encoded) ComputeTimelineSize() uint32 {
-	if len(e) == EncodingOverhead+Size && e[0] == codecRaw && !hasHighEntropy((*[Size]byte)(e[EncodingOverhead:])) {
+	if e.IsRawBlock() && !hasHighEntropy((*[Size]byte)(e[EncodingOverhead:])) {
 		return Size - 1
 	}
 	return uint32(len(e))

@@ -48,13 +48,13 @@ type appendRequest struct {
 	// minimumPack is the newest pack with a record that these records update. Replay must reach them after it.
 	minimumPack packID
 
-	done  chan struct{}
-	start location
-	err   error
+	done      chan struct{}
+	locations []location
+	err       error
 }
 
-// appendRecords makes records durable, contiguously, and returns the location of the first.
-func (a *appender) appendRecords(request *appendRequest) (location, error) {
+// appendRecords makes records durable, contiguously, and returns their locations.
+func (a *appender) appendRecords(request *appendRequest) ([]location, error) {
 	a.pendingBytes.Add(int64(request.size))
 	defer a.pendingBytes.Add(-int64(request.size))
 	a.queueMutex.Lock()
@@ -63,7 +63,7 @@ func (a *appender) appendRecords(request *appendRequest) (location, error) {
 	for {
 		select {
 		case <-request.done:
-			return request.start, request.err
+			return request.locations, request.err
 		case a.turn <- struct{}{}:
 		}
 		select {

@@ -23,7 +23,7 @@ func newAppenderSet(e *engine, lastPackID packID) *appenderSet {
 }
 
 // appendRecords passes request to the least loaded appender that need not seal its pack for it. Ties rotate.
-func (s *appenderSet) appendRecords(request *appendRequest) (location, error) {
+func (s *appenderSet) appendRecords(request *appendRequest) ([]location, error) {
 	var selected *appender
 	var selectedCost int64
 	first := int((s.requestCount.Add(1) - 1) % uint32(len(s.appenders)))

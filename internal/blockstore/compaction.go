@@ -143,7 +143,7 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 			damaged = append(damaged, p)
 		}
 	}
-	if err := e.discardCorruptReferences(task, damaged, new(ScrubResult)); err != nil {
+	if err := e.resolveReferences(task, damaged, nil, new(ScrubResult)); err != nil {
 		return err
 	}
 	// The remaining copies gave an I/O error. A later compaction relocates them, unless repair has replaced them.

@@ -94,7 +94,7 @@ func (d *disk) writeLabel(header fileHeader) error { return d.writeHeaderFile(la
 
 // writeHeaderFile replaces the file. On a full disk it overwrites an existing one, which allocates nothing and changes one sector.
 func (d *disk) writeHeaderFile(name string, header fileHeader) error {
-	path, content := d.getPath(name), appendFileHeader(nil, header)
+	path, content := d.getPath(name), appendFileHeader(nil, header, denseFormatVersion)
 	replaceErr := fileio.ReplaceFile(d.fs, path, content)
 	if !isOutOfSpace(replaceErr) {
 		return replaceErr

@@ -237,15 +237,14 @@ func (e *engine) commitChanges(records []record, changes []indexChange, access r
 		request.size += uint64(records[i].getSize())
 		request.minimumPack = max(request.minimumPack, changes[i].before.location.pack)
 	}
-	next, err := e.appenders.appendRecords(request)
+	locations, err := e.appenders.appendRecords(request)
 	if err != nil {
 		return err
 	}
 	for i := range records {
 		if len(records[i].payload) > 0 {
-			changes[i].after.location = next
+			changes[i].after.location = locations[i]
 		}
-		next.offset += uint32(records[i].getSize())
 	}
 	e.replayBytes.Add(request.size)
 	e.applyChanges(changes)

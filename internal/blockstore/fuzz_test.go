@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,19 +12,30 @@ import (
 	"github.com/varve-storage/varve/internal/hashindex"
 )
 
+func appendRecord(destination []byte, r *record, salt, offset uint32) []byte {
+	return append(appendRecordHeader(destination, r, uint32(len(r.payload)), salt, offset), r.payload...)
+}
+
 // FuzzPackScanner checks that the scanner terminates and returns only records that are in the file at their offsets.
 func FuzzPackScanner(f *testing.F) {
 	const salt = 7
 	seed := newRecord(block.Hash{1}, 3, block.Encoded{1, 2, 3})
-	valid := appendRecord(appendFileHeader(nil, fileHeader{3, 1}), &seed, salt, fileHeaderSize)
+	valid := appendRecord(appendFileHeader(nil, fileHeader{3, 1}, formatVersion), &seed, salt, fileHeaderSize)
 	f.Add(valid)
 	f.Add(valid[:len(valid)-1])
 	f.Add(appendRecord(make([]byte, 100), &seed, salt, 100))
+	raw := newRecord(block.Hash{2}, 3, block.AppendRaw(nil, make([]byte, block.Size)))
+	parts, _ := layoutRecords([]record{raw, raw, raw}, location{offset: 4000}, salt, true)
+	f.Add(append(make([]byte, 4000), slices.Concat(parts...)...))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if _, err := parseFileHeader(content); err != nil {
 			require.ErrorIs(t, err, ErrUnknownVersion)
 		}
 		scanContent(t, content, salt, func(r scannedRecord) {
+			if r.location.isPage {
+				require.Equal(t, block.AppendRaw(nil, content[r.location.offset:][:block.Size]), r.payload)
+				return
+			}
 			require.Equal(t, content[r.location.offset:][:r.getSize()], appendRecord(nil, &r.record, salt, r.location.offset))
 		})
 	})
@@ -46,7 +58,7 @@ func TestRecordImageInsidePayloadIsNotParsed(t *testing.T) {
 	inner := newRecord(block.Hash{1}, 1<<60, nil)
 	outer := newRecord(block.Hash{2}, 1, appendRecord(nil, &inner, salt, fileHeaderSize))
 	last := newRecord(block.Hash{3}, 1, nil)
-	content := appendRecord(appendFileHeader(nil, fileHeader{}), &outer, salt, fileHeaderSize)
+	content := appendRecord(appendFileHeader(nil, fileHeader{}, formatVersion), &outer, salt, fileHeaderSize)
 	content = appendRecord(content, &last, salt, uint32(len(content)))
 	content[fileHeaderSize]++
 	var hashes []block.Hash

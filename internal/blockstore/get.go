@@ -84,7 +84,7 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 	if p == nil {
 		return errPackRemoved
 	}
-	buffer := bufferpool.Get(recordHeaderSize + int(entry.StoredSize))
+	buffer := bufferpool.Get(int(entry.getRecordEnd() - offset))
 	defer buffer.Release()
 	data := buffer.Bytes
 	err := p.readAt(data, offset)
@@ -99,15 +99,19 @@ func (e *engine) readPayload(entry *indexEntry, use func(block.Encoded) error) e
 	if err != nil {
 		return err
 	}
-	payload := p.extractPayload(entry, data)
+	payload := p.extractPayload(entry, data, nil)
 	if payload == nil {
 		return fmt.Errorf("%w: checksum mismatch in %s at offset %d", block.ErrCorrupt, p.getPath(), offset)
 	}
 	return use(payload)
 }
 
-// extractPayload returns nil unless data is the intact record of entry.
-func (p *pack) extractPayload(entry *indexEntry, data []byte) block.Encoded {
+// extractPayload returns nil unless data is the intact record of entry. A page has no
+// checksum beside it, so only its hash can verify it. It is encoded into scratch.
+func (p *pack) extractPayload(entry *indexEntry, data, scratch []byte) block.Encoded {
+	if entry.location.isPage {
+		return block.AppendRaw(scratch[:0], data)
+	}
 	parsed, result := parseRecord(data, p.salt, entry.location.offset)
 	if result != recordParsed || parsed.hash != entry.Hash || parsed.getSize() != len(data) || !parsed.isPayloadIntact() {
 		return nil

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/hashindex"
 )
 
 const (
+	rawPayloadSize = block.EncodingOverhead + block.Size
 	// maxReadCount bounds the blocks that a waiting caller has in memory.
 	maxReadCount = 128
 	// MaxInlineBlockCount is the number of blocks above which a get is worth the wake-up of another
@@ -17,7 +19,7 @@ const (
 	MaxInlineBlockCount = 32
 )
 
-// StartGetMany calls done with the encoding of each block, or with nil if there is no intact copy. It does not verify hashes.
+// StartGetMany calls done with the encoding of each block, or with nil if there is no copy. The caller verifies hashes, and calls Verify after a mismatch.
 // The encodings are valid only during done, which must not block. hashes is retained until then.
 // Neighboring records are read together, and all reads overlap. The call can block on a stalled disk.
 func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, error)) {
@@ -36,23 +38,25 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 		entries := e.decodeEntries(stored)
 		reads := e.planReads(entries)
 		fileio.StartReads(reads.ranges, fileio.CacheRepeated, func(buffer fileio.DirectBuffer) {
+			scratch := reads.allocateScratch()
 			finish := func(payloads []block.Encoded, err error) {
 				e.release()
 				done(payloads, err)
 				buffer.Release()
+				scratch.Release()
 			}
 			if len(entries) > MaxInlineBlockCount {
-				go e.finishGet(reads, finish)
+				go e.finishGet(reads, scratch.Bytes, finish)
 			} else {
-				e.finishGet(reads, finish)
+				e.finishGet(reads, scratch.Bytes, finish)
 			}
 		})
 	})
 }
 
 // finishGet repeats each failed read with readBlock, which handles a relocated record, a corrupt one and a failed disk.
-func (e *engine) finishGet(reads recordReads, done func([]block.Encoded, error)) {
-	payloads := reads.extractPayloads()
+func (e *engine) finishGet(reads recordReads, scratch []byte, done func([]block.Encoded, error)) {
+	payloads := reads.extractPayloads(scratch)
 	var failed []int
 	for i := range payloads {
 		if payloads[i] == nil && e.isPresent(&reads.entries[i]) {
@@ -88,7 +92,9 @@ func (e *engine) rereadPayloads(entries []indexEntry, indexes []int, payloads []
 func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
 	reads := e.planReads(entries)
 	defer fileio.ReadAll(reads.ranges, fileio.CacheRepeated).Release()
-	for index, payload := range reads.extractPayloads() {
+	scratch := reads.allocateScratch()
+	defer scratch.Release()
+	for index, payload := range reads.extractPayloads(scratch.Bytes) {
 		if err := visit(index, payload); err != nil {
 			return err
 		}
@@ -123,12 +129,16 @@ func (e *engine) planReads(entries []indexEntry) recordReads {
 	return reads
 }
 
+func (r recordReads) allocateScratch() *bufferpool.Buffer {
+	return bufferpool.Get(len(r.ranges) * rawPayloadSize)
+}
+
 // extractPayloads returns the payload of each entry, or nil if no intact one was read.
-func (r recordReads) extractPayloads() []block.Encoded {
+func (r recordReads) extractPayloads(scratch []byte) []block.Encoded {
 	payloads := make([]block.Encoded, len(r.entries))
 	for i, source := range r.sources {
 		if r.ranges[i].Err == nil {
-			payloads[source.entryIndex] = source.pack.extractPayload(&r.entries[source.entryIndex], r.ranges[i].Bytes)
+			payloads[source.entryIndex] = source.pack.extractPayload(&r.entries[source.entryIndex], r.ranges[i].Bytes, scratch[i*rawPayloadSize:])
 		}
 	}
 	return payloads

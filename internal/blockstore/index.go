@@ -9,7 +9,12 @@ import (
 type location struct {
 	pack   packID
 	offset uint32
+	// isPage means that offset is that of the content, in a pageRun.
+	isPage bool
 }
+
+// pageSizeFlag stores location.isPage in hashindex.Entry.StoredSize.
+const pageSizeFlag = 1 << 23
 
 // indexEntry is an Entry with the location of its block record. The zero value means absent.
 type indexEntry struct {
@@ -20,6 +25,9 @@ type indexEntry struct {
 func (e *indexEntry) exists() bool { return e.StoredSize != 0 }
 
 func (e *indexEntry) getRecordEnd() uint32 {
+	if e.location.isPage {
+		return e.location.offset + block.Size
+	}
 	return e.location.offset + recordHeaderSize + e.StoredSize
 }
 
@@ -33,8 +41,12 @@ func (c *indexChange) encode() hashindex.Change {
 	if !after.exists() {
 		return hashindex.Change{Entry: hashindex.Entry{Hash: c.before.Hash}, Replaces: true}
 	}
+	storedSize := after.StoredSize
+	if after.location.isPage {
+		storedSize |= pageSizeFlag
+	}
 	return hashindex.Change{Replaces: c.before.exists(), Entry: hashindex.Entry{
-		Hash: after.Hash, Stamp: after.Stamp, StoredSize: after.StoredSize, ContentSize: after.ContentSize,
+		Hash: after.Hash, Stamp: after.Stamp, StoredSize: storedSize, ContentSize: after.ContentSize,
 		Pack: uint32(after.location.pack), Offset: after.location.offset,
 	}}
 }
@@ -45,8 +57,8 @@ func (e *engine) decodeEntry(stored *hashindex.Entry) indexEntry {
 		return indexEntry{}
 	}
 	return indexEntry{
-		Entry:    Entry{Hash: stored.Hash, Stamp: max(stored.Stamp, e.minimumStamp), StoredSize: stored.StoredSize, ContentSize: stored.ContentSize},
-		location: location{packID(stored.Pack), stored.Offset},
+		Entry:    Entry{Hash: stored.Hash, Stamp: max(stored.Stamp, e.minimumStamp), StoredSize: stored.StoredSize &^ pageSizeFlag, ContentSize: stored.ContentSize},
+		location: location{packID(stored.Pack), stored.Offset, stored.StoredSize&pageSizeFlag != 0},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
@@ -24,8 +25,10 @@ type packScanner struct {
 	// unreadableOffset is that of the first sector that gave an I/O error, or zero.
 	unreadableOffset uint32
 
-	buffer  []byte
-	records []scannedRecord
+	// buffer has the bytes of the pack from bufferOffset. payloads has those of the records of a run.
+	buffer, payloads []byte
+	bufferOffset     uint32
+	records          []scannedRecord
 }
 
 func newPackScanner(p *pack, offset uint32) *packScanner {
@@ -34,14 +37,11 @@ func newPackScanner(p *pack, offset uint32) *packScanner {
 
 func (s *packScanner) isDone() bool { return s.offset >= s.end }
 
-// readChunk returns the next records, which are valid until the next call.
+// readChunk returns the next records, which are valid until the next call. A run is a chunk of its own.
 func (s *packScanner) readChunk() ([]scannedRecord, error) {
-	length := min(scanChunkSize, s.end-s.offset)
-	isLastChunk := s.offset+length == s.end
-	data, err := s.readBytes(length)
-	if err != nil && isDiskFault(err) {
-		return nil, s.pack.disk.markUnreadable(err)
-	} else if err != nil {
+	end := min(s.offset+scanChunkSize, s.end)
+	data, err := s.readRange(s.offset, end)
+	if err != nil {
 		return nil, err
 	}
 	s.records = s.records[:0]
@@ -50,14 +50,20 @@ func (s *packScanner) readChunk() ([]scannedRecord, error) {
 		step := 1
 		switch result {
 		case recordTruncated:
-			if isLastChunk {
+			if end == s.end {
 				s.offset = s.end
 			}
 			return s.records, nil
 		case recordHeaderCorrupt:
+			if run, isFound := findRun(data, s.pack.salt, s.offset); isFound {
+				if len(s.records) == 0 { // They alias the buffer.
+					err = s.readRun(run)
+				}
+				return s.records, err
+			}
 			s.skippedBytes++
 		case recordParsed:
-			s.records = append(s.records, scannedRecord{parsed, location{s.pack.id, s.offset}})
+			s.records = append(s.records, scannedRecord{parsed, location{pack: s.pack.id, offset: s.offset}})
 			step = parsed.getSize()
 		}
 		data = data[step:]
@@ -65,28 +71,60 @@ func (s *packScanner) readChunk() ([]scannedRecord, error) {
 	}
 }
 
-// readBytes returns length bytes from s.offset. It prefers direct I/O, which allocates no page cache.
-func (s *packScanner) readBytes(length uint32) ([]byte, error) {
-	s.buffer = slices.Grow(s.buffer[:0], int(length))[:length]
-	reads := []fileio.Read{{Reader: s.pack.reader, Offset: int64(s.offset), Length: int(length)}}
-	defer fileio.ReadAll(reads, fileio.BypassCache).Release()
-	if reads[0].Err != nil {
-		return s.buffer, s.readSectors(s.buffer)
+func (s *packScanner) readRun(run pageRun) error {
+	end := min(run.getEnd(), s.end)
+	data, err := s.readRange(run.start, end)
+	if err != nil {
+		return err
 	}
-	copy(s.buffer, reads[0].Bytes)
-	return s.buffer, nil
+	s.offset, s.payloads = end, slices.Grow(s.payloads[:0], int(run.count)*rawPayloadSize)
+	s.skippedBytes += run.parseRecords(data, s.pack.salt, func(parsed record, page []byte, pageOffset uint32) {
+		s.payloads = block.AppendRaw(s.payloads, page)
+		parsed.payload = s.payloads[len(s.payloads)-rawPayloadSize:]
+		s.records = append(s.records, scannedRecord{parsed, location{pack: s.pack.id, offset: pageOffset, isPage: true}})
+	})
+	return nil
 }
 
-// readSectors fills data from s.offset. Isolated unreadable sectors read as zeros.
-func (s *packScanner) readSectors(data []byte) error {
-	if s.pack.readAt(data, s.offset) == nil {
+// readRange reads only the bytes that the previous range lacks. It prefers direct I/O, which allocates no page cache.
+func (s *packScanner) readRange(start, end uint32) ([]byte, error) {
+	var kept []byte
+	if start >= s.bufferOffset {
+		kept = s.buffer[min(int(start-s.bufferOffset), len(s.buffer)):]
+	}
+	s.buffer, s.bufferOffset = append(s.buffer[:0], kept...), start
+	for offset := start + uint32(len(kept)); offset < end; offset += scanChunkSize {
+		err := s.appendBytes(offset, int(min(scanChunkSize, end-offset)))
+		if err != nil && isDiskFault(err) {
+			return nil, s.pack.disk.markUnreadable(err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return s.buffer[:end-start], nil
+}
+
+func (s *packScanner) appendBytes(offset uint32, length int) error {
+	reads := []fileio.Read{{Reader: s.pack.reader, Offset: int64(offset), Length: length}}
+	defer fileio.ReadAll(reads, fileio.BypassCache).Release()
+	if reads[0].Err == nil {
+		s.buffer = append(s.buffer, reads[0].Bytes...)
+		return nil
+	}
+	s.buffer = append(s.buffer, make([]byte, length)...)
+	return s.readSectors(s.buffer[len(s.buffer)-length:], offset)
+}
+
+// readSectors fills data from offset. Isolated unreadable sectors read as zeros.
+func (s *packScanner) readSectors(data []byte, offset uint32) error {
+	if s.pack.readAt(data, offset) == nil {
 		return nil
 	}
 	if _, err := s.pack.disk.readLabel(); err != nil {
 		return err
 	}
 	badSectorCount := 0
-	for offset := s.offset; len(data) > 0; {
+	for len(data) > 0 {
 		sector := data[:min(len(data), int(sectorSize-offset%sectorSize))]
 		clear(sector)
 		if err := s.pack.readAt(sector, offset); err != nil && !errors.Is(err, io.EOF) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
@@ -22,13 +23,17 @@ const (
 // that two groups share uses the page cache. No page is written both ways.
 type packWriter struct {
 	*pack
-	engine *engine
+	engine  *engine
+	version uint32
 	// directWriteFile is nil if the file system has no direct I/O.
 	directWriteFile vfs.File
 }
 
 func newPackWriter(e *engine, p *pack) *packWriter {
-	w := &packWriter{pack: p, engine: e}
+	w := &packWriter{pack: p, engine: e, version: denseFormatVersion}
+	if e.config.GetClusterVersion() >= version.Cluster2 {
+		w.version = formatVersion
+	}
 	if p.file.Fd() == vfs.InvalidFd {
 		return w
 	}
@@ -57,12 +62,14 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 	startOffset := w.size.Load()
 	pending := memory.Bytes[startOffset%fileio.Alignment:][:0]
 	if startOffset == 0 {
-		pending = appendFileHeader(pending, *w.engine.label.Load())
+		pending = appendFileHeader(pending, *w.engine.label.Load(), w.version)
 	}
 	for _, request := range group {
-		request.start = location{w.id, w.size.Load() + uint32(len(pending))}
-		for i := range request.records {
-			pending = appendRecord(pending, &request.records[i], w.salt, w.size.Load()+uint32(len(pending)))
+		var parts [][]byte
+		start := location{pack: w.id, offset: w.size.Load() + uint32(len(pending))}
+		parts, request.locations = layoutRecords(request.records, start, w.salt, w.version == formatVersion)
+		for _, part := range parts {
+			pending = append(pending, part...)
 			length := maxWriteSize - int(w.size.Load()%fileio.Alignment)
 			if len(pending) <= length {
 				continue

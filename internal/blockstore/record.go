@@ -11,7 +11,9 @@ import (
 
 // docs/formats/blockstore.md specifies these layouts.
 const (
-	formatVersion    = 1
+	// formatVersion is that of a pack that may have a pageRun. All other files have denseFormatVersion.
+	formatVersion, denseFormatVersion = 2, 1
+
 	fileMagic        = "VARVEBLK"
 	fileHeaderSize   = 32
 	recordHeaderSize = 52
@@ -33,10 +35,10 @@ func (h *fileHeader) merge(other fileHeader) {
 	*h = fileHeader{max(h.highestStamp, other.highestStamp), max(h.checkpointNumber, other.checkpointNumber)}
 }
 
-func appendFileHeader(destination []byte, header fileHeader) []byte {
+func appendFileHeader(destination []byte, header fileHeader, version uint32) []byte {
 	start := len(destination)
 	destination = append(destination, fileMagic...)
-	destination = binary.LittleEndian.AppendUint32(destination, formatVersion)
+	destination = binary.LittleEndian.AppendUint32(destination, version)
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(header.highestStamp))
 	destination = binary.LittleEndian.AppendUint64(destination, header.checkpointNumber)
 	return binary.LittleEndian.AppendUint32(destination, crc32.Checksum(destination[start:], castagnoli))
@@ -49,14 +51,14 @@ func parseFileHeader(data []byte) (fileHeader, error) {
 		binary.LittleEndian.Uint32(data[28:]) != crc32.Checksum(data[:28], castagnoli) {
 		return fileHeader{}, nil
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
+	if version := binary.LittleEndian.Uint32(data[8:]); version < denseFormatVersion || version > formatVersion {
 		return fileHeader{}, newVersionError(uint64(version))
 	}
 	return fileHeader{id.Generation(binary.LittleEndian.Uint64(data[12:])), binary.LittleEndian.Uint64(data[20:])}, nil
 }
 
 func newVersionError(version uint64) error {
-	return fmt.Errorf("%w %d: this release reads version %d", ErrUnknownVersion, version, formatVersion)
+	return fmt.Errorf("%w %d: this release reads up to version %d", ErrUnknownVersion, version, formatVersion)
 }
 
 // record is a block with its stamp or, with an empty payload, a raise of a stored block's stamp.
@@ -83,16 +85,28 @@ func computeHeaderChecksum(header []byte, salt, offset uint32) uint32 {
 	return crc32.Update(salt+offset, castagnoli, header[4:recordHeaderSize])
 }
 
-// appendRecord appends the encoding of r for the given offset of the pack with the given salt.
-func appendRecord(destination []byte, r *record, salt, offset uint32) []byte {
+func isHeaderIntact(header []byte, salt, offset uint32) bool {
+	return binary.LittleEndian.Uint32(header) == computeHeaderChecksum(header, salt, offset)
+}
+
+// appendRecordHeader appends the header of r for the given offset of the pack with the given salt.
+func appendRecordHeader(destination []byte, r *record, lengthField, salt, offset uint32) []byte {
 	start := len(destination)
 	destination = append(destination, 0, 0, 0, 0)
 	destination = binary.LittleEndian.AppendUint32(destination, r.payloadChecksum)
-	destination = binary.LittleEndian.AppendUint32(destination, uint32(len(r.payload)))
+	destination = binary.LittleEndian.AppendUint32(destination, lengthField)
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(r.stamp))
 	destination = append(destination, r.hash[:]...)
 	binary.LittleEndian.PutUint32(destination[start:], computeHeaderChecksum(destination[start:], salt, offset))
-	return append(destination, r.payload...)
+	return destination
+}
+
+func decodeRecordHeader(header []byte) record {
+	return record{
+		payloadChecksum: binary.LittleEndian.Uint32(header[4:]),
+		stamp:           id.Generation(binary.LittleEndian.Uint64(header[12:])),
+		hash:            block.Hash(header[20:recordHeaderSize]),
+	}
 }
 
 type parseResult int
@@ -109,17 +123,14 @@ func parseRecord(data []byte, salt, offset uint32) (record, parseResult) {
 		return record{}, recordTruncated
 	}
 	length := binary.LittleEndian.Uint32(data[8:])
-	if length > maxPayloadSize || binary.LittleEndian.Uint32(data) != computeHeaderChecksum(data, salt, offset) {
+	if length > maxPayloadSize || !isHeaderIntact(data, salt, offset) {
 		return record{}, recordHeaderCorrupt
 	}
 	end := recordHeaderSize + int(length)
 	if len(data) < end {
 		return record{}, recordTruncated
 	}
-	return record{
-		payloadChecksum: binary.LittleEndian.Uint32(data[4:]),
-		stamp:           id.Generation(binary.LittleEndian.Uint64(data[12:])),
-		hash:            block.Hash(data[20:recordHeaderSize]),
-		payload:         data[recordHeaderSize:end],
-	}, recordParsed
+	parsed := decodeRecordHeader(data)
+	parsed.payload = data[recordHeaderSize:end]
+	return parsed, recordParsed
 }

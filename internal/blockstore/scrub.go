@@ -34,47 +34,77 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 		// In a fixed order, a node that restarts often would never reach the last packs.
 		rand.Shuffle(len(packs), func(i, j int) { packs[i], packs[j] = packs[j], packs[i] })
 		var damaged []*pack
+		scannedPages := map[packID][]uint32{}
 		for _, p := range packs {
-			isDamaged, err := e.scrubPack(task, p, &result)
+			pageOffsets, isDamaged, err := e.scrubPack(task, p, &result)
 			if err != nil {
 				return err
 			}
 			if isDamaged {
-				damaged = append(damaged, p)
+				damaged, scannedPages[p.id] = append(damaged, p), pageOffsets
 			}
 		}
-		return e.discardCorruptReferences(task, damaged, &result)
+		return e.resolveReferences(task, damaged, scannedPages, &result)
 	})
 	return result, err
 }
 
-// discardCorruptReferences verifies every copy that the index has in packs.
-func (e *engine) discardCorruptReferences(task *backgroundTask, packs []*pack, result *ScrubResult) error {
-	return e.visitReferences(task, packs, func(entries []indexEntry) error {
-		return e.discardCorruptCopies(collectHashes(entries, func(entry *indexEntry) block.Hash { return entry.Hash }), result)
+// resolveReferences verifies every copy that the index has in damaged packs. It writes a new record for
+// each intact page that scannedPages lacks, because a rebuild of the index would not find it.
+func (e *engine) resolveReferences(task *backgroundTask, damaged []*pack, scannedPages map[packID][]uint32, result *ScrubResult) error {
+	getHash := func(entry *indexEntry) block.Hash { return entry.Hash }
+	return e.visitReferences(task, damaged, func(entries []indexEntry) error {
+		if err := e.discardCorruptCopies(collectHashes(entries, getHash), result); err != nil {
+			return err
+		}
+		return e.relocatePages(collectHashes(slices.DeleteFunc(entries, func(entry indexEntry) bool {
+			_, isScanned := slices.BinarySearch(scannedPages[entry.location.pack], entry.location.offset)
+			return isScanned || !entry.location.isPage
+		}), getHash))
 	})
 }
 
-// scrubPack reports whether p has bytes that it cannot attribute to a hash.
-func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (isDamaged bool, err error) {
+// relocatePages is relocateRecords for blocks that only the index describes.
+func (e *engine) relocatePages(hashes []block.Hash) error {
+	if len(hashes) == 0 {
+		return nil
+	}
+	return e.updateEntries(hashes, func(current []indexEntry) error {
+		var records []record
+		var changes []indexChange
+		_ = e.visitPayloads(current, func(index int, payload block.Encoded) error { // It returns only errors of this function.
+			if entry := current[index]; payload != nil && verifyPayload(entry.Hash, payload) == nil {
+				records, changes = append(records, newRecord(entry.Hash, entry.Stamp, slices.Clone(payload))), append(changes, indexChange{entry, entry})
+			}
+			return nil
+		})
+		return e.commitChanges(records, changes, compactionAccess)
+	})
+}
+
+// scrubPack returns the offsets of the pages in the runs of p, and whether it has bytes that it cannot attribute to a hash.
+func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (pageOffsets []uint32, isDamaged bool, err error) {
 	if e.compactionLock.Acquire(task.ctx, 1) != nil {
-		return false, context.Cause(task.ctx)
+		return nil, false, context.Cause(task.ctx)
 	}
 	defer e.compactionLock.Release(1)
 	if p.disk == nil || e.getPack(p.id) != p {
-		return false, nil
+		return nil, false, nil
 	}
 	// The open descriptor would hide the deletion of the file until the next start.
 	if _, err := p.disk.fs.Stat(p.getPath()); err != nil {
 		e.fail(err)
-		return false, context.Cause(e.lifetime)
+		return nil, false, context.Cause(e.lifetime)
 	}
 	// Without direct I/O, a scrub would otherwise verify the page cache, and displace the index from it.
 	fileio.EvictRange(p.file, 0, 0)
 	defer fileio.EvictRange(p.file, 0, 0)
-	return e.visitRecords(task, p, func(records []scannedRecord) error {
+	isDamaged, err = e.visitRecords(task, p, func(records []scannedRecord) error {
 		var suspected []block.Hash
 		for i := range records {
+			if records[i].location.isPage {
+				pageOffsets = append(pageOffsets, records[i].location.offset)
+			}
 			switch r := &records[i]; {
 			case len(r.payload) == 0:
 			case r.isPayloadIntact() && verifyPayload(r.hash, r.payload) == nil:
@@ -85,6 +115,7 @@ func (e *engine) scrubPack(task *backgroundTask, p *pack, result *ScrubResult) (
 		}
 		return e.discardCorruptCopies(suspected, result)
 	})
+	return pageOffsets, isDamaged, err
 }
 
 // discardCorruptCopies verifies the copies that the index references for hashes, and discards the corrupt ones together.

@@ -36,6 +36,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 const (
@@ -92,6 +93,9 @@ func Open(config Config) (*Store, error) {
 	}
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() version.Cluster { return version.MaxCluster }
 	}
 	if config.OnLoss == nil {
 		config.OnLoss = func(HashRange) {}

@@ -258,9 +258,9 @@ func TestGetManyMatchesGetAndCoalescesReads(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, visitBlocks(store, hashes[20:60], func(encoded block.Encoded) { require.NotNil(t, encoded) }))
-	require.EqualValues(t, 1, readCount.Load())
+	require.EqualValues(t, 2, readCount.Load(), "one read of the pages, and one of the compressed records")
 
-	const corruptIndex = 30
+	const corruptIndex = 31 // It is compressed, so its record has a checksum.
 	corruptRecord(t, store, hashes[corruptIndex], recordHeaderSize+1)
 	checkIndexes := func(t require.TestingT, indexes []int) {
 		require.NoError(t, visitBlocks(store, collectHashes(indexes, func(i *int) block.Hash { return hashes[*i] }), func(encoded block.Encoded) {

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/version"
 )
 
 var (
@@ -45,6 +46,8 @@ type Config struct {
 	CheckpointChangeCount int
 	// Scheduler, if set, paces the background work.
 	Scheduler *scheduling.Scheduler
+	// GetClusterVersion selects the format of new packs. The default is version.MaxCluster.
+	GetClusterVersion func() version.Cluster
 	// OnLoss is called after the store discarded copies or found them unreadable, with a range that
 	// contains their hashes. It must not block.
 	OnLoss     func(HashRange)
