@@ -29,10 +29,10 @@ func (d putDelay) planBatch(class scheduling.Class, nodeCount int) (deadline tim
 	elapsed := time.Since(d.startTime)
 	remaining := max(d.maxDelay-elapsed, min(elapsed/2, 4*putGroupDelay))
 	// In the smallest clusters, each target has most blocks of a put anyway.
-	scale := time.Duration(max(nodeCount-placement.MaxTargetCount, 0))
-	maxSendDelay = min(remaining-min(remaining/2, 2*putGroupDelay), scale*maxSendDelayPerNode)
+	scale := max(nodeCount-placement.MaxTargetCount, 0)
+	maxSendDelay = min(remaining-min(remaining/2, 2*putGroupDelay), time.Duration(scale)*maxSendDelayPerNode)
 	if class == scheduling.ClassDestage {
-		maxSendDelay = max(maxSendDelay, scale*minDestageDelayPerNode)
+		maxSendDelay = max(maxSendDelay, time.Duration(scale)*minDestageDelayPerNode)
 	}
 	return time.Now().Add(remaining), maxSendDelay
 }
