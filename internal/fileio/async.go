@@ -40,10 +40,12 @@ func SupportsSyncedWrites(file vfs.File) bool {
 
 // hasSafeSyncFlag reports whether release is Linux 4.16 or later. From 4.13 until commit d9c10e5b8863,
 // ext4 accepts RWF_DSYNC but syncs in interrupt context, which can hang the machine.
-func hasSafeSyncFlag(release string) bool {
+func hasSafeSyncFlag(release string) bool { return isReleaseAtLeast(release, 4, 16) }
+
+func isReleaseAtLeast(release string, minMajor, minMinor int) bool {
 	var major, minor int
 	_, err := fmt.Sscanf(release, "%d.%d", &major, &minor)
-	return err == nil && (major > 4 || major == 4 && minor >= 16)
+	return err == nil && (major > minMajor || major == minMajor && minor >= minMinor)
 }
 
 // StartSyncedWrite starts the equivalent of WriteAt and SyncData on a file that SupportsSyncedWrites. If it returns true, done runs

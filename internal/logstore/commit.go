@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // Committers write the groups that need a new file or blocking calls. Commits are
@@ -25,7 +26,6 @@ func (s *Store) wakeCommitterLocked() {
 func (s *Store) dequeueGroupLocked() *group {
 	next := s.queue[0]
 	next.startTime = time.Now()
-	s.lastCommitTime = next.startTime
 	s.queue, s.isCommitting = slices.Delete(s.queue, 0, 1), true
 	return next
 }
@@ -115,10 +115,11 @@ func (s *Store) writeGroup(current *group) error {
 	return s.recordWrite(current, err)
 }
 
-// encodeGroup returns the bytes for the active file. They are padded to whole
-// pages, so a torn write cannot damage an earlier group.
+// encodeGroup returns the bytes for the active file. Each group starts
+// on a page of its own, so a torn write cannot damage an earlier one.
 func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
-	padded := current.buffer[:alignUp(len(current.buffer))]
+	current.writeLength = s.padding.computeWriteLength(len(current.buffer), s.activeFile.sectorSize)
+	padded := current.buffer[:current.writeLength]
 	clear(padded[len(current.buffer):])
 	for _, queued := range current.entries {
 		stampEntry(padded[queued.location.offset:][:queued.location.size], s.activeFile.salt, s.activeFile.entryCount)
@@ -132,8 +133,12 @@ func (s *Store) recordWrite(current *group, err error) error {
 		s.config.Logger.Error("log commit failed", "file", file.path, "offset", file.writeOffset, "error", err)
 		return fmt.Errorf("commit to %s at offset %d: %w", file.path, file.writeOffset, err)
 	}
-	s.metrics.writtenBytes.Add(float64(alignUp(len(current.buffer))))
+	s.metrics.writtenBytes.Add(float64(current.writeLength))
 	duration := time.Since(current.startTime)
+	s.padding.recordCommit(len(current.buffer), duration)
+	if !current.firstSmallTime.IsZero() {
+		s.config.Scheduler.ObserveLatency(scheduling.StageLogMember, time.Since(current.firstSmallTime))
+	}
 	s.metrics.commitSeconds.Observe(duration.Seconds())
 	s.metrics.slowCommits.ObserveDuration(current.startTime, duration)
 	return nil

@@ -16,11 +16,6 @@ import (
 const (
 	// backgroundChunkSize bounds the data that a commit can find ahead of it in the device's queue.
 	backgroundChunkSize = 64 << 10
-	// Within pacingTimeout of a commit, each background operation is followed by a sleep of
-	// pacingSleepRatio times its duration, up to maxPacingSleep.
-	pacingTimeout    = 200 * time.Millisecond
-	pacingSleepRatio = 15
-	maxPacingSleep   = 10 * time.Millisecond
 	// erasePollInterval separates the checks of a file that a commit, a read or the allocator is using.
 	erasePollInterval = 2 * time.Millisecond
 )
@@ -173,20 +168,13 @@ func (s *Store) writeZeros(ctx context.Context, file *logFile) error {
 
 // runPaced runs one disk operation of an erasure or a scrub.
 func (s *Store) runPaced(ctx context.Context, operation func() error) error {
-	start := time.Now()
+	if err := s.maintenance.Acquire(ctx, backgroundChunkSize); err != nil {
+		return err
+	}
 	if err := operation(); err != nil {
 		return err
 	}
-	if s.hasRecentCommit() {
-		time.Sleep(min(pacingSleepRatio*time.Since(start), maxPacingSleep))
-	}
 	return s.checkRunning(ctx)
-}
-
-func (s *Store) hasRecentCommit() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.lastCommitTime) < pacingTimeout
 }
 
 // checkRunning fails once ctx has ended or the store is closing.

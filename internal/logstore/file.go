@@ -26,6 +26,7 @@ type logFile struct {
 	writeOffset          int64
 	entryCount           uint32
 	supportsSyncedWrites bool
+	sectorSize           int
 
 	// Store.mutex guards these fields.
 	liveBytes   int64
@@ -61,7 +62,10 @@ func (f *logFile) resetHeader() error {
 	var random [8]byte
 	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
 	f.salt, f.writeOffset, f.entryCount = salt(byteOrder.Uint64(random[:])), pageSize, 0
-	f.supportsSyncedWrites = fileio.SupportsSyncedWrites(f.handle)
+	f.supportsSyncedWrites, f.sectorSize = fileio.SupportsSyncedWrites(f.handle), pageSize
+	if f.supportsSyncedWrites {
+		f.sectorSize = fileio.GetSectorSize(f.handle)
+	}
 	page := fileio.AllocateAligned(pageSize)
 	encodeFileHeader(page, f.salt)
 	if _, err := f.handle.WriteAt(page, 0); err != nil {

@@ -14,6 +14,8 @@ import (
 const (
 	// MaxBodySize is the largest Batch.Body, in bytes.
 	MaxBodySize = 320 << 10
+	// MaxSmallBodySize is the largest body of a batch that is committed ahead of larger ones.
+	MaxSmallBodySize = 64 << 10
 	// MinFileSize is the size of the first files of a store, in bytes.
 	MinFileSize = 1 << 20
 

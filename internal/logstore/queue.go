@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -9,9 +10,12 @@ import (
 
 const (
 	// groupCapacity is the largest group that fits in any file.
-	groupCapacity   = MinFileSize - pageSize
-	maxQueuedGroups = 64
-	maxIdleGroups   = 8
+	groupCapacity = MinFileSize - pageSize
+	// maxSharedGroupSize bounds the large batches of a group for smallBatchMemory after a small append, which would wait for them.
+	maxSharedGroupSize = MaxBodySize + 256<<10
+	smallBatchMemory   = time.Second
+	maxQueuedGroups    = 64
+	maxIdleGroups      = 8
 )
 
 // group is a set of entries that share one write and one sync.
@@ -21,6 +25,10 @@ type group struct {
 	waiters []func(error)
 	// startTime is the start of the commit, before any wait for a spare file.
 	startTime time.Time
+	// firstSmallTime is the arrival of the first small append, or zero if there is none.
+	firstSmallTime time.Time
+	// writeLength is the length of buffer with its padding.
+	writeLength int
 }
 
 // queuedEntry has a location with no file, whose offset is relative to the group.
@@ -41,9 +49,27 @@ func (s *Store) checkAdmissionLocked(maxLiveBytes int64) error {
 	return nil
 }
 
-// reserveGroupLocked returns the last queued group, after adding one if it has less than size bytes free.
+// reserveSmallGroupLocked returns the first queued group with size bytes free, after adding one if there is none.
+func (s *Store) reserveSmallGroupLocked(size int) (reserved *group) {
+	if index := slices.IndexFunc(s.queue, func(queued *group) bool { return len(queued.buffer)+size <= groupCapacity }); index >= 0 {
+		reserved = s.queue[index]
+	} else {
+		reserved = s.reserveGroupLocked(size)
+	}
+	s.lastSmallTime = time.Now()
+	if reserved.firstSmallTime.IsZero() {
+		reserved.firstSmallTime = s.lastSmallTime
+	}
+	return reserved
+}
+
+// reserveGroupLocked returns the last queued group, after adding one if it may not take size bytes.
 func (s *Store) reserveGroupLocked(size int) *group {
-	if count := len(s.queue); count > 0 && len(s.queue[count-1].buffer)+size <= groupCapacity {
+	capacity := groupCapacity
+	if time.Since(s.lastSmallTime) < smallBatchMemory {
+		capacity = maxSharedGroupSize
+	}
+	if count := len(s.queue); count > 0 && len(s.queue[count-1].buffer)+size <= capacity {
 		return s.queue[count-1]
 	}
 	var added *group
@@ -56,12 +82,13 @@ func (s *Store) reserveGroupLocked(size int) *group {
 	return added
 }
 
-func (s *Store) enqueueBatchLocked(target *segment, batch Batch, done func(error)) {
+// enqueueBatchLocked adds batch to the group that reserveGroup returns.
+func (s *Store) enqueueBatchLocked(reserveGroup func(size int) *group, target *segment, batch Batch, done func(error)) {
 	added := entry{volume: target.volume, segment: target.id, batch: batch}
-	last := s.reserveGroupLocked(added.getSize())
-	last.entries = append(last.entries, queuedEntry{target, s.locateBatch(batch, nil, len(last.buffer))})
-	last.buffer = appendEntry(last.buffer, added)
-	last.waiters = append(last.waiters, done)
+	queued := reserveGroup(added.getSize())
+	queued.entries = append(queued.entries, queuedEntry{target, s.locateBatch(batch, nil, len(queued.buffer))})
+	queued.buffer = appendEntry(queued.buffer, added)
+	queued.waiters = append(queued.waiters, done)
 }
 
 // enqueueBarrierLocked runs done after all queued entries are indexed or have failed.
@@ -81,7 +108,7 @@ func (s *Store) commitBatches(ctx context.Context, target *segment, batches []Ba
 		return err
 	}
 	for _, batch := range batches {
-		s.enqueueBatchLocked(target, batch, done)
+		s.enqueueBatchLocked(s.reserveGroupLocked, target, batch, done)
 	}
 	s.wakeCommitterLocked()
 	s.mutex.Unlock()

@@ -58,7 +58,7 @@ func (s *Store) OpenSegment(ctx context.Context, volume id.Volume, segmentID id.
 	if err == nil {
 		target := s.ensureSegmentLocked(volume, segmentID)
 		target.isWritable = true
-		s.enqueueBatchLocked(target, Batch{}, func(err error) { result <- err })
+		s.enqueueBatchLocked(s.reserveGroupLocked, target, Batch{}, func(err error) { result <- err })
 		s.wakeCommitterLocked()
 	}
 	s.mutex.Unlock()
@@ -94,7 +94,11 @@ func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequen
 	target.isUsed = true
 	target.acknowledged = max(target.acknowledged, acknowledged)
 	isScheduled := len(s.queue) > 0
-	s.enqueueBatchLocked(target, batch, done)
+	reserveGroup := s.reserveGroupLocked
+	if len(batch.Body) <= MaxSmallBodySize {
+		reserveGroup = s.reserveSmallGroupLocked
+	}
+	s.enqueueBatchLocked(reserveGroup, target, batch, done)
 	if s.canStartAsyncCommitLocked() {
 		return !isScheduled, nil
 	}

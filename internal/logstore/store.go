@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -67,6 +68,8 @@ type Config struct {
 	// BufferedIO writes through the page cache instead of with O_DIRECT. Only tests and benchmarks
 	// set it, because it costs more CPU and evicts other programs' pages. See journal/log-files.md.
 	BufferedIO bool
+	// Scheduler, if set, receives the commit latencies.
+	Scheduler  *scheduling.Scheduler
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -91,17 +94,21 @@ type Store struct {
 	// lastFileNumber belongs to the allocator goroutine.
 	lastFileNumber uint64
 	eraseLock      *semaphore.Weighted
+	padding        paddingSelector
+	// maintenance paces erasures and scrubs.
+	maintenance *scheduling.Flow
 
 	mutex     sync.Mutex
 	isClosed  bool
 	segments  map[id.Segment]*segment
 	liveBytes int64
 
-	queue          []*group
-	idleGroups     []*group
-	isCommitting   bool
-	lastCommitTime time.Time
-	groupQueued    sync.Cond
+	queue        []*group
+	idleGroups   []*group
+	isCommitting bool
+	// lastSmallTime is the arrival of the last small append.
+	lastSmallTime time.Time
+	groupQueued   sync.Cond
 
 	activeFile   *logFile
 	spareFiles   []*logFile
@@ -133,6 +140,7 @@ func Open(config Config) (*Store, error) {
 		wakeAllocator: make(chan struct{}, 1),
 		wakeRelocator: make(chan struct{}, 1),
 		eraseLock:     semaphore.NewWeighted(1),
+		maintenance:   config.Scheduler.NewFlow(scheduling.ClassMaintenance),
 		segments:      make(map[id.Segment]*segment),
 	}
 	s.groupQueued.L = &s.mutex
