@@ -32,8 +32,8 @@ type sender struct {
 	polled  *poller.Socket // nil if socket has no file descriptor
 	onError func(error)
 	stalls  stallHandler // nil in a client
-	// drainQueueFunc is bound once, so that sending does not allocate.
-	drainQueueFunc func()
+	// These methods are bound once, so that sending does not allocate.
+	drainQueueFunc, tryDrainQueueFunc func()
 
 	mutex     sync.Mutex
 	queue     []*message
@@ -55,7 +55,7 @@ func wrapSocket(socket net.Conn) net.Conn {
 func newSender(socket net.Conn, onError func(error)) *sender {
 	s := &sender{socket: socket, onError: onError}
 	s.polled, _ = socket.(*poller.Socket)
-	s.drainQueueFunc = s.drainQueue
+	s.drainQueueFunc, s.tryDrainQueueFunc = s.drainQueue, s.tryDrainQueue
 	return s
 }
 
@@ -73,7 +73,7 @@ func (s *sender) send(m *message, inline bool) {
 		s.queue = append(s.queue, m)
 		s.mutex.Unlock()
 		if !wasWriting {
-			go s.drainQueueFunc()
+			s.startDraining()
 		}
 		return
 	}
@@ -99,20 +99,55 @@ func (s *sender) takeBatch() bool {
 	return s.writing
 }
 
+// startDraining prefers the poller's thread, which writes the replies of all its ready events together.
+func (s *sender) startDraining() {
+	isDeferred := s.polled != nil && poller.Defer(s.tryDrainQueueFunc)
+	if !isDeferred {
+		go s.drainQueueFunc()
+	}
+}
+
+// tryDrainQueue writes the queue once without blocking, and leaves the rest to drainQueue.
+func (s *sender) tryDrainQueue() {
+	s.takeBatch()
+	s.collectVectors()
+	if remainder, _ := s.polled.TryWrite(s.vectors); len(remainder) > 0 { // drainQueue reports an error.
+		for index, m := range s.batch {
+			m.parts = [2][]byte(s.vectors[2*index:])
+		}
+		go s.drainQueueFunc()
+		return
+	}
+	s.finishBatch()
+	hasBatch := s.takeBatch()
+	if hasBatch {
+		go s.drainQueueFunc()
+	}
+}
+
 func (s *sender) drainQueue() {
 	for len(s.batch) > 0 || s.takeBatch() {
-		for _, m := range s.batch {
-			s.vectors = append(s.vectors, m.parts[:]...)
-		}
+		s.collectVectors()
 		if err := s.writeBatch(); err != nil {
 			s.onError(err)
 		}
-		for _, m := range s.batch {
-			m.onSent()
-		}
-		clear(s.vectors)
-		s.vectors, s.batch = s.vectors[:0], s.batch[:0]
+		s.finishBatch()
 	}
+}
+
+func (s *sender) collectVectors() {
+	s.vectors = s.vectors[:0]
+	for _, m := range s.batch {
+		s.vectors = append(s.vectors, m.parts[:]...)
+	}
+}
+
+func (s *sender) finishBatch() {
+	for _, m := range s.batch {
+		m.onSent()
+	}
+	clear(s.vectors)
+	s.batch = s.batch[:0]
 }
 
 func (s *sender) writeVectors(vectors ...[]byte) error {

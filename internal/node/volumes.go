@@ -19,7 +19,7 @@ const finalDestageTimeout = 3 * time.Second
 
 func (p *process) openWriteLog() error {
 	store, err := logstore.Open(logstore.Config{
-		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes, Summarize: writelog.SummarizeBatch,
+		Directory: p.getDataPath("log"), Boot: p.self.Boot, PreallocatedBytes: p.options.LogPreallocationBytes, Scheduler: p.scheduler, Summarize: writelog.SummarizeBatch,
 		FS: p.environment.FS, MaxFileSize: p.environment.LogFileBytes, ReserveSpace: p.reserveLogSpace, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
@@ -28,7 +28,7 @@ func (p *process) openWriteLog() error {
 	p.logStore = store
 	p.addCleanup(store.Close)
 	p.logServer = writelog.NewServer(writelog.ServerConfig{
-		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Logger: p.logger,
+		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Scheduler: p.scheduler, Logger: p.logger,
 	})
 	p.log = writelog.NewClient(writelog.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Policy: p.options.LogSendPolicy,

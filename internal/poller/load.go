@@ -23,20 +23,34 @@ const (
 
 var (
 	// timeOrigin makes the zero lastRequestTime inactive.
-	timeOrigin      = time.Now().Add(-activeDuration)
-	lastRequestTime atomic.Int64 // A value of readMonotonic.
-	serialScore     atomic.Int32
-	busyPolling     atomic.Pointer[busyPollPolicy]
+	timeOrigin        = time.Now().Add(-activeDuration)
+	lastRequestTime   atomic.Int64 // A value of readMonotonic.
+	serialScore       atomic.Int32
+	lastRequestSource atomic.Pointer[source]
+	busyPolling       atomic.Pointer[busyPollPolicy]
 )
 
 func readMonotonic() time.Duration { return time.Since(timeOrigin) }
 
 // NoteRequest reports a latency-critical request. It is serial if it is at most MaxSerialLength
 // long and its sender has no other in flight. It never blocks.
+//
+// Only a connection that sends nearly all requests can cause polling. With many clients, a saved
+// wake-up is a small part of their latency, and polling would double the CPU time of a request.
 func NoteRequest(isSerial bool) {
 	lastRequestTime.Store(int64(readMonotonic()))
+	if p := startedPoller.Load(); p != nil {
+		updateSerialScore(p.runningSource.Load(), isSerial)
+	}
+}
+
+func updateSerialScore(client *source, isSerial bool) {
+	if client == nil { // The request is from this process, and results from one that has been counted.
+		return
+	}
+	previous := lastRequestSource.Swap(client)
 	// A lost update only delays a change of the policy.
-	if score := serialScore.Load(); isSerial {
+	if score := serialScore.Load(); isSerial && client == previous {
 		serialScore.Store(min(score+1, maxSerialScore))
 	} else {
 		serialScore.Store(max(score-overlapPenalty, -maxSerialScore))

@@ -10,13 +10,18 @@ import (
 
 func TestPollingRequiresMostlySerialRequests(t *testing.T) {
 	policy := &busyPollPolicy{duration: time.Millisecond, countRunnableThreads: func() (int, error) { return 0, nil }}
+	client := new(source)
 	for overlapPeriod, expected := range map[int]time.Duration{1: 0, 4: 0, 6: policy.duration, 1000: policy.duration} {
 		for index := range 600 {
-			NoteRequest(index%overlapPeriod != 0)
+			updateSerialScore(client, index%overlapPeriod != 0)
 		}
 		require.Equal(t, expected, policy.getDuration(0), "one request in %d overlaps", overlapPeriod)
 		require.Zero(t, (*busyPollPolicy)(nil).getDuration(0))
 	}
+	for range maxSerialScore {
+		updateSerialScore(new(source), true)
+	}
+	require.Zero(t, policy.getDuration(0), "many clients")
 }
 
 func TestPollingRequiresIdleCores(t *testing.T) {
@@ -42,27 +47,20 @@ func TestFollowUpScoreTracksWhetherEventsFollow(t *testing.T) {
 	defer func() { require.NoError(t, unix.Close(epoll)) }()
 	policy := &busyPollPolicy{duration: time.Hour, countRunnableThreads: func() (int, error) { return 0, nil }}
 	policy.hasIdleCores, policy.nextSampleTime = true, readMonotonic()+time.Hour
-	shared, err := getPoller()
-	require.NoError(t, err)
-	require.Eventually(t, shared.acquireLeadership, testTimeout, time.Millisecond) // The policy belongs to the leader.
-	defer shared.releaseLeadership()
 	serialScore.Store(maxSerialScore)
-	busyPolling.Store(policy)
-	defer busyPolling.Store(nil)
 
 	w := worker{poller: &poller{sourceEpoll: epoll}, lastSource: new(source)}
 	for range 3 * maxFollowUpScore {
 		descriptor, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
 		require.NoError(t, err)
-		next := new(source)
-		require.NoError(t, w.addSource(descriptor, next))
-		require.Same(t, next, w.waitForSource(true))
+		require.NoError(t, w.controlSource(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN))
+		require.Len(t, w.waitForEvents(policy, readMonotonic()+testTimeout), 1)
 		require.NoError(t, unix.Close(descriptor))
 	}
 	require.Equal(t, maxFollowUpScore, w.lastSource.followUpScore)
 	policy.duration = time.Microsecond
 	for range 3 * maxFollowUpScore {
-		require.Nil(t, w.waitForSource(true))
+		require.Empty(t, w.waitForEvents(policy, readMonotonic()+time.Millisecond))
 	}
 	require.Equal(t, -maxFollowUpScore, w.lastSource.followUpScore)
 }

@@ -1,11 +1,11 @@
-// Package poller waits for the sockets and disk completions of the data path in place of Go's
-// network poller, so that an event wakes at most one thread. journal/poller.md has the measurements.
+// Package poller is the event loop of the data path. It waits for sockets, disk completions and short timers in
+// place of Go's network poller, so that an event wakes at most one thread. journal/event-loop.md has the measurements.
 //
-// One worker at a time, the leader, waits for an event. It gives up that role and then runs the
-// event's handler itself. An event that arrives while there is no leader starts another worker.
+// One worker at a time, the leader, waits for events, and then runs their handlers and the tasks that those defer.
+// If that takes longer than takeoverDelay, another worker becomes the leader, so the loop uses more threads only when it needs them.
 //
 // Invariants:
-//   - A handler that blocks delays no other handler.
+//   - A handler or task that blocks delays the others by at most takeoverDelay.
 //   - A handler runs on one thread at a time, and starts again after each later event.
 //   - Without recent requests there is no leader, so an idle process has no additional wake-ups.
 package poller
@@ -14,11 +14,10 @@ import (
 	"errors"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/varve-storage/varve/internal/notify"
 )
 
 // source is a watched descriptor.
@@ -26,40 +25,66 @@ type source struct {
 	Runner
 	// writable is notified by the leader, so a blocked handler does not delay a writer. It may be nil.
 	writable chan struct{}
+	// hasHangup is set before the handler runs for the end of the input or an error.
+	hasHangup atomic.Bool
 	// followUpScore is positive if another event usually follows one of this source
-	// within the polling duration. It belongs to the leader.
+	// within the polling duration. It belongs to the waiting leader.
 	followUpScore int
 }
 
 type poller struct {
-	// sourceEpoll contains the sources. standbyEpoll contains sourceEpoll while there is no leader,
-	// and is in Go's poller.
+	// sourceEpoll contains the sources. standbyEpoll is in Go's poller, and contains
+	// takeoverAlarm, and sourceEpoll while there is no leader.
 	sourceEpoll, standbyEpoll int
-	sources                   sync.Map // From descriptor to *source.
-	leaderMutex               sync.Mutex
+	takeoverAlarm             alarm
 	runWorkerFunc             func() // runWorker, bound once so that starting it does not allocate.
+	// runningSource is the source of the task that has started last, or nil.
+	runningSource atomic.Pointer[source]
+
+	mutex   sync.Mutex
+	sources map[int32]*source
+	leader  *worker
+	// takeoverTime is zero unless the leader runs tasks.
+	takeoverTime time.Duration
+	// tasks[nextTask:] have not started. There are none while the leader sleeps.
+	tasks    []task
+	nextTask int
+	timers   timerQueue
 }
 
 // getPoller returns the one poller of the process, which is never closed.
-var getPoller = sync.OnceValues(func() (p *poller, err error) {
-	p = new(poller)
+var getPoller = sync.OnceValues(func() (*poller, error) {
+	p := &poller{sources: map[int32]*source{}, timers: timerQueue{checkTime: never}}
 	p.runWorkerFunc = p.runWorker
-	for _, descriptor := range []*int{&p.sourceEpoll, &p.standbyEpoll} {
-		if *descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
-			return nil, os.NewSyscallError("epoll_create1", err)
-		}
-	}
-	err = errors.Join(unix.SetNonblock(p.standbyEpoll, true), p.controlStandby(unix.EPOLL_CTL_ADD, unix.EPOLLIN))
-	if err != nil {
+	if err := p.createDescriptors(); err != nil {
 		return nil, err
 	}
 	standby, err := os.NewFile(uintptr(p.standbyEpoll), "standby epoll").SyscallConn()
 	if err != nil {
 		return nil, err
 	}
-	go func() { panic(standby.Read(p.startWorker)) }()
+	go func() { panic(standby.Read(p.handleStandbyEvent)) }()
+	startedPoller.Store(p)
 	return p, nil
 })
+
+// startedPoller is nil until getPoller has succeeded.
+var startedPoller atomic.Pointer[poller]
+
+func (p *poller) createDescriptors() (err error) {
+	for _, descriptor := range []*int{&p.sourceEpoll, &p.standbyEpoll} {
+		if *descriptor, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+			return os.NewSyscallError("epoll_create1", err)
+		}
+	}
+	if p.takeoverAlarm, err = newAlarm(p.standbyEpoll); err != nil {
+		return err
+	}
+	if p.timers.alarm, err = newAlarm(p.sourceEpoll); err != nil {
+		return err
+	}
+	return errors.Join(unix.SetNonblock(p.standbyEpoll, true), p.controlStandby(unix.EPOLL_CTL_ADD, unix.EPOLLIN))
+}
 
 // Watch runs handler after each new input on descriptor, which must stay open for the life of the process.
 func Watch(descriptor int, handler func()) error {
@@ -71,67 +96,39 @@ func Watch(descriptor int, handler func()) error {
 }
 
 func (p *poller) addSource(descriptor int, added *source) error {
-	p.sources.Store(int32(descriptor), added)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	err := p.controlSource(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN)
-	if err != nil {
-		p.sources.Delete(int32(descriptor))
+	if err == nil {
+		p.sources[int32(descriptor)] = added
 	}
 	return err
 }
 
-func (p *poller) controlSource(operation, descriptor int, events uint32) error {
-	event := unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.sourceEpoll, operation, descriptor, &event))
-}
-
 // removeSource must precede the close of descriptor. The handler may still run afterwards.
 func (p *poller) removeSource(descriptor int) error {
-	p.sources.Delete(int32(descriptor))
+	p.mutex.Lock()
+	delete(p.sources, int32(descriptor))
+	p.mutex.Unlock()
 	return p.controlSource(unix.EPOLL_CTL_DEL, descriptor, 0)
 }
 
+func (p *poller) controlSource(operation, descriptor int, events uint32) error {
+	return controlEpoll(p.sourceEpoll, operation, descriptor, events|unix.EPOLLRDHUP|unix.EPOLLET)
+}
+
 func (p *poller) controlStandby(operation int, events uint32) error {
-	event := unix.EpollEvent{Events: events | unix.EPOLLONESHOT}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.standbyEpoll, operation, p.sourceEpoll, &event))
+	return controlEpoll(p.standbyEpoll, operation, p.sourceEpoll, events|unix.EPOLLONESHOT)
 }
 
-// startWorker returns false, which makes Go's poller wait for the next edge.
-func (p *poller) startWorker(uintptr) bool {
-	if _, hasEvent := takeEvent(p.standbyEpoll, 0); hasEvent {
-		go p.runWorkerFunc()
-	}
-	return false
+func controlEpoll(epoll, operation, descriptor int, events uint32) error {
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epoll, operation, descriptor, &event))
 }
 
-func (p *poller) acquireLeadership() bool {
-	if !p.leaderMutex.TryLock() {
-		return false
-	}
-	_ = p.controlStandby(unix.EPOLL_CTL_MOD, 0) // A modification allocates nothing, so it does not fail.
-	return true
-}
-
-// releaseLeadership unlocks first. Otherwise a worker could consume the one-shot standby and then find the lock held.
-func (p *poller) releaseLeadership() {
-	p.leaderMutex.Unlock()
-	_ = p.controlStandby(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
-}
-
-// takeSource returns nil after a timeout, a signal, or an event of a removed source.
-func (p *poller) takeSource(timeout time.Duration) (ready *source) {
-	if event, hasEvent := takeEvent(p.sourceEpoll, timeout); hasEvent {
-		registered, _ := p.sources.Load(event.Fd)
-		if ready, _ = registered.(*source); ready != nil && event.Events != unix.EPOLLIN {
-			notify.Send(ready.writable)
-		}
-	}
-	return ready
-}
-
-// takeEvent rounds timeout up to milliseconds.
-func takeEvent(epoll int, timeout time.Duration) (event unix.EpollEvent, hasEvent bool) {
-	var events [1]unix.EpollEvent
+// takeEvents returns a prefix of buffer. It rounds timeout up to milliseconds.
+func takeEvents(epoll int, buffer []unix.EpollEvent, timeout time.Duration) []unix.EpollEvent {
 	milliseconds := (max(timeout, 0) + time.Millisecond - 1).Milliseconds()
-	count, _ := unix.EpollWait(epoll, events[:], int(milliseconds)) // EINTR occurs only while no event is ready.
-	return events[0], count > 0
+	count, _ := unix.EpollWait(epoll, buffer, int(milliseconds)) // EINTR occurs only while no event is ready.
+	return buffer[:max(count, 0)]
 }

@@ -114,7 +114,7 @@ func TestSingleEventIsNotLost(t *testing.T) {
 	})
 }
 
-func TestBlockedHandlersDelayNoOtherAndRunAgain(t *testing.T) {
+func TestBlockedHandlersStopNoOtherAndRunAgain(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	runInEachMode(t, func(t *testing.T) {
 		const sourceCount = 8
@@ -148,24 +148,39 @@ func TestIdleProcessHasNoWorker(t *testing.T) {
 	}, testTimeout, 5*time.Millisecond)
 }
 
-func TestRunnerRepeatsHandlerAndRunsEachTask(t *testing.T) {
-	var runner Runner
-	var tasks sync.WaitGroup
-	runCount, isIdleInLastTask := 0, false
-	runner.Handler = func() {
-		if runCount++; runCount > 1 {
+func TestDeferredTasksRunAfterTheirHandlerOrBesideABlockedOne(t *testing.T) {
+	runInEachMode(t, func(t *testing.T) {
+		finished := make(chan struct{})
+		watchEvents(t, func() {
+			var tasks sync.WaitGroup
+			for range 3 {
+				tasks.Add(1)
+				StartTask(func() {
+					tasks.Done()
+					tasks.Wait()
+				})
+			}
 			tasks.Wait()
-			runner.RunDetached(func() { isIdleInLastTask = runner.AddEvent() })
-			return
-		}
-		for range 2 {
-			tasks.Add(1)
-			runner.RunDetached(tasks.Done)
-			require.False(t, runner.AddEvent())
-		}
+			StartTask(func() { close(finished) })
+		})()
+		receiveValue(t, finished)
+	})
+}
+
+func TestEventsOfOneIterationPrecedeItsDeferredTasks(t *testing.T) {
+	var order []string
+	newSource := func(name string) *source {
+		return &source{Runner: Runner{Handler: func() { order = append(order, name) }}}
 	}
-	require.True(t, runner.AddEvent())
-	runner.Run()
-	require.Equal(t, 2, runCount)
-	require.True(t, isIdleInLastTask)
+	w := worker{poller: new(poller)}
+	first := newSource("first")
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, ready := range []*source{first, newSource("second"), first} {
+		w.addEventLocked(ready, unix.EPOLLIN)
+	}
+	w.tasks = append(w.tasks, task{function: func() { order = append(order, "deferred") }})
+	w.runTasksLocked()
+	require.Equal(t, []string{"first", "second", "deferred"}, order)
+	require.Empty(t, w.tasks)
 }

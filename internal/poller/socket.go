@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,6 +20,8 @@ import (
 type Socket struct {
 	net.Conn
 	raw syscall.RawConn
+	// isStream is false for a device. isDrained means that the last read of a stream has emptied it.
+	isStream, isDrained bool
 	// suspend leaves the reader's coroutine until the next event.
 	suspend func(struct{}) bool
 	// vectors is reused, whereas unix.Writev allocates.
@@ -43,6 +46,10 @@ func WrapConn(conn net.Conn) net.Conn {
 	if system, ok := conn.(syscall.Conn); ok {
 		if raw, err := system.SyscallConn(); err == nil {
 			s := &Socket{Conn: conn, raw: raw}
+			switch conn.(type) {
+			case *net.TCPConn, *net.UnixConn:
+				s.isStream = true
+			}
 			s.isClosed = raw.Control(func(descriptor uintptr) { s.descriptor = int(descriptor) }) != nil
 			return s
 		}
@@ -68,17 +75,16 @@ func Serve(conn net.Conn, receive func() error) error {
 		stop()
 		return receive() // Go's poller also works.
 	}
-	go reader.Run() // A detached task must not delay the result.
+	go reader.Run()
 	return <-result
 }
 
-// RunDetached is Runner.RunDetached for the function passed to Serve. If the next read of conn has to wait,
-// task runs on the same thread.
-func RunDetached(conn net.Conn, task func()) {
-	if s, isSocket := conn.(*Socket); isSocket && s.suspend != nil {
-		s.source.RunDetached(task)
-	} else if task != nil {
-		go task()
+// RunDetached is StartTask for the function passed to Serve. A simulated conn gets a goroutine.
+func RunDetached(conn net.Conn, function func()) {
+	if _, isSocket := conn.(*Socket); isSocket {
+		StartTask(function)
+	} else {
+		go function()
 	}
 }
 
@@ -136,7 +142,13 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.suspend == nil {
 		return s.readWithGoPoller(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
 	}
-	return s.readAfterEvents(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
+	// New input causes an event, so a read that would fail with EAGAIN is skipped. The end of the input may have shared the last event.
+	if s.isDrained && s.readDeadline.IsZero() && !s.source.hasHangup.Load() {
+		s.suspend(struct{}{})
+	}
+	length, err := s.readAfterEvents(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
+	s.isDrained = s.isStream && err == nil && length < len(buffer)
+	return length, err
 }
 
 // ReadWith is UseDescriptor for the reader. While read returns EAGAIN, it waits for input and repeats it.
@@ -156,7 +168,16 @@ func (s *Socket) readAfterEvents(read func(descriptor int) (int, error)) (int, e
 			}
 			continue
 		}
-		s.source.RunDetached(nil)
 		return length, err
 	}
+}
+
+// transferBytes is a read or writev system call. On a stream it cannot block, so the runtime need not be told of it.
+func (s *Socket) transferBytes(call uintptr, descriptor int, address unsafe.Pointer, count int) (int, unix.Errno) {
+	if s.isStream {
+		length, _, errno := unix.RawSyscall(call, uintptr(descriptor), uintptr(address), uintptr(count))
+		return int(length), errno
+	}
+	length, _, errno := unix.Syscall(call, uintptr(descriptor), uintptr(address), uintptr(count))
+	return int(length), errno
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,9 +24,9 @@ func (s *Socket) CountArrivedBytes() (byteCount int64, err error) {
 func (s *Socket) readDescriptor(descriptor int, buffer []byte) (int, error) {
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
-	length, err := unix.Read(descriptor, buffer)
-	if err != nil {
-		return 0, err
+	length, errno := s.transferBytes(unix.SYS_READ, descriptor, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer))
+	if errno != 0 {
+		return 0, errno
 	}
 	if length == 0 && len(buffer) > 0 {
 		return 0, io.EOF

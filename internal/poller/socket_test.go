@@ -138,7 +138,6 @@ func TestServeWorksWithoutAFreeDescriptor(t *testing.T) {
 	detached := make(chan struct{})
 	served := startServing(t, socket, func() error {
 		RunDetached(socket, func() { close(detached) })
-		RunDetached(socket, nil)
 		return readByte(socket)
 	})
 	require.Nil(t, socket.source)

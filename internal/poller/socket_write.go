@@ -29,14 +29,13 @@ func (s *Socket) writeVectors(descriptor int, parts [][]byte) (remainder [][]byt
 		for _, part := range parts[:min(len(parts), maxVectorCount)] {
 			vectors = append(vectors, unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))})
 		}
-		result, _, errno := unix.Syscall(unix.SYS_WRITEV, uintptr(descriptor), uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+		written, errno := s.transferBytes(unix.SYS_WRITEV, descriptor, unsafe.Pointer(&vectors[0]), len(vectors))
 		clear(vectors)
 		if s.vectors = vectors; errno == unix.EAGAIN {
 			break
 		} else if errno != 0 {
 			return parts, os.NewSyscallError("writev", errno)
 		}
-		written := int(result)
 		for len(parts) > 0 && len(parts[0]) <= written {
 			written -= len(parts[0])
 			parts[0], parts = nil, parts[1:]

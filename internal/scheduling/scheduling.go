@@ -41,6 +41,7 @@ func ConfigureProcess(busyPollDuration time.Duration) {
 		_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // A failure costs only memory.
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
 		shortenTimeSlices()
+		poller.EnableTimers()
 		poller.EnableBusyPolling(busyPollDuration, coreCount)
 	})
 }

@@ -21,9 +21,10 @@ type Lane uint8
 
 // The lanes.
 const (
-	LaneLog  Lane = iota // Log appends.
-	LaneRead             // Other small, urgent requests.
-	LaneBulk             // Background transfers.
+	LaneLog     Lane = iota // Small log appends.
+	LaneRead                // Other small, urgent requests.
+	LaneBulk                // Background transfers.
+	LaneLogBulk             // Large log appends.
 )
 
 // Method describes one kind of request.
@@ -87,6 +88,8 @@ type Endpoint struct {
 	members         atomic.Pointer[Members] // Nil if connections are not checked.
 	// sharingChangeCount counts the changes of Members.IsAddressShared.
 	sharingChangeCount atomic.Int64
+	// usesPoller is false on a simulated network, whose endpoints must not run on the poller's threads.
+	usesPoller atomic.Bool
 
 	mutex         sync.RWMutex // Also orders the start of goroutines before Close.
 	routes        map[route]*outbound
@@ -192,6 +195,7 @@ func (e *Endpoint) receiveFrames(ctx context.Context, stream *stream, conn net.C
 		}
 	}
 	if underlying, ok := getUnderlyingConn(conn).(*socket); ok {
+		e.usesPoller.Store(true)
 		extendKeepAlive(underlying.Conn)
 		return poller.Serve(underlying.Socket, receive)
 	}

@@ -20,17 +20,10 @@ const (
 	maxQueuedReplies = 256 << 20
 )
 
-// replySink is a frameSink whose connection also delivers requests.
-type replySink interface {
-	frameSink
-	// runDetached is poller.Runner.RunDetached for the goroutine that reads the requests.
-	runDetached(task func())
-}
-
 // inbound is the serving side of one connection. It passes requests to handlers.
 type inbound struct {
 	endpoint *Endpoint
-	sink     replySink
+	sink     frameSink
 	peer     id.Node
 	check    *inboundCheck // Nil for calls from the endpoint itself.
 	memory   *frameMemory
@@ -41,7 +34,7 @@ type inbound struct {
 // Responder answers one request. Exactly one call of Reply or Fail must follow, from
 // any goroutine. For a request from the same node, that call runs the caller's Callback.
 type Responder struct {
-	sink replySink
+	sink frameSink
 	call callID
 }
 
@@ -61,17 +54,13 @@ func (r Responder) Fail(err error) {
 	r.writeFrame(frameError, flattened.code, [][]byte{[]byte(text)})
 }
 
-// RunDetached is `go task()`, without the wake-up if no further request has arrived. Only an InlineHandler
-// may call it, before it returns. At most one task of an endpoint may be blocked at a time.
-func (r Responder) RunDetached(task func()) { r.sink.runDetached(task) }
-
 func (r Responder) writeFrame(kind frameKind, code uint16, parts [][]byte) {
 	if r.sink.writeFrame(frameHeader{kind: kind, code: code, call: r.call}, parts, maxQueuedReplies) != nil {
 		r.sink.close()
 	}
 }
 
-func newInbound(endpoint *Endpoint, sink replySink) *inbound {
+func newInbound(endpoint *Endpoint, sink frameSink) *inbound {
 	return &inbound{endpoint: endpoint, sink: sink, budget: semaphore.NewWeighted(handlerBudget)}
 }
 
@@ -114,7 +103,6 @@ func (in *inbound) handleFrame(ctx context.Context, header frameHeader, body *bu
 // startHandler blocks while the budget is used up, which stops reading from the peer.
 func (in *inbound) startHandler(ctx context.Context, handler Handler, body *bufferpool.Buffer, responder Responder) {
 	cost, peer := int64(len(body.Bytes)+handlerOverhead), in.peer
-	in.sink.runDetached(nil)
 	if in.budget.Acquire(ctx, cost) != nil {
 		return // The connection is closing, which fails the call.
 	}

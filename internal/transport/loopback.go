@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/bufferpool"
@@ -8,11 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/poller"
 )
 
-const (
-	maxLoopbackFrames = 4096
-	// One loopback worker handles requests while the other is in a detached task.
-	loopbackWorkerCount = 2
-)
+const maxLoopbackFrames = 4096
 
 type loopbackFrame struct {
 	header frameHeader
@@ -26,6 +23,8 @@ type loopbackRequests struct {
 	queuedBytes atomic.Int64
 	runner      poller.Runner
 	wakeWorker  chan struct{}
+	runFunc     func() // runner.Run, bound once.
+	endpoint    *Endpoint
 }
 
 func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueLimit int) error {
@@ -37,22 +36,28 @@ func (l *loopbackRequests) writeFrame(header frameHeader, parts [][]byte, queueL
 	select {
 	case l.frames <- loopbackFrame{header: header, body: body}:
 		l.queuedBytes.Add(int64(length))
-		if l.runner.AddEvent() {
-			notify.Send(l.wakeWorker)
-		}
+		l.scheduleRun()
 		return nil
 	default:
 		return ErrQueueFull
 	}
 }
 
+func (l *loopbackRequests) scheduleRun() {
+	mustRun := l.runner.AddEvent()
+	if !mustRun {
+		return
+	}
+	isDeferred := l.endpoint.usesPoller.Load() && poller.Defer(l.runFunc)
+	if !isDeferred {
+		notify.Send(l.wakeWorker)
+	}
+}
+
 func (*loopbackRequests) close() {}
 
 // loopbackReplies completes a call on the goroutine that answers it.
-type loopbackReplies struct {
-	caller *outbound
-	runner *poller.Runner
-}
+type loopbackReplies struct{ caller *outbound }
 
 func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) error {
 	body := bufferpool.Join(parts)
@@ -63,28 +68,30 @@ func (l loopbackReplies) writeFrame(header frameHeader, parts [][]byte, _ int) e
 
 func (loopbackReplies) close() {}
 
-func (l loopbackReplies) runDetached(task func()) { l.runner.RunDetached(task) }
-
 // connectLoopback returns a connection from the endpoint to itself.
 func (e *Endpoint) connectLoopback() *outbound {
-	requests := &loopbackRequests{frames: make(chan loopbackFrame, maxLoopbackFrames), wakeWorker: make(chan struct{}, 1)}
+	requests := &loopbackRequests{endpoint: e, frames: make(chan loopbackFrame, maxLoopbackFrames), wakeWorker: make(chan struct{}, 1)}
 	caller := newOutbound(requests)
-	server := newInbound(e, loopbackReplies{caller: caller, runner: &requests.runner})
+	server := newInbound(e, loopbackReplies{caller: caller})
 	server.peer = e.config.Self
+	var handlerMutex sync.Mutex // It makes Close wait for a run on the poller's thread.
+	requests.runFunc = requests.runner.Run
 	requests.runner.Handler = func() {
-		for range len(requests.frames) {
+		handlerMutex.Lock()
+		defer handlerMutex.Unlock()
+		for count := len(requests.frames); count > 0 && e.lifetime.Err() == nil; count-- {
 			frame := <-requests.frames
 			requests.queuedBytes.Add(-int64(len(frame.body.Bytes)))
 			server.handleFrame(e.lifetime, frame.header, frame.body)
 		}
 	}
-	for range loopbackWorkerCount {
-		e.goroutines.Go(func() {
-			for notify.Wait(e.lifetime, requests.wakeWorker) == nil {
-				requests.runner.Run()
-			}
-			caller.fail(newUnreachableError(e.config.Self, errEndpointClosed))
-		})
-	}
+	e.goroutines.Go(func() {
+		for notify.Wait(e.lifetime, requests.wakeWorker) == nil {
+			requests.runner.Run()
+		}
+		handlerMutex.Lock()
+		defer handlerMutex.Unlock()
+		caller.fail(newUnreachableError(e.config.Self, errEndpointClosed))
+	})
 	return caller
 }

@@ -29,7 +29,6 @@ func (in *inbound) attachMemoryPool(ctx context.Context, reader *frameReader) {
 		if header.kind != frameRequest || !in.endpoint.findHandler(header.code).method.ReservesMemory {
 			return nil
 		}
-		in.sink.runDetached(nil)
 		byteCount := int64(bufferpool.ComputeCapacity(length) + handlerOverhead)
 		err := in.memory.account.Reserve(ctx, byteCount)
 		if err == nil {

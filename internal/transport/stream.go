@@ -34,6 +34,8 @@ type stream struct {
 	reader frameReader
 	// hasReceived is set whenever bytes arrive, also in the middle of a frame.
 	hasReceived atomic.Bool
+	// startFlushFunc is startFlush, bound once so that a write does not allocate it.
+	startFlushFunc func()
 
 	mutex      sync.Mutex
 	queue      sendQueue
@@ -42,7 +44,11 @@ type stream struct {
 }
 
 // newStream returns a stream that queues frames until connect.
-func newStream() *stream { return &stream{isFlushing: true} }
+func newStream() *stream {
+	s := &stream{isFlushing: true}
+	s.startFlushFunc = s.startFlush
+	return s
+}
 
 func (s *stream) connect(conn net.Conn) {
 	s.mutex.Lock()
@@ -69,14 +75,6 @@ func (s *stream) Read(buffer []byte) (int, error) {
 	return length, err
 }
 
-func (s *stream) runDetached(task func()) {
-	conn := s.conn
-	if s.socket != nil {
-		conn = s.socket.Socket
-	}
-	poller.RunDetached(conn, task)
-}
-
 func (s *stream) close() {
 	s.mutex.Lock()
 	conn := s.conn
@@ -92,10 +90,19 @@ func (s *stream) writeFrame(header frameHeader, parts [][]byte, queueLimit int) 
 	if !mustFlush {
 		return err
 	}
-	if s.socket == nil || !s.flushInline() {
-		go s.flushQueue()
+	isDeferred := s.socket != nil && poller.Defer(s.startFlushFunc)
+	if !isDeferred {
+		s.startFlush()
 	}
 	return nil
+}
+
+// startFlush writes the queue without blocking.
+func (s *stream) startFlush() {
+	isFlushed := s.socket != nil && s.flushInline()
+	if !isFlushed {
+		go s.flushQueue()
+	}
 }
 
 func (s *stream) enqueueFrame(header frameHeader, parts [][]byte, queueLimit int) (mustFlush bool, err error) {

@@ -29,7 +29,9 @@ type ServerConfig struct {
 	Catalog *catalog.Catalog
 	// SweepInterval is the time between searches for abandoned segments. The default is 10 s.
 	SweepInterval time.Duration
-	Logger        *slog.Logger
+	// Scheduler, if set, is told of each append.
+	Scheduler *scheduling.Scheduler
+	Logger    *slog.Logger
 }
 
 // Server makes a node available as a segment member.
@@ -64,6 +66,7 @@ func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Res
 		responder.Fail(err)
 		return
 	}
+	s.config.Scheduler.NoteRequests(int(batch.Count))
 	mustStartCommit, err := s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
 		switch {
 		case err != nil:
@@ -77,7 +80,7 @@ func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Res
 	if err != nil {
 		responder.Fail(err)
 	} else if mustStartCommit {
-		responder.RunDetached(s.startCommitFunc) // A stalled file system must not delay the connection's leases.
+		poller.StartTask(s.startCommitFunc) // The appends that have arrived together share the commit.
 	}
 }
 

@@ -1,0 +1,28 @@
+package poller
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// alarm is a timerfd. Unlike a timer of Go, it wakes no thread when it is set or canceled.
+type alarm int
+
+// newAlarm returns an alarm whose every expiry is one event of epoll.
+func newAlarm(epoll int) (alarm, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return 0, os.NewSyscallError("timerfd_create", err)
+	}
+	return alarm(descriptor), controlEpoll(epoll, unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN|unix.EPOLLET)
+}
+
+func (a alarm) setDelay(delay time.Duration) { a.setValue(max(delay, 1)) }
+
+func (a alarm) cancelExpiry() { a.setValue(0) }
+
+func (a alarm) setValue(value time.Duration) {
+	_ = unix.TimerfdSettime(int(a), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(value))}, nil) // It fails only on invalid arguments.
+}
