@@ -19,6 +19,8 @@ const (
 	medianLifetime = 10 * time.Second
 	// failurePenalty is how long a peer is stalled after a failure, unless a request succeeds.
 	failurePenalty = 500 * time.Millisecond
+	// maxOutageGap is how long an outage continues after a failure without a further request.
+	maxOutageGap = 900 * time.Millisecond
 )
 
 // Condition orders peers from the most to the least likely to answer soon.
@@ -39,7 +41,9 @@ type Peer struct {
 	// These fields are written under tracker.mutex. The times are instants.
 	meanLatency, sampleTime, failureTime atomic.Int64
 	// silentSince is the start of the period with pending requests but no reply, or zero if none is pending.
-	silentSince  atomic.Int64
+	silentSince atomic.Int64
+	// outageStart is silentSince, except that a failure does not end its period.
+	outageStart  atomic.Int64
 	pendingCount int
 }
 
@@ -63,6 +67,19 @@ func (p *Peer) MeasureIdleTime(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(p.tracker.origin) - instant(max(p.sampleTime.Load(), p.failureTime.Load()))
+}
+
+// MeasureOutage returns for how long the peer has had requests, with no gap of maxOutageGap, of which none has succeeded.
+func (p *Peer) MeasureOutage(now time.Time) time.Duration {
+	current := now.Sub(p.tracker.origin)
+	if !p.isInOutage(current) {
+		return 0
+	}
+	return current - instant(p.outageStart.Load())
+}
+
+func (p *Peer) isInOutage(now instant) bool {
+	return p.silentSince.Load() != 0 || now-instant(p.failureTime.Load()) < maxOutageGap
 }
 
 func (p *Peer) measureSilence(now instant) time.Duration {

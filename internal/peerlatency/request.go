@@ -19,6 +19,9 @@ func (p *Peer) StartRequest(now time.Time) Request {
 	started := Request{peer: p, startTime: now.Sub(t.origin)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !p.isInOutage(started.startTime) {
+		p.outageStart.Store(int64(started.startTime))
+	}
 	if p.pendingCount == 0 {
 		p.silentSince.Store(int64(started.startTime))
 	}
@@ -34,6 +37,7 @@ func (r Request) RecordReply(now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p.silentSince.Store(int64(current))
+	p.outageStart.Store(int64(current))
 	p.failureTime.Store(0)
 	p.removePendingLocked()
 	p.addSampleLocked(current-r.startTime, current)

@@ -29,11 +29,11 @@ func newTestCluster() *testCluster {
 }
 
 // runRounds sends one request to each peer per round. milliseconds has their latencies, in ascending order.
-func (c *testCluster) runRounds(roundCount int, milliseconds ...time.Duration) {
+func (c *testCluster) runRounds(roundCount int, milliseconds ...int) {
 	for range roundCount {
 		start := c.now
 		for index, latency := range milliseconds {
-			c.now = start.Add(latency * time.Millisecond)
+			c.now = start.Add(time.Duration(latency) * time.Millisecond)
 			c.peers[index].StartRequest(start).RecordReply(c.now)
 		}
 	}

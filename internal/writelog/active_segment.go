@@ -1,111 +1,79 @@
 package writelog
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/peerlatency"
 )
 
-const (
-	// smoothingDivisor is the inverse of the weight of a new sample in a mean latency.
-	smoothingDivisor = 8
-	// An acknowledgement is late if it takes lateFactor times as long as the batch's
-	// second. The first is no reference, because it is usually from the writer's own node.
-	lateFactor = 2
-	// A member is slow after maxLateCount consecutive late acknowledgements.
-	maxLateCount = 4
-)
-
-// memberSet is a union of member.bit values.
+// memberSet is a union of results of member.getBit.
 type memberSet uint8
 
 // activeSegment is a Writer's view of the segment that it appends to. Writer.mutex
-// guards it, except for id, first and the immutable fields of the members.
+// guards it, except for id, first and members, in which only isSealed changes.
 type activeSegment struct {
-	id    id.Segment
-	first id.Sequence
-	// members is in order of preference. The order changes only to demote a member,
-	// so that each one holds long runs of records.
-	members          []*member
-	meanLatency      time.Duration
-	needsReplacement bool
+	id        id.Segment
+	first     id.Sequence
+	startTime time.Time
+	// members is in order of preference, so that the first three hold long runs of records.
+	members []*member
+	// hasTimedOut is a reason for a replacement that ends when the member answers.
+	needsReplacement, hasTimedOut bool
 	// nextLeaseRequest is the earliest time for another round of lease requests.
 	nextLeaseRequest clock.Monotonic
 }
 
 type member struct {
 	catalog.Member
-	bit memberSet
+	index int
 	// selectedAs is the node's membership entry at the time of its selection.
 	selectedAs membership.Node
-
-	pendingCount int
-	// waitingSince is the start of the current period with requests but no successful reply.
-	waitingSince clock.Monotonic
-	hasFailed    bool
-	isSealed     bool
-	lateCount    int
+	// peers is shared with the other Writers of the node.
+	peers    [batchKindCount]*peerlatency.Peer
+	isSealed bool
 }
 
-func newActiveSegment(segment catalog.Segment, first id.Sequence, snapshot *membership.Snapshot) *activeSegment {
-	active := &activeSegment{id: segment.ID, first: first}
+func (m *member) getBit() memberSet { return 1 << m.index }
+
+func (c *Client) newActiveSegment(segment catalog.Segment, first id.Sequence, snapshot *membership.Snapshot) *activeSegment {
+	active := &activeSegment{id: segment.ID, first: first, startTime: time.Now()}
 	for index, listed := range segment.Members {
-		node, _ := snapshot.GetNode(listed.Node)
-		active.members = append(active.members, &member{Member: listed, bit: 1 << index, selectedAs: node})
+		added := &member{Member: listed, index: index}
+		added.selectedAs, _ = snapshot.GetNode(listed.Node)
+		for kind, tracker := range c.trackers {
+			added.peers[kind] = tracker.GetPeer(listed.Node)
+			c.endpoint.StartConnecting(listed.Node, appendMethods[kind].Lane) // A hedge must not wait for a handshake.
+		}
+		active.members = append(active.members, added)
 	}
 	return active
 }
 
-func (m *member) noteRequest(now clock.Monotonic) {
-	if m.pendingCount == 0 && !m.hasFailed {
-		m.waitingSince = now
-	}
-	m.pendingCount++
+type rankedMember struct {
+	*member
+	condition peerlatency.Condition
 }
 
-func (m *member) getWaitingTime(now clock.Monotonic) time.Duration {
-	if m.pendingCount == 0 && !m.hasFailed {
-		return 0
-	}
-	return now.Sub(m.waitingSince)
-}
-
-func updateMean(mean, sample time.Duration) time.Duration {
-	if mean == 0 {
-		return sample
-	}
-	return mean + (sample-mean)/smoothingDivisor
-}
-
-func (s *activeSegment) getHedgeDelay(policy *SendPolicy) time.Duration {
-	return min(max(time.Duration(policy.HedgeFactor*float64(s.meanLatency)), policy.MinHedgeDelay), policy.MaxHedgeDelay)
-}
-
-// demoteMembers moves slow members behind the others, and failed or stalled ones behind
-// those. It returns the number of members that are neither failed nor stalled.
-func (s *activeSegment) demoteMembers(now clock.Monotonic, hedgeDelay time.Duration) (responsiveCount int) {
-	const normal, slow, stalled = 0, 1, 2
-	var classes [maxMemberCount]int
-	for index, candidate := range s.members {
-		switch {
-		case candidate.hasFailed || candidate.getWaitingTime(now) >= hedgeDelay:
-			classes[index] = stalled
-		case candidate.lateCount >= maxLateCount:
-			classes[index], candidate.lateCount = slow, 0
-			responsiveCount++
-		default:
-			classes[index] = normal
-			responsiveCount++
+// rankMembers appends the members that are not in excluded, in the order in which they should receive a batch of kind.
+func (s *activeSegment) rankMembers(ranked []rankedMember, kind batchKind, excluded memberSet, now time.Time) []rankedMember {
+	for _, candidate := range s.members {
+		// The latency of a bulk batch depends too much on its size to make a member slow.
+		condition := candidate.peers[smallBatch].GetCondition(now)
+		if candidate.isSealed || kind == bulkBatch && candidate.peers[bulkBatch].GetCondition(now) == peerlatency.Stalled {
+			condition = peerlatency.Stalled
 		}
-		for sorted := index; sorted > 0 && classes[sorted] < classes[sorted-1]; sorted-- {
-			classes[sorted], classes[sorted-1] = classes[sorted-1], classes[sorted]
-			s.members[sorted], s.members[sorted-1] = s.members[sorted-1], s.members[sorted]
+		if excluded&candidate.getBit() == 0 {
+			ranked = append(ranked, rankedMember{candidate, condition})
 		}
 	}
-	return responsiveCount
+	slices.SortStableFunc(ranked, func(a, b rankedMember) int { return cmp.Compare(a.condition, b.condition) })
+	return ranked
 }
 
 // assessMembers reports whether a member has restarted or become ineligible since

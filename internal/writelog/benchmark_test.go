@@ -202,8 +202,6 @@ func BenchmarkThroughputAtDepth128(b *testing.B) {
 			}, func() { <-slots })
 		})
 	}
-	for _, depth := range []int{1, 2, 4, 16} {
-		runVariant(fmt.Sprint("pipeline=", depth), false, writelog.SendPolicy{PipelineDepth: depth})
-	}
+	runVariant("direct", false, writelog.SendPolicy{})
 	runVariant("buffered", true, writelog.SendPolicy{})
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -14,29 +13,16 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/peerlatency"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
 // SendPolicy trades write latency against network and disk traffic. It does not
 // affect durability. A zero field selects its default. See journal/log-send-policy.md.
 type SendPolicy struct {
-	// SmallSendCount is the number of members, 3 to 5, that first receive a batch of
-	// at most SmallBatchSize bytes. The defaults are 4 and 32 KiB.
+	// SmallSendCount fixes the number of members, 3 to 5, that first receive a small batch. By
+	// default it is 3, or 4 while the node is lightly loaded and that measurably shortens commits.
 	SmallSendCount int
-	SmallBatchSize int
-	// LargeSendCount is the same number for other batches. The default is 3.
-	LargeSendCount int
-	// A batch goes to the remaining members after HedgeFactor times the mean commit latency,
-	// but between MinHedgeDelay and MaxHedgeDelay. The defaults are 3, 2 ms and 40 ms.
-	HedgeFactor   float64
-	MinHedgeDelay time.Duration
-	MaxHedgeDelay time.Duration
-	// PipelineDepth is the number of batches in flight at which further requests of a
-	// deep queue wait and share one batch. The default is 2.
-	PipelineDepth int
-	// MemberTimeout is the time without a successful reply from a member after which
-	// the segment is replaced in the background. The default is 1 s.
-	MemberTimeout time.Duration
 	// AvoidLocalCopy makes the writer's node a member only if fewer than five others answer.
 	// That saves a sync per write on the local disk. It is off because it adds a network copy and
 	// about 10% of commit latency. Turn it on where the local disk is much slower than the others
@@ -44,29 +30,12 @@ type SendPolicy struct {
 	AvoidLocalCopy bool
 }
 
-// Validate returns an error if a send count is out of range.
+// Validate returns an error if SmallSendCount is out of range.
 func (p SendPolicy) Validate() error {
-	p = p.applyDefaults()
-	for _, sendCount := range []int{p.SmallSendCount, p.LargeSendCount} {
-		if sendCount < quorumSize || sendCount > maxMemberCount {
-			return fmt.Errorf("log send count is %d, expected %d to %d", sendCount, quorumSize, maxMemberCount)
-		}
+	if count := p.SmallSendCount; count != 0 && (count < quorumSize || count > maxMemberCount) {
+		return fmt.Errorf("log send count is %d, expected %d to %d", count, quorumSize, maxMemberCount)
 	}
 	return nil
-}
-
-func (p SendPolicy) applyDefaults() SendPolicy {
-	return SendPolicy{
-		SmallSendCount: cmp.Or(p.SmallSendCount, 4),
-		SmallBatchSize: cmp.Or(p.SmallBatchSize, 32<<10),
-		LargeSendCount: cmp.Or(p.LargeSendCount, quorumSize),
-		HedgeFactor:    cmp.Or(p.HedgeFactor, 3),
-		MinHedgeDelay:  cmp.Or(p.MinHedgeDelay, 2*time.Millisecond),
-		MaxHedgeDelay:  cmp.Or(p.MaxHedgeDelay, 40*time.Millisecond),
-		PipelineDepth:  cmp.Or(p.PipelineDepth, 2),
-		MemberTimeout:  cmp.Or(p.MemberTimeout, time.Second),
-		AvoidLocalCopy: p.AvoidLocalCopy,
-	}
 }
 
 // ClientConfig configures a Client. Endpoint, Catalog and Members are required.
@@ -91,10 +60,15 @@ type Client struct {
 	logger   *slog.Logger
 	metrics  clientMetrics
 	waits    waitRegistry
+
+	pipeline       pipeline
+	trackers       [batchKindCount]*peerlatency.Tracker
+	fourthCopyGain fourthCopyGain
 }
 
 type clientMetrics struct {
 	commitSeconds  prometheus.Histogram
+	appends        prometheus.Counter
 	hedgedSends    prometheus.Counter
 	openedSegments prometheus.Counter
 	recoveries     prometheus.Counter
@@ -108,12 +82,15 @@ func NewClient(config ClientConfig) *Client {
 		catalog:  config.Catalog,
 		members:  config.Members,
 		clock:    cmp.Or[clock.Local](config.Clock, clock.System{}),
-		policy:   config.Policy.applyDefaults(),
+		policy:   config.Policy,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics: clientMetrics{
 			commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 				Name: "varve_writelog_commit_seconds", Help: "Time from sending a batch to its third acknowledgement.",
 				Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
+			}),
+			appends: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_appends_total", Help: "Copies of batches sent to members.",
 			}),
 			hedgedSends: factory.NewCounter(prometheus.CounterOpts{
 				Name: "varve_writelog_hedged_sends_total", Help: "Appends sent because an earlier one was late or failed.",
@@ -125,6 +102,9 @@ func NewClient(config ClientConfig) *Client {
 				Name: "varve_writelog_recoveries_total", Help: "Logs that this node sealed and closed.",
 			}),
 		},
+	}
+	for kind, policy := range hedgePolicies {
+		c.trackers[kind] = peerlatency.NewTracker(policy)
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_writelog_waiting_operations", Help: "Recoveries and log reads that wait for unreachable members.",

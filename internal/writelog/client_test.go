@@ -8,10 +8,9 @@ import (
 
 func TestSendPolicyValidatesSendCounts(t *testing.T) {
 	for _, sendCount := range []int{0, 3, 4, 5} {
-		require.NoError(t, SendPolicy{SmallSendCount: sendCount, LargeSendCount: sendCount}.Validate())
+		require.NoError(t, SendPolicy{SmallSendCount: sendCount}.Validate())
 	}
 	for _, sendCount := range []int{-1, 2, 6} {
 		require.Error(t, SendPolicy{SmallSendCount: sendCount}.Validate())
-		require.Error(t, SendPolicy{LargeSendCount: sendCount}.Validate())
 	}
 }

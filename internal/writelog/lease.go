@@ -3,7 +3,6 @@ package writelog
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/clock"
@@ -32,10 +31,11 @@ func (w *Writer) AcquireLease(ctx context.Context) error {
 		return nil
 	}
 	start := w.client.clock.ReadMonotonic()
-	for now, waitingSince := start, start; ; now = w.client.clock.ReadMonotonic() {
+	for now, timeout := start, minMemberTimeout; ; now = w.client.clock.ReadMonotonic() {
 		w.mutex.Lock()
-		if w.checkMemberTimeoutLocked(now, now.Sub(waitingSince)) {
-			waitingSince = now
+		if waitingTime := now.Sub(start); waitingTime >= max(timeout, w.getMemberTimeout(smallBatch)) {
+			timeout = waitingTime + min(2*waitingTime, minMemberTimeout<<maxTimeoutDoublings)
+			w.requestReplacementLocked(w.segment)
 		}
 		w.mutex.Unlock()
 		w.requestLease(now)
@@ -57,7 +57,6 @@ func (w *Writer) requestLease(now clock.Monotonic) {
 		return
 	}
 	segment.nextLeaseRequest = now.Add(leaseRetryInterval)
-	members := slices.Clone(segment.members)
 	w.mutex.Unlock()
 
 	grantCount := 0
@@ -76,7 +75,7 @@ func (w *Writer) requestLease(now clock.Monotonic) {
 		}
 	}
 	message := appendPosition(nil, position{segment: segment.id})
-	for _, target := range members {
+	for _, target := range segment.members {
 		_ = w.client.endpoint.Send(target.Node, leaseMethod, handleReply, message) // The next round repeats it.
 	}
 }

@@ -77,7 +77,7 @@ func (w *Writer) planReplacement() (minCount int, isUrgent bool) {
 	snapshot := w.client.members.GetSnapshot()
 	w.mutex.Lock()
 	hasLostMember, eligibleMembers := w.segment.assessMembers(snapshot)
-	isUrgent = hasLostMember || w.segment.needsReplacement
+	isUrgent = hasLostMember || w.segment.needsReplacement || w.segment.hasTimedOut
 	w.mutex.Unlock()
 	if isUrgent {
 		return quorumSize, true

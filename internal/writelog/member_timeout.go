@@ -1,42 +1,57 @@
 package writelog
 
 import (
+	"errors"
 	"time"
 
-	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 const (
-	// maxTimeoutDoublings bounds the backoff of SendPolicy.MemberTimeout.
+	// minMemberTimeout is the least time without a successful reply from a member after which the segment is replaced.
+	minMemberTimeout = time.Second
+	// hedgeDelaysPerTimeout extends that time while all members are slow. A switch discards the
+	// acknowledgements in flight and costs two catalog commits and a destage, so it would add to an overload.
+	hedgeDelaysPerTimeout = 16
+	// maxTimeoutDoublings bounds the backoff of the timeout while successive segments time out.
 	maxTimeoutDoublings = 4
-	// timeoutBackoffDuration is how long the backoff outlasts the last wait above MemberTimeout.
-	timeoutBackoffDuration = 10 * time.Second
+	// stableSegmentAge is the age of a segment that ends the backoff.
+	stableSegmentAge = 30 * time.Second
 )
 
-// timeoutBackoff doubles the member timeout while successive segments time out. A switch
-// discards the acknowledgements in flight and costs two catalog commits and a destage, so
-// a constant timeout would stop all progress once every node is slower than it.
-type timeoutBackoff struct {
-	timeoutCount int
-	expiresAt    clock.Monotonic
+var errMemberReturned = errors.New("the member that timed out has answered")
+
+// getMemberTimeout requires the mutex.
+func (w *Writer) getMemberTimeout(kind batchKind) time.Duration {
+	return max(minMemberTimeout<<min(w.timeoutCount, maxTimeoutDoublings), hedgeDelaysPerTimeout*w.client.trackers[kind].GetHedgeDelay())
 }
 
-// checkMemberTimeoutLocked requests a new segment if waitingTime has reached the member timeout.
-func (w *Writer) checkMemberTimeoutLocked(now clock.Monotonic, waitingTime time.Duration) (hasTimedOut bool) {
-	timeout, backoff := w.client.policy.MemberTimeout, &w.timeoutBackoff
-	if waitingTime < timeout {
-		return false
+func (w *Writer) hasTimedOutMemberLocked(now time.Time) bool {
+	for _, current := range w.segment.members {
+		for kind, peer := range current.peers {
+			if min(peer.MeasureOutage(now), now.Sub(w.segment.startTime)) >= w.getMemberTimeout(batchKind(kind)) {
+				return true
+			}
+		}
 	}
-	if now >= backoff.expiresAt {
-		backoff.timeoutCount = 0
+	return false
+}
+
+func (w *Writer) checkMemberTimeoutsLocked(now time.Time) {
+	if now.Sub(w.segment.startTime) >= stableSegmentAge {
+		w.timeoutCount = 0
 	}
-	backoff.expiresAt = now.Add(timeoutBackoffDuration)
-	if waitingTime < timeout<<min(backoff.timeoutCount, maxTimeoutDoublings) {
-		return false
+	if !w.segment.hasTimedOut && w.hasTimedOutMemberLocked(now) {
+		w.segment.hasTimedOut = true
+		notify.Send(w.wakeMaintenance)
 	}
-	if !w.segment.needsReplacement {
-		backoff.timeoutCount++
-		w.requestReplacementLocked(w.segment)
-	}
-	return true
+}
+
+// withdrawTimeout cancels a replacement whose only reason was a member that has answered since.
+func (w *Writer) withdrawTimeout() (isWithdrawn bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isWithdrawn = w.segment.hasTimedOut && !w.segment.needsReplacement && !w.hasTimedOutMemberLocked(time.Now())
+	w.segment.hasTimedOut = w.segment.hasTimedOut && !isWithdrawn
+	return isWithdrawn
 }

@@ -11,10 +11,19 @@ const (
 	// targetBatchSize bounds a batch of several requests. With larger batches, a deep queue
 	// moves as one batch, and the network and the disk no longer work at the same time.
 	targetBatchSize = 128 << 10
-	// maxBatchesInFlight bounds the pipeline for batches that cannot grow any further.
+	// maxBatchesInFlight bounds the batches of one volume that have no quorum yet.
 	maxBatchesInFlight = 16
-	// maxShallowRecordCount is the queue length up to which no request waits to share a batch.
-	maxShallowRecordCount = 16
+	// maxCommitSize is the largest request that an application probably waits for.
+	maxCommitSize = 33 << 10
+)
+
+// batchKind selects the connection of a batch, and the latencies with which it is compared.
+type batchKind uint8
+
+const (
+	smallBatch batchKind = iota
+	bulkBatch
+	batchKindCount
 )
 
 // batch is the unit of replication. Either a request ends at its last record, or
@@ -33,6 +42,15 @@ type batch struct {
 
 func (b *batch) getEnd() id.Sequence { return b.first + id.Sequence(len(b.payloads)) }
 
+func (b *batch) canGrow() bool { return !b.isFinal && b.size < targetBatchSize }
+
+func (b *batch) getKind() batchKind {
+	if b.size > logstore.MaxSmallBodySize {
+		return bulkBatch
+	}
+	return smallBatch
+}
+
 // encodeRequest returns the parts of an append request, without copying the payloads.
 func (b *batch) encodeRequest(durable position) [][]byte {
 	header := make([]byte, 0, appendHeaderSize)
@@ -44,7 +62,9 @@ func (b *batch) encodeRequest(durable position) [][]byte {
 // batchQueue holds the records after durable and before next.
 type batchQueue struct {
 	durable, next id.Sequence
-	batches       []*batch
+	// lastCommit is the last record of a request of at most maxCommitSize bytes.
+	lastCommit id.Sequence
+	batches    []*batch
 	// The first sentCount batches have been sent to the active segment. The first
 	// committedCount have a quorum, but belong to a request that is not yet durable.
 	committedCount, sentCount int
@@ -72,6 +92,9 @@ func (q *batchQueue) addRequest(payloads [][]byte) {
 		last.size += descriptorSize + len(payload)
 		q.next++
 	}
+	if size <= maxCommitSize {
+		q.lastCommit = q.next - 1
+	}
 }
 
 // reserveBatch returns the last batch if size more bytes may be added to it, or else a new one.
@@ -93,21 +116,19 @@ func (q *batchQueue) addBatch() *batch {
 	return added
 }
 
-// takeUnsentBatch returns the next batch to send, or nil if there is none or the pipeline is full.
-func (q *batchQueue) takeUnsentBatch(pipelineDepth int) *batch {
-	if q.sentCount == len(q.batches) {
+// getUnsentBatch returns the next batch to send, or nil if there is none or too many are in flight.
+func (q *batchQueue) getUnsentBatch() *batch {
+	if q.sentCount == len(q.batches) || q.sentCount-q.committedCount >= maxBatchesInFlight {
 		return nil
 	}
-	next := q.batches[q.sentCount]
-	if next.isFinal || q.next-q.durable-1 <= maxShallowRecordCount {
-		pipelineDepth = max(pipelineDepth, maxBatchesInFlight)
-	}
-	if q.sentCount-q.committedCount >= pipelineDepth {
-		return nil
-	}
-	next.isFinal = true
+	return q.batches[q.sentCount]
+}
+
+// markSent gives the result of getUnsentBatch its transmission.
+func (q *batchQueue) markSent(started *transmission) {
+	sent := q.batches[q.sentCount]
+	sent.isFinal, sent.transmission = true, started
 	q.sentCount++
-	return next
 }
 
 func (q *batchQueue) listInFlight() []*batch { return q.batches[q.committedCount:q.sentCount] }

@@ -245,7 +245,7 @@ func (c *Client) copyBatches(ctx context.Context, target *sealedSegment, request
 			nodes = append(nodes, node)
 		}
 	}
-	for _, node := range rankCandidates(c.members.GetSnapshot(), c.endpoint.GetSelf(), request.Volume) {
+	for _, node := range rankCandidates(c.members.GetSnapshot(), c.endpoint.GetSelf()) {
 		if _, hasReplied := target.replies[node]; !hasReplied {
 			nodes = append(nodes, node)
 		}

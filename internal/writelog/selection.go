@@ -26,29 +26,48 @@ const (
 
 func isEligible(node membership.Node) bool { return node.Up && node.State == membership.Active }
 
-// rankCandidates orders the nodes that may hold a volume's log: self first, then by
-// rendezvous hash, taking one node from each zone in turn. Nodes that are down or
-// draining are included, last, only if a quorum needs them.
-func rankCandidates(snapshot *membership.Snapshot, self id.Node, volume id.Volume) []id.Node {
+// buildRing returns the nodes that are not destroyed, with those of each zone at equal distances.
+func buildRing(snapshot *membership.Snapshot) []membership.Node {
+	ring := slices.DeleteFunc(slices.Clone(snapshot.ListNodes()), func(node membership.Node) bool { return node.State == membership.Destroyed })
+	// Neighbors by name may share a rack, so a hash orders the nodes of a zone.
+	positions := make(map[id.Node]float64, len(ring))
+	comparePositions := func(a, b membership.Node) int {
+		return cmp.Or(cmp.Compare(positions[a.Name], positions[b.Name]), cmp.Compare(a.Zone, b.Zone))
+	}
+	zoneSizes, zoneRanks := map[string]float64{}, map[string]float64{}
+	for _, node := range ring {
+		digest := sha256.Sum256([]byte(node.Name))
+		positions[node.Name] = float64(byteOrder.Uint64(digest[:]))
+		zoneSizes[node.Zone]++
+	}
+	slices.SortFunc(ring, comparePositions)
+	for _, node := range ring {
+		positions[node.Name] = (zoneRanks[node.Zone] + 0.5) / zoneSizes[node.Zone]
+		zoneRanks[node.Zone]++
+	}
+	slices.SortFunc(ring, comparePositions)
+	return ring
+}
+
+// rankCandidates orders the nodes that may hold the logs of self: self first, then its successors
+// on the ring, taking one node from each zone in turn. All volumes of a node thus share their members,
+// and each node is a member for equally many. Nodes that are down or draining are included, last, only if a quorum needs them.
+func rankCandidates(snapshot *membership.Snapshot, self id.Node) []id.Node {
 	type candidate struct {
 		node  membership.Node
-		score uint64
 		round int
 	}
 	var eligible, others []candidate
-	for _, node := range snapshot.ListNodes() {
-		added := candidate{node: node}
-		if node.Name != self {
-			digest := sha256.Sum256(byteOrder.AppendUint64([]byte(node.Name), uint64(volume)))
-			added.score = byteOrder.Uint64(digest[:])
-		}
+	ring := buildRing(snapshot)
+	start := max(0, slices.IndexFunc(ring, func(node membership.Node) bool { return node.Name == self }))
+	ring = slices.Concat(ring[start:], ring[:start])
+	for _, node := range ring {
 		if isEligible(node) {
-			eligible = append(eligible, added)
-		} else if node.State != membership.Destroyed {
-			others = append(others, added)
+			eligible = append(eligible, candidate{node: node})
+		} else {
+			others = append(others, candidate{node: node})
 		}
 	}
-	slices.SortFunc(eligible, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
 	zoneCounts := make(map[string]int)
 	for index, ranked := range eligible {
 		eligible[index].round = zoneCounts[ranked.node.Zone]
@@ -75,7 +94,7 @@ func (c *Client) prepareSegment(
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	request := openRequest{Volume: volume, Segment: id.NewRandom[id.Segment]()}
-	candidates := rankCandidates(snapshot, c.endpoint.GetSelf(), volume)
+	candidates := rankCandidates(snapshot, c.endpoint.GetSelf())
 	if c.policy.AvoidLocalCopy && slices.Index(candidates, c.endpoint.GetSelf()) == 0 {
 		candidates = append(candidates[1:], candidates[0])
 	}

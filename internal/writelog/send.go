@@ -3,100 +3,117 @@ package writelog
 import (
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/peerlatency"
 )
 
-// transferTimePerByte extends the hedge delay for large batches. It corresponds to 2 Gb/s.
-const transferTimePerByte = 4 * time.Nanosecond
-
 // transmission is the replication of one batch to one segment. Writer.mutex guards
-// all fields but segment and parts, which are immutable.
+// all fields but segment, kind and parts, which are immutable.
 type transmission struct {
-	segment                     *activeSegment
-	parts                       [][]byte
-	startedAt, hedgeAt          clock.Monotonic
-	referenceLatency            time.Duration
-	sent, pending, acknowledged memberSet
+	segment *activeSegment
+	kind    batchKind
+	parts   [][]byte
+	share   pipelineShare
+	// leaseStart is startTime on the clock of leases.
+	leaseStart            clock.Monotonic
+	startTime, quorumTime time.Time
+	// retryTime is the earliest time at which a member that has failed gets the batch again.
+	retryTime time.Time
+	// preferred is the first three members of sent.
+	preferred, sent, pending, acknowledged memberSet
+	// requests has the latest call to each member, by member.index.
+	requests [maxMemberCount]peerlatency.Request
 }
 
-func (t *transmission) countCopies() int { return bits.OnesCount8(uint8(t.acknowledged)) }
+func (s memberSet) countMembers() int { return bits.OnesCount8(uint8(s)) }
 
 func (t *transmission) hasQuorum() bool {
-	count := t.countCopies()
+	count := t.acknowledged.countMembers()
 	return count >= quorumSize || (count == 2 && defect.IsEnabled(defect.AcknowledgeAtTwoCopies))
+}
+
+// takeShare returns what the caller must pass to pipeline.releaseShare.
+func (t *transmission) takeShare() (share pipelineShare) {
+	share, t.share = t.share, pipelineShare{}
+	return share
 }
 
 // appendCall is one append request. It is planned under Writer.mutex and sent outside it.
 type appendCall struct {
 	transmission *transmission
 	member       *member
-	sentAt       clock.Monotonic
 }
 
-func (t *transmission) planCall(target *member, now clock.Monotonic) appendCall {
-	t.sent |= target.bit
-	t.pending |= target.bit
-	target.noteRequest(now)
-	return appendCall{t, target, now}
+func (t *transmission) planCall(target *member, now time.Time) appendCall {
+	t.sent |= target.getBit()
+	t.pending |= target.getBit()
+	t.requests[target.index] = target.peers[t.kind].StartRequest(now)
+	return appendCall{t, target}
 }
 
-// Dispatch sends the queued requests on the calling goroutine, without blocking.
-// Those that do not fit in the pipeline follow when earlier ones are acknowledged.
-func (w *Writer) Dispatch() {
+// Dispatch sends the queued requests without blocking. Those that do not fit
+// in the node's pipeline follow when earlier ones are acknowledged.
+func (w *Writer) Dispatch() { w.sendBatches(new(round)) }
+
+func (w *Writer) sendBatches(current *round) {
 	var buffer [maxMemberCount]appendCall
+	calls := buffer[:0]
 	w.mutex.Lock()
-	calls := w.planUnsentBatchesLocked(buffer[:0])
+	for next := w.queue.getUnsentBatch(); next != nil && w.stopErr == nil; next = w.queue.getUnsentBatch() {
+		now := time.Now()
+		if w.dispatchedEnd < w.queue.next {
+			w.dispatchedEnd = w.queue.next
+			w.client.pipeline.noteArrival(now)
+		}
+		share, isAdmitted := w.client.pipeline.admitBatch(w, next, current, now)
+		if !isAdmitted {
+			break
+		}
+		w.queue.markSent(&transmission{
+			segment: w.segment, kind: next.getKind(), parts: next.encodeRequest(position{w.segment.id, w.queue.durable}),
+			share: share, leaseStart: w.client.clock.ReadMonotonic(), startTime: now,
+		})
+		calls = w.planFirstCallsLocked(calls, next.transmission)
+	}
 	w.mutex.Unlock()
 	w.sendCalls(calls)
 }
 
-func (w *Writer) planUnsentBatchesLocked(calls []appendCall) []appendCall {
-	policy, segment := &w.client.policy, w.segment
-	for w.stopErr == nil {
-		next := w.queue.takeUnsentBatch(policy.PipelineDepth)
-		if next == nil {
-			break
-		}
-		now, hedgeDelay := w.client.clock.ReadMonotonic(), segment.getHedgeDelay(policy)
-		for _, inFlight := range w.queue.listInFlight() {
-			hedgeDelay += time.Duration(inFlight.size) * transferTimePerByte
-		}
-		hedgeDelay = min(hedgeDelay, policy.MaxHedgeDelay)
-		next.transmission = &transmission{
-			segment: segment, parts: next.encodeRequest(position{segment.id, w.queue.durable}),
-			startedAt: now, hedgeAt: now.Add(hedgeDelay),
-		}
-		sendCount := policy.LargeSendCount
-		if next.size <= policy.SmallBatchSize {
-			sendCount = policy.SmallSendCount
-		}
-		sendCount = max(quorumSize, min(sendCount, segment.demoteMembers(now, hedgeDelay)))
-		for _, target := range segment.members[:sendCount] {
-			calls = append(calls, next.transmission.planCall(target, now))
-		}
-		w.scheduleHedgeLocked(now, next.transmission.hedgeAt)
+func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission) []appendCall {
+	var buffer [maxMemberCount]rankedMember
+	now := started.startTime
+	ranked := w.segment.rankMembers(buffer[:0], started.kind, 0, now)
+	sendCount := quorumSize
+	if started.kind == smallBatch {
+		sendCount = w.client.selectSendCount()
 	}
-	return calls
-}
-
-// planHedgeLocked plans a call to every member that is not in excluded and may still accept it.
-func (w *Writer) planHedgeLocked(calls []appendCall, late *transmission, excluded memberSet, now clock.Monotonic) []appendCall {
-	for _, target := range late.segment.members {
-		if excluded&target.bit == 0 && !target.isSealed {
-			calls = append(calls, late.planCall(target, now))
-			w.client.metrics.hedgedSends.Inc()
+	for index, target := range ranked {
+		if index < quorumSize {
+			started.preferred |= target.getBit()
+		}
+		if index < quorumSize || index < sendCount && target.condition == peerlatency.Responsive {
+			calls = append(calls, started.planCall(target.member, now))
 		}
 	}
+	needsProbe := func(spare rankedMember) bool {
+		return started.sent&spare.getBit() == 0 && !spare.isSealed && spare.peers[smallBatch].MeasureIdleTime(now) >= probeInterval
+	}
+	if index := slices.IndexFunc(ranked, needsProbe); index >= 0 && started.kind == smallBatch && w.client.policy.SmallSendCount == 0 {
+		calls = append(calls, started.planCall(ranked[index].member, now))
+	}
+	w.checkMemberTimeoutsLocked(now)
+	w.scheduleHedgeLocked(now, w.client.trackers[started.kind].GetHedgeDelay())
 	return calls
 }
 
 func (w *Writer) sendCalls(calls []appendCall) {
 	for _, call := range calls {
-		err := w.client.endpoint.Send(call.member.Node, appendMethod, func(reply []byte, err error) {
+		err := w.client.endpoint.Send(call.member.Node, appendMethods[call.transmission.kind], func(reply []byte, err error) {
 			if err != nil {
 				w.handleFailure(call, err)
 			} else {
@@ -107,115 +124,93 @@ func (w *Writer) sendCalls(calls []appendCall) {
 			w.handleFailure(call, err)
 		}
 	}
+	w.client.metrics.appends.Add(float64(len(calls)))
 }
 
 // finishCallLocked reports whether the outcome of call is still relevant. After a switch,
 // copies in the old segment must not count, because it is closed at the switch point.
-func (w *Writer) finishCallLocked(call appendCall) bool {
-	call.member.pendingCount--
-	call.transmission.pending &^= call.member.bit
+func (w *Writer) finishCallLocked(call appendCall) (isRelevant bool) {
+	call.transmission.pending &^= call.member.getBit()
 	return w.stopErr == nil && call.transmission.segment == w.segment
 }
 
 func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
-	var buffer [maxMemberCount]appendCall
-	now := w.client.clock.ReadMonotonic()
+	now, current := time.Now(), call.transmission
 	w.mutex.Lock()
+	current.requests[call.member.index].RecordReply(now)
 	if isShortOfSpace {
 		w.noteSpaceShortageLocked()
 	}
-	if !w.finishCallLocked(call) || !w.countCopyLocked(call, now) {
+	isCommitted := w.finishCallLocked(call) && w.countCopyLocked(call, now)
+	if !isCommitted {
 		w.mutex.Unlock()
 		return
 	}
-	w.extendLeaseLocked(call.transmission.startedAt)
+	w.extendLeaseLocked(current.leaseStart)
 	w.queue.advanceDurable()
-	calls := w.planUnsentBatchesLocked(buffer[:0])
+	if len(w.queue.listInFlight()) == 0 {
+		w.cancelHedgeLocked()
+	}
+	share, hasUnsentBatch := current.takeShare(), w.queue.getUnsentBatch() != nil
 	w.mutex.Unlock()
-	w.sendCalls(calls)
 	w.reportDurable()
+	w.client.pipeline.releaseShare(share)
+	if hasUnsentBatch {
+		w.Dispatch()
+	}
 }
 
 // countCopyLocked records an acknowledgement and reports whether it completed a quorum.
-func (w *Writer) countCopyLocked(call appendCall, now clock.Monotonic) bool {
-	current, source, segment := call.transmission, call.member, w.segment
-	source.hasFailed, source.waitingSince = false, now
+func (w *Writer) countCopyLocked(call appendCall, now time.Time) bool {
+	current, bit := call.transmission, call.member.getBit()
 	hadQuorum := current.hasQuorum()
-	current.acknowledged |= source.bit
-	if current.countCopies() < quorumSize {
-		current.referenceLatency = now.Sub(current.startedAt)
+	current.acknowledged |= bit
+	isCommitted := !hadQuorum && current.hasQuorum()
+	if isCommitted {
+		current.quorumTime = now
+		w.client.metrics.commitSeconds.Observe(now.Sub(current.startTime).Seconds())
 	}
-	if source.lateCount++; now.Sub(call.sentAt) <= lateFactor*current.referenceLatency {
-		source.lateCount = 0
+	isLastPreferred := current.preferred&bit != 0 && current.preferred&^current.acknowledged == 0
+	if isLastPreferred && current.sent != current.preferred && current.kind == smallBatch {
+		w.client.fourthCopyGain.addSample(min(now.Sub(current.quorumTime), w.client.trackers[smallBatch].GetHedgeDelay()))
 	}
-	if hadQuorum || !current.hasQuorum() {
-		return false
-	}
-	latency := now.Sub(current.startedAt)
-	// The limit keeps one outlier from inflating the hedge delay.
-	segment.meanLatency = updateMean(segment.meanLatency, min(latency, 2*segment.getHedgeDelay(&w.client.policy)))
-	w.client.metrics.commitSeconds.Observe(latency.Seconds())
-	return true
+	return isCommitted
 }
 
-// handleFailure hedges at once. The hedge timer repeats the failed call if that remains necessary.
+// handleFailure sends the batch to another member at once. The hedge timer repeats the failed call if that remains necessary.
 func (w *Writer) handleFailure(call appendCall, err error) {
 	var calls []appendCall
+	now, failed, isSealed := time.Now(), call.transmission, errors.Is(err, logstore.ErrSealed)
 	w.mutex.Lock()
-	if w.finishCallLocked(call) {
-		call.member.hasFailed = true
-		switch {
-		case errors.Is(err, logstore.ErrSealed):
-			call.member.isSealed = true
-			w.requestReplacementLocked(w.segment)
-		case errors.Is(err, logstore.ErrFull):
-			w.noteSpaceShortageLocked()
-		}
-		if failed := call.transmission; !failed.hasQuorum() {
-			calls = w.planHedgeLocked(calls, failed, failed.sent, w.client.clock.ReadMonotonic())
-		}
-	}
-	w.mutex.Unlock()
-	w.sendCalls(calls)
-}
-
-// scheduleHedgeLocked makes the timer fire by deadline. Acknowledgements do not stop
-// it, because restarting a timer for each batch can wake a thread.
-func (w *Writer) scheduleHedgeLocked(now, deadline clock.Monotonic) {
-	if w.hedgeDeadline != 0 && w.hedgeDeadline <= deadline {
-		return
-	}
-	w.hedgeDeadline = deadline
-	if w.hedgeTimer == nil {
-		w.hedgeTimer = time.AfterFunc(deadline.Sub(now), w.hedgeLateBatches)
+	if isSealed { // The member may still serve the other volumes.
+		failed.requests[call.member.index].RecordCancellation()
 	} else {
-		w.hedgeTimer.Reset(deadline.Sub(now))
+		failed.requests[call.member.index].RecordFailure(now)
 	}
-}
-
-func (w *Writer) hedgeLateBatches() {
-	policy, now := &w.client.policy, w.client.clock.ReadMonotonic()
-	w.mutex.Lock()
-	if w.stopErr != nil {
-		w.mutex.Unlock()
-		return
+	isRelevant := w.finishCallLocked(call)
+	switch {
+	case isRelevant && isSealed:
+		call.member.isSealed = true
+		w.requestReplacementLocked(w.segment)
+	case isRelevant && errors.Is(err, logstore.ErrFull):
+		w.noteSpaceShortageLocked()
 	}
-	w.hedgeDeadline = 0
-	var calls []appendCall
-	for _, inFlight := range w.queue.listInFlight() {
-		late := inFlight.transmission
-		if late.hasQuorum() {
-			continue
-		}
-		if now >= late.hedgeAt {
-			late.hedgeAt = now.Add(policy.MaxHedgeDelay)
-			calls = w.planHedgeLocked(calls, late, late.pending|late.acknowledged, now)
-		}
-		w.scheduleHedgeLocked(now, late.hedgeAt)
-	}
-	for _, current := range w.segment.members {
-		w.checkMemberTimeoutLocked(now, current.getWaitingTime(now))
+	if isRelevant && !failed.hasQuorum() {
+		failed.retryTime = now.Add(retryInterval)
+		calls = w.planRetriesLocked(calls, failed, now)
 	}
 	w.mutex.Unlock()
 	w.sendCalls(calls)
+}
+
+// abandonTransmissionsLocked frees the pipeline of the batches in flight, whose replies will not count.
+func (w *Writer) abandonTransmissionsLocked() {
+	var share pipelineShare
+	for _, inFlight := range w.queue.listInFlight() {
+		share.addShare(inFlight.transmission.takeShare())
+	}
+	w.cancelHedgeLocked()
+	if share != (pipelineShare{}) {
+		go w.client.pipeline.releaseShare(share)
+	}
 }

@@ -58,7 +58,7 @@ type process struct {
 // runSimulation returns the first violation.
 func runSimulation(t *testing.T, seed uint64) (violation error) {
 	config := writelogtest.Config{
-		NodeCount: []int{5, 3, 5, 4, 5, 7}[seed%6], Seed: seed, Policy: writelog.SendPolicy{SmallSendCount: 3 + int(seed/6%2)},
+		NodeCount: []int{5, 3, 5, 4, 5, 7}[seed%6], Seed: seed, Policy: writelog.SendPolicy{SmallSendCount: []int{0, 4}[seed/6%2]},
 	}
 	runWithConfig(t, config, func(t *testing.T, f *fixture) {
 		ctx, cancel := context.WithCancelCause(f.ctx)

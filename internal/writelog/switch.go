@@ -48,6 +48,11 @@ func (w *Writer) switchSegment(ctx context.Context, minCount int) error {
 	if err != nil {
 		return err
 	}
+	isWithdrawn := w.withdrawTimeout()
+	if isWithdrawn {
+		w.client.notifyMembers(added.Members, dropMethod, position{segment: added.ID})
+		return errMemberReturned
+	}
 	added.Epoch = w.epoch
 	w.ownSegments = append(w.ownSegments, added.ID)
 	volume, err := w.updateSegments(ctx, func(volume *catalog.Volume) (err error) {
@@ -72,7 +77,11 @@ func (w *Writer) switchSegment(ctx context.Context, minCount int) error {
 	// A recovery may have made more records durable than this Writer has counted.
 	first := max(findOpenSegment(&volume, added.ID).First, w.queue.durable+1)
 	w.ownSegments = []id.Segment{w.segment.id, added.ID}
-	w.segment = newActiveSegment(added, first, snapshot)
+	if w.segment.hasTimedOut {
+		w.timeoutCount++
+	}
+	w.abandonTransmissionsLocked()
+	w.segment = w.client.newActiveSegment(added, first, snapshot)
 	w.queue.restartAfter(first - 1)
 	return nil
 }

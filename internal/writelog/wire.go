@@ -20,6 +20,12 @@ var (
 	readMethod   = transport.Method{Code: 0x0107, Lane: transport.LaneBulk, Name: "log.read"}
 	copyMethod   = transport.Method{Code: 0x0108, Lane: transport.LaneBulk, Name: "log.copy", ReservesMemory: true}
 
+	// appendMethods gives bulk batches a connection of their own, so that no commit waits behind one.
+	appendMethods = [batchKindCount]transport.Method{
+		smallBatch: appendMethod,
+		bulkBatch:  {Code: appendMethod.Code, Lane: transport.LaneLogBulk, Name: appendMethod.Name},
+	}
+
 	errMalformed = transport.NewError(0x0110, "malformed log message")
 
 	// destageReply is the reply to an append from a member whose store is half full.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -49,6 +49,7 @@ type Writer struct {
 
 	// leaseExpiry is a clock.Monotonic. It is written under mutex.
 	leaseExpiry atomic.Int64
+	turn        pipelineTurn
 
 	mutex   sync.Mutex
 	stopErr error
@@ -60,10 +61,13 @@ type Writer struct {
 	isReporting bool
 	// isShortOfSpace is true from a member's request for a destage until the next publish.
 	isShortOfSpace bool
-	hedgeTimer     *time.Timer
+	// dispatchedEnd is the value of queue.next at the last arrival that the pipeline has counted.
+	dispatchedEnd id.Sequence
+	hedgeTimer    poller.Timer
 	// hedgeDeadline is the expiry of hedgeTimer, or zero if it is not running.
-	hedgeDeadline  clock.Monotonic
-	timeoutBackoff timeoutBackoff
+	hedgeDeadline time.Time
+	// timeoutCount is the number of successive segments that were replaced after a member timeout.
+	timeoutCount int
 	// progress, if not nil, is closed at the next change of the lease, reported or stopErr.
 	progress chan struct{}
 }
@@ -167,6 +171,7 @@ func (w *Writer) stopWriter(cause error) bool {
 	}
 	w.stopErr = cause
 	w.leaseExpiry.Store(0)
+	w.abandonTransmissionsLocked()
 	w.stopMaintenance()
 	w.signalProgressLocked()
 	return true

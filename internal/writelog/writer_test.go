@@ -83,7 +83,7 @@ func TestTwoPausedMembersCostOneHedgeWithoutCatalog(t *testing.T) {
 }
 
 func TestSlowMemberIsDemoted(t *testing.T) {
-	policy := writelog.SendPolicy{SmallSendCount: 3, MinHedgeDelay: 30 * time.Millisecond}
+	policy := writelog.SendPolicy{SmallSendCount: 3}
 	runWithConfig(t, writelogtest.Config{NodeCount: 5, Policy: policy}, func(t *testing.T, f *fixture) {
 		writer := f.openWriter("node0")
 		members := f.listMembers()

@@ -1,0 +1,125 @@
+package writelog
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// intervalDivisor is the inverse of the weight of an arrival in the mean interval.
+	intervalDivisor = 32
+	// commitMemory is how long after a commit the bulk batches of its node stay limited.
+	commitMemory = time.Second
+	// A bulk batch waits while its node has this many bulk bytes in flight: if the node
+	// has no recent commit, if a commit is queued behind the batch, and otherwise.
+	unsharedBulkWindow = 8 << 20
+	urgentBulkWindow   = 2 << 20
+	sharedBulkWindow   = 256 << 10
+	// A node is loaded while the mean interval between its arrivals is below loadedInterval.
+	loadedInterval = 3500 * time.Microsecond
+	// maxRoundCount is the number of rounds that a loaded node has in flight.
+	maxRoundCount = 2
+)
+
+// pipeline decides when the batches of all Writers of one node are sent.
+//
+// The batches that are sent together form a round, and share the messages, syncs and replies of their members.
+// A loaded node limits its rounds in flight, so rounds grow with the load, and the work per write falls.
+type pipeline struct {
+	// mutex follows Writer.mutex.
+	mutex                           sync.Mutex
+	lastArrivalTime, lastCommitTime time.Time
+	meanInterval                    time.Duration
+	inFlight                        pipelineShare
+	// bulkBatchCount orders the turns of the waiting Writers.
+	bulkBatchCount uint64
+	waiting        []*Writer
+}
+
+// pipelineShare is what a batch holds until it has a quorum, is late, or is abandoned.
+type pipelineShare struct{ roundCount, bulkBytes int }
+
+// pipelineTurn is the state of one Writer. pipeline.mutex guards it.
+type pipelineTurn struct {
+	isWaiting bool
+	// lastBulkBatch is the value of pipeline.bulkBatchCount after the Writer's last bulk batch.
+	lastBulkBatch uint64
+}
+
+// round is one pass over the Writers. Only its first batch that could still grow needs room in the pipeline.
+type round struct{ isAdmitted bool }
+
+// noteArrival counts the requests of one Dispatch as one arrival.
+func (p *pipeline) noteArrival(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	interval := min(now.Sub(p.lastArrivalTime), intervalDivisor*loadedInterval)
+	p.meanInterval, p.lastArrivalTime = p.meanInterval+(interval-p.meanInterval)/intervalDivisor, now
+}
+
+func (p *pipeline) isLoaded() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isLoadedLocked()
+}
+
+func (p *pipeline) isLoadedLocked() bool { return p.meanInterval < loadedInterval }
+
+// admitBatch takes the share of next, the first unsent batch of w. If that has no room, a later
+// releaseShare resumes w. The caller holds w.mutex.
+func (p *pipeline) admitBatch(w *Writer, next *batch, current *round, now time.Time) (share pipelineShare, isAdmitted bool) {
+	if next.canGrow() && !current.isAdmitted {
+		share.roundCount = 1
+	}
+	if next.getKind() == bulkBatch {
+		share.bulkBytes = next.size
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	bulkWindow := unsharedBulkWindow
+	if w.queue.lastCommit >= next.first {
+		bulkWindow, p.lastCommitTime = urgentBulkWindow, now
+	} else if now.Sub(p.lastCommitTime) < commitMemory {
+		bulkWindow = sharedBulkWindow
+	}
+	if share.bulkBytes > 0 && p.inFlight.bulkBytes >= bulkWindow || share.roundCount > 0 && p.inFlight.roundCount >= maxRoundCount && p.isLoadedLocked() {
+		if !w.turn.isWaiting {
+			w.turn.isWaiting, p.waiting = true, append(p.waiting, w)
+		}
+		return pipelineShare{}, false
+	}
+	p.inFlight.addShare(share)
+	current.isAdmitted = current.isAdmitted || share.roundCount > 0
+	if share.bulkBytes > 0 {
+		p.bulkBatchCount++
+		w.turn.lastBulkBatch = p.bulkBatchCount
+	}
+	return share, true
+}
+
+func (s *pipelineShare) addShare(added pipelineShare) {
+	s.roundCount += added.roundCount
+	s.bulkBytes += added.bulkBytes
+}
+
+// releaseShare sends the batches that waited, as one round. The caller holds no Writer.mutex.
+func (p *pipeline) releaseShare(share pipelineShare) {
+	if share == (pipelineShare{}) {
+		return
+	}
+	p.mutex.Lock()
+	p.inFlight.addShare(pipelineShare{-share.roundCount, -share.bulkBytes})
+	resumed := p.waiting
+	p.waiting = nil
+	slices.SortStableFunc(resumed, func(a, b *Writer) int { return cmp.Compare(a.turn.lastBulkBatch, b.turn.lastBulkBatch) })
+	for _, w := range resumed {
+		w.turn.isWaiting = false
+	}
+	p.mutex.Unlock()
+	var shared round
+	for _, w := range resumed {
+		w.sendBatches(&shared)
+	}
+}
