@@ -114,3 +114,19 @@ func TestHedgesStayWithinBudget(t *testing.T) {
 		require.Zero(t, last.TryHedge(c.now.Add(silenceFactor*c.GetHedgeDelay())), "a long silence needs no budget")
 	}
 }
+
+func TestOutageSpansFailuresButNeitherASuccessNorAGap(t *testing.T) {
+	c := newTestCluster()
+	peer := c.peers[0]
+	for range 4 {
+		peer.StartRequest(c.now).RecordFailure(c.now)
+		c.now = c.now.Add(maxOutageGap / 2)
+	}
+	require.Equal(t, 2*maxOutageGap, peer.MeasureOutage(c.now))
+	c.now = c.now.Add(maxOutageGap)
+	request := peer.StartRequest(c.now)
+	c.now = c.now.Add(time.Minute)
+	require.Equal(t, time.Minute, peer.MeasureOutage(c.now))
+	request.RecordReply(c.now)
+	require.Zero(t, peer.MeasureOutage(c.now))
+}

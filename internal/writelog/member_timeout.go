@@ -1,10 +1,12 @@
 package writelog
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
@@ -48,10 +50,18 @@ func (w *Writer) checkMemberTimeoutsLocked(now time.Time) {
 }
 
 // withdrawTimeout cancels a replacement whose only reason was a member that has answered since.
-func (w *Writer) withdrawTimeout() (isWithdrawn bool) {
+// After a stall of all nodes, the candidates may have answered just before the members, so it waits a little.
+func (w *Writer) withdrawTimeout(ctx context.Context) (isWithdrawn bool) {
+	isTimeoutOnly := func() bool { return w.segment.hasTimedOut && !w.segment.needsReplacement }
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isWithdrawn = w.segment.hasTimedOut && !w.segment.needsReplacement && !w.hasTimedOutMemberLocked(time.Now())
-	w.segment.hasTimedOut = w.segment.hasTimedOut && !isWithdrawn
+	if !isTimeoutOnly() {
+		return false
+	}
+	w.mutex.Unlock()
+	_ = retry.Sleep(ctx, openHedgeDelay) // The caller's next step fails if ctx has ended.
+	w.mutex.Lock()
+	isWithdrawn = isTimeoutOnly() && !w.hasTimedOutMemberLocked(time.Now())
+	w.segment.hasTimedOut = !isWithdrawn
 	return isWithdrawn
 }

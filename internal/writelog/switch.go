@@ -48,7 +48,7 @@ func (w *Writer) switchSegment(ctx context.Context, minCount int) error {
 	if err != nil {
 		return err
 	}
-	isWithdrawn := w.withdrawTimeout()
+	isWithdrawn := w.withdrawTimeout(ctx)
 	if isWithdrawn {
 		w.client.notifyMembers(added.Members, dropMethod, position{segment: added.ID})
 		return errMemberReturned
