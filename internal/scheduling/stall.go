@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -65,13 +66,28 @@ func SamplePauses(ctx context.Context) iter.Seq2[time.Time, time.Duration] {
 
 // ReportPauses observes the pauses of this process that begin while it serves requests, until ctx ends.
 func (r *StallReporter) ReportPauses(ctx context.Context) error {
-	detector := NewIdleDetector(CountRequests, pauseSamplingDuration)
 	for notify.Wait(ctx, requestNoted) == nil {
-		for start, duration := range SamplePauses(ctx) {
-			if r.ObserveDuration(start, duration); detector.IsIdle() {
-				break
-			}
-		}
+		ended := make(chan struct{})
+		r.scheduleSample(ctx, time.Now(), ended)
+		<-ended
 	}
 	return context.Cause(ctx)
+}
+
+// scheduleSample is SamplePauses on the poller's thread, which is awake anyway. It closes ended after the last sample.
+func (r *StallReporter) scheduleSample(ctx context.Context, lastRequestTime time.Time, ended chan<- struct{}) {
+	due := time.Now().Add(pauseSampleInterval)
+	poller.AfterFunc(pauseSampleInterval, func() {
+		r.ObserveDuration(due, time.Since(due))
+		select {
+		case <-requestNoted:
+			lastRequestTime = time.Now()
+		default:
+		}
+		if ctx.Err() != nil || time.Since(lastRequestTime) >= pauseSamplingDuration {
+			close(ended)
+			return
+		}
+		r.scheduleSample(ctx, lastRequestTime, ended)
+	})
 }
