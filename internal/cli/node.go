@@ -105,7 +105,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 		"log-preallocation", "256MiB",
 		"write log files to create at the start, up to 1% of the free space (or VARVE_LOG_PREALLOCATION)")
 	flags.IntVar(&options.LogSendPolicy.SmallSendCount, "log-send-count", 0,
-		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 4)")
+		"`COUNT` of log members, 3 to 5, that first receive a small write; it is always acknowledged on three (default: 3, or 4 where that shortens commits)")
 	flags.BoolVar(&options.LogSendPolicy.AvoidLocalCopy, "log-avoid-local-copy", false,
 		"keep the logs of the volumes attached here on other nodes; for a machine with a slow disk")
 	addDurationFlag(command, &busyPollDuration, "busy-poll", "500us",

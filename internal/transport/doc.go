@@ -1,7 +1,7 @@
 // Package transport carries requests between nodes, in frames over mutual TLS.
 //
-// A small message is written by the goroutine that sends it and handled by the
-// goroutine that reads it, because thread wake-ups dominate a round trip.
+// Thread wake-ups dominate a round trip. So a small message is handled by the goroutine that reads it, and written
+// by the one that sends it, or by the poller together with the other frames of its current iteration.
 //
 // Invariants:
 //   - Send, Reply and Fail never block, whatever the peer does. Every queue is bounded.
