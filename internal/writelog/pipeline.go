@@ -20,7 +20,7 @@ const (
 	// A node is loaded while the mean interval between its arrivals is below loadedInterval.
 	loadedInterval = 3500 * time.Microsecond
 	// maxRoundCount is the number of rounds that a loaded node has in flight.
-	maxRoundCount = 2
+	maxRoundCount = 3
 )
 
 // pipeline decides when the batches of all Writers of one node are sent.
