@@ -43,6 +43,8 @@ type Batch struct {
 	// Continued is true if no request ends in the batch. Otherwise one ends at its last record.
 	Continued bool
 	Body      []byte
+	// IsBulk keeps a small batch from counting as a commit in Append. It is not stored.
+	IsBulk bool
 }
 
 // GetEnd returns the sequence after the batch's last record.

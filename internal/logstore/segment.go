@@ -95,7 +95,7 @@ func (s *Store) Append(segmentID id.Segment, batch Batch, acknowledged id.Sequen
 	target.acknowledged = max(target.acknowledged, acknowledged)
 	isScheduled := len(s.queue) > 0
 	reserveGroup := s.reserveGroupLocked
-	if len(batch.Body) <= MaxSmallBodySize {
+	if len(batch.Body) <= MaxSmallBodySize && !batch.IsBulk {
 		reserveGroup = s.reserveSmallGroupLocked
 	}
 	s.enqueueBatchLocked(reserveGroup, target, batch, done)

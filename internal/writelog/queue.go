@@ -5,6 +5,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -34,6 +35,8 @@ type batch struct {
 	payloads    [][]byte
 	size        int
 	isContinued bool
+	// class is ClassBulk if all of the batch's requests have it.
+	class scheduling.Class
 	// isFinal means that no request may be added. A batch is final once it has been sent.
 	isFinal bool
 	// transmission is the batch's state in the active segment, if it has been sent there.
@@ -70,7 +73,7 @@ type batchQueue struct {
 	committedCount, sentCount int
 }
 
-func (q *batchQueue) addRequest(payloads [][]byte) {
+func (q *batchQueue) addRequest(class scheduling.Class, payloads [][]byte) {
 	size := 0
 	for _, payload := range payloads {
 		if len(payload) > MaxRecordSize {
@@ -86,13 +89,14 @@ func (q *batchQueue) addRequest(payloads [][]byte) {
 		if last.size+descriptorSize+len(payload) > logstore.MaxBodySize {
 			last = q.addBatch()
 		}
+		last.class = min(last.class, class)
 		last.isContinued = index < len(payloads)-1
 		last.descriptors = appendDescriptor(last.descriptors, len(payload), last.isContinued)
 		last.payloads = append(last.payloads, payload)
 		last.size += descriptorSize + len(payload)
 		q.next++
 	}
-	if size <= maxCommitSize {
+	if size <= maxCommitSize && class != scheduling.ClassBulk {
 		q.lastCommit = q.next - 1
 	}
 }
@@ -111,7 +115,7 @@ func (q *batchQueue) addBatch() *batch {
 	if count := len(q.batches); count > 0 {
 		q.batches[count-1].isFinal = true
 	}
-	added := &batch{first: q.next}
+	added := &batch{first: q.next, class: scheduling.ClassBulk}
 	q.batches = append(q.batches, added)
 	return added
 }

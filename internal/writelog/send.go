@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/logstore"
 	"github.com/varve-storage/varve/internal/peerlatency"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // transmission is the replication of one batch to one segment. Writer.mutex guards
@@ -17,6 +18,7 @@ import (
 type transmission struct {
 	segment *activeSegment
 	kind    batchKind
+	class   scheduling.Class
 	parts   [][]byte
 	share   pipelineShare
 	// leaseStart is startTime on the clock of leases.
@@ -75,7 +77,7 @@ func (w *Writer) sendBatches(current *round) {
 			break
 		}
 		w.queue.markSent(&transmission{
-			segment: w.segment, kind: next.getKind(), parts: next.encodeRequest(position{w.segment.id, w.queue.durable}),
+			segment: w.segment, kind: next.getKind(), class: next.class, parts: next.encodeRequest(position{w.segment.id, w.queue.durable}),
 			share: share, leaseStart: w.client.clock.ReadMonotonic(), startTime: now,
 		})
 		calls = w.planFirstCallsLocked(calls, next.transmission)
@@ -113,7 +115,8 @@ func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission)
 
 func (w *Writer) sendCalls(calls []appendCall) {
 	for _, call := range calls {
-		err := w.client.endpoint.Send(call.member.Node, appendMethods[call.transmission.kind], func(reply []byte, err error) {
+		method := appendMethods[call.transmission.kind].WithClass(call.transmission.class)
+		err := w.client.endpoint.Send(call.member.Node, method, func(reply []byte, err error) {
 			if err != nil {
 				w.handleFailure(call, err)
 			} else {

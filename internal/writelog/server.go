@@ -61,7 +61,8 @@ func NewServer(config ServerConfig) *Server {
 
 func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Responder) {
 	durable, batch, err := decodeAppendRequest(message)
-	scheduling.NoteRequest(batch.First == durable.sequence+1 && len(message) <= poller.MaxSerialLength)
+	batch.IsBulk = responder.GetClass() == scheduling.ClassBulk
+	scheduling.NoteRequest(!batch.IsBulk && batch.First == durable.sequence+1 && len(message) <= poller.MaxSerialLength)
 	if err != nil {
 		responder.Fail(err)
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 func decodeRecords(batch logstore.Batch) (records []Record, err error) {
@@ -31,7 +32,7 @@ func TestBatchesPreserveRequests(t *testing.T) {
 				payloads = append(payloads, content[:size])
 				expected = append(expected, Record{id.Sequence(len(expected) + 1), index < len(request)-1, content[:size]})
 			}
-			queue.addRequest(payloads)
+			queue.addRequest(scheduling.ClassForeground, payloads)
 		}
 		for _, queued := range queue.batches {
 			durable, decoded, err := decodeAppendRequest(bytes.Join(queued.encodeRequest(position{7, 9}), nil))
@@ -52,7 +53,7 @@ func TestBatchesPreserveRequests(t *testing.T) {
 
 func FuzzDecodeAppendRequest(f *testing.F) {
 	queue := batchQueue{next: 1}
-	queue.addRequest([][]byte{[]byte("first"), nil, []byte("third")})
+	queue.addRequest(scheduling.ClassForeground, [][]byte{[]byte("first"), nil, []byte("third")})
 	f.Add(bytes.Join(queue.batches[0].encodeRequest(position{1, 2}), nil))
 	f.Add([]byte{wireVersion + 1, 16: 0})
 	f.Fuzz(func(t *testing.T, message []byte) {
@@ -89,4 +90,14 @@ func FuzzVisitSummaries(f *testing.F) {
 		}
 		require.Equal(t, string(body), string(encoded))
 	})
+}
+
+func TestShortBulkRequestIsNoCommit(t *testing.T) {
+	queue, payloads := batchQueue{next: 1}, [][]byte{[]byte("references")}
+	queue.addRequest(scheduling.ClassBulk, payloads)
+	require.Zero(t, queue.lastCommit)
+	require.Equal(t, scheduling.ClassBulk, queue.getUnsentBatch().class)
+	queue.addRequest(scheduling.ClassForeground, payloads)
+	require.EqualValues(t, 2, queue.lastCommit)
+	require.Equal(t, scheduling.ClassForeground, queue.getUnsentBatch().class)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 var errNoProgress = errors.New("no progress before the timeout")
@@ -102,9 +103,14 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 // sequence. It needs at least one payload, each of at most MaxRecordSize bytes. They
 // must never change afterwards: a late send can read them even after OnDurable.
 func (w *Writer) Append(payloads ...[]byte) id.Sequence {
+	return w.AppendInClass(scheduling.ClassForeground, payloads...)
+}
+
+// AppendInClass is Append. No node takes a request of ClassBulk for a commit, however short its payloads are.
+func (w *Writer) AppendInClass(class scheduling.Class, payloads ...[]byte) id.Sequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.queue.addRequest(payloads)
+	w.queue.addRequest(class, payloads)
 	return w.queue.next - 1
 }
 
