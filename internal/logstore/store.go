@@ -43,7 +43,7 @@ var (
 var ErrUnknownFormat = errors.New("unknown log format version")
 
 const (
-	defaultMaxLiveBytes = 4 << 30
+	defaultMaxLiveBytes = 24 << 30
 	defaultMaxFileSize  = 8 << 20
 )
 
@@ -54,7 +54,7 @@ type Config struct {
 	Directory string
 	// Boot identifies this process.
 	Boot id.Boot
-	// MaxLiveBytes bounds the unpublished batches of all volumes. The default is 4 GiB.
+	// MaxLiveBytes bounds the unpublished batches of all volumes. The default is 24 GiB.
 	MaxLiveBytes int64
 	// MaxFileSize is the size that new files grow to, from MinFileSize. The default is 8 MiB.
 	MaxFileSize int64

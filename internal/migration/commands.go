@@ -46,6 +46,7 @@ func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (candidate, e
 	case move.State == registry.Aborted:
 		err = s.newAbortedError(move)
 	case move.State == registry.Warming:
+		s.Volumes.DrainForMove(ctx, move.Volume)
 		// markLeaving handles a volume that a concurrent command has moved.
 		if record, err = s.Catalog.GetVolume(ctx, move.Volume); err == nil || errors.Is(err, catalog.ErrNotFound) {
 			request := checkRequest{Version: getRequiredVersion(record), Names: []string{move.Name}}

@@ -11,15 +11,17 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 // pollTimePerMove limits the polls of all hydrating moves together to 10 per second.
 const pollTimePerMove = 100 * time.Millisecond
 
-// expireWarming aborts a move whose command has not come back. Its writer was never fenced.
+// expireWarming keeps the log of the volume short, and aborts a move whose command has not come back. Its writer was never fenced.
 func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
 	if remaining := move.ExpiresAt.Sub(s.readTime()); remaining > 0 {
-		return retry.Sleep(ctx, min(remaining, time.Minute))
+		s.Volumes.DrainForMove(ctx, move.Volume)
+		return retry.Sleep(ctx, min(remaining, volume.DrainInterval))
 	}
 	_, err := s.Registry.UpdateMove(ctx, move.ID, func(current *registry.Move) error {
 		if current.State != registry.Warming || current.ExpiresAt != move.ExpiresAt {

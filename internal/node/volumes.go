@@ -55,7 +55,7 @@ func (p *process) openVolumes() error {
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
 		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
-		Space: p.spaceAccount, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
+		Space: p.spaceAccount, Scheduler: p.scheduler, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
 		OnScan: func(volumes []catalog.Volume) { p.findings.ObserveScan(volumes) },
 	})
 	p.findings = fleet.NewMonitor(fleet.Config{

@@ -42,7 +42,7 @@ func NewAccount() *Account {
 	a := &Account{
 		limit: newAmount(unlimitedBytes), renewalBytes: unlimitedBytes, reportNeeded: make(chan struct{}, 1), destageNeeded: make(chan struct{}, 1),
 	}
-	a.level.Store(&Level{})
+	a.level.Store(&Level{NodeShareBytes: unlimitedBytes})
 	return a
 }
 

@@ -175,8 +175,13 @@ func (l *ledger) computeLevel() Level {
 	level := Level{IsKnown: true, CapacityBytes: c.storedBytes + c.headroomBytes, FreeBytes: c.headroomBytes}
 	if c.headroomBytes >= minFreeBytes {
 		level.MaxWriteBytes = min(c.headroomBytes/poolSlackDivisor, c.memberLogBytes)
+		level.NodeShareBytes = min(c.headroomBytes/poolSlackDivisor, c.getTotalLogBytes()) / c.upCount
 	}
 	return level
+}
+
+func (c capacity) getTotalLogBytes() int64 {
+	return c.memberLogBytes * max(c.upCount, logMemberCount) / logMemberCount
 }
 
 // computeLimit grants what no other node holds or has waited for longer. A node holds a limit until it reports a lower one.
@@ -184,7 +189,7 @@ func (l *ledger) computeLimit(own *ledgerEntry) Amount {
 	c := l.capacity
 	total := Amount{
 		PoolBytes: max(0, c.headroomBytes-(l.storedTotal-c.storedTotal)) / poolSlackDivisor,
-		LogBytes:  c.memberLogBytes * max(c.upCount, logMemberCount) / logMemberCount,
+		LogBytes:  c.getTotalLogBytes(),
 	}
 	share := Amount{total.PoolBytes / idleShareDivisor / c.upCount, total.LogBytes / idleShareDivisor / c.upCount}
 	silentCount := max(0, c.upCount-int64(len(l.entries)))

@@ -52,6 +52,8 @@ type Level struct {
 	CapacityBytes, FreeBytes int64
 	// MaxWriteBytes is the largest reservation that fits once all others have ended.
 	MaxWriteBytes int64
+	// NodeShareBytes is what each node can reserve while all do.
+	NodeShareBytes int64
 }
 
 // IsFull reports whether all writes are refused.

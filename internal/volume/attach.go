@@ -110,7 +110,7 @@ func (a *Attachments) Detach(ctx context.Context, request DetachRequest) error {
 	if request.TakeoverDelay > 0 {
 		return a.fenceDeadWriter(ctx, volume, request.TakeoverDelay)
 	}
-	err = a.peers.callWriter(ctx, volume.Attachment.Node, detachMethod, getWriterID(volume))
+	err = a.peers.callWriter(ctx, volume, detachMethod, getWriterID(volume))
 	if !isWriterAbsent(err) {
 		return err
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	Limits datapath.Limits
 	// Memory defaults to a budget of scheduling.DefaultMemoryBytes.
 	Memory *scheduling.MemoryBudget
+	// Scheduler defaults to that of an idle node.
+	Scheduler *scheduling.Scheduler
 	// Space defaults to an account without a limit.
 	Space *space.Account
 	// OnScan, if set, receives all volume records after each scan by this node. It must not block or change them.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
@@ -63,7 +64,7 @@ func (f *Fencer) completeFence(ctx context.Context, taken takeover, events []tim
 	if err != nil {
 		return catalog.Volume{}, err
 	}
-	publisher, err := f.flusher.publishTail(ctx, volume, requireEpoch(volume.Epoch))
+	publisher, err := f.flusher.publishTail(ctx, volume, volume.Epoch, scheduling.ClassUrgent)
 	if err != nil {
 		return catalog.Volume{}, cmp.Or(waitForLease(ctx), err)
 	}

@@ -24,9 +24,9 @@ const (
 	volumeBytes  = 1 << 20
 )
 
-// smallLimits makes a few writes fill a batch, and a few batches fill the budget.
+// smallLimits makes a few writes fill a batch, and a few batches fill the cache and the budget.
 var smallLimits = datapath.Limits{
-	NodeBytes: 64 << 20, VolumeBytes: 512 << 10, BatchBytes: 32 << 10, BatchAge: time.Hour,
+	NodeBytes: 64 << 20, VolumeBytes: 512 << 10, BatchBytes: 32 << 10, BatchAge: time.Hour, ShortTailBytes: 128 << 10, CacheBytes: 64 << 10,
 	DirectQueueBytes: 2 * block.Size, DirectPutTimeout: 20 * time.Millisecond,
 }
 

@@ -30,6 +30,8 @@ type flushRequest struct {
 	Expiry     *catalog.VolumeExpiry `cbor:",omitempty"`
 	// VolumeName is set with Expiry.
 	VolumeName string `cbor:",omitempty"`
+	// IsDeferrable means that no command waits, so a log without a writer is published by deadline.
+	IsDeferrable bool `cbor:",omitempty"`
 }
 
 // Flusher publishes the log of a volume on request, through its writer or without one.
@@ -58,7 +60,7 @@ func (f *Flusher) flushVolume(ctx context.Context, request flushRequest) error {
 		if needsWriter {
 			_, err = callTarget[empty](ctx, f.peers, volume.Attachment.Node, flushMethod, request)
 		} else if volume.Attachment != nil {
-			err = f.peers.callWriter(ctx, volume.Attachment.Node, flushMethod, request)
+			err = f.peers.callWriter(ctx, volume, flushMethod, request)
 		}
 		if isWriterAbsent(err) && needsWriter {
 			if errors.Is(err, errNoWriter) && time.Since(start) < targetTimeout && retry.Sleep(ctx, writerRetryInterval) == nil {
@@ -81,7 +83,11 @@ func (f *Flusher) flushWriter(ctx context.Context, request flushRequest) error {
 	if err != nil {
 		return err
 	}
-	err = writer.Flush(ctx, f.newChange(request))
+	flush := writer.Flush
+	if request.TrimBefore != 0 {
+		flush = writer.FlushIfShort
+	}
+	err = flush(ctx, f.newChange(request))
 	if isFenced(err) || errors.Is(err, datapath.ErrClosed) {
 		return errNoWriter
 	}
@@ -101,7 +107,11 @@ func (f *Flusher) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 	if err != nil {
 		return err
 	}
-	publisher, err := f.publishTail(ctx, recovered, requireEpoch(volume.Epoch))
+	class := scheduling.ClassUrgent
+	if request.IsDeferrable {
+		class = scheduling.ClassDestage
+	}
+	publisher, err := f.publishTail(ctx, recovered, volume.Epoch, class)
 	if errors.Is(err, pool.ErrFull) && dropsHistory { // The change may free the space that the tail waits for.
 		publisher, err = f.destage.OpenPublisher(ctx, recovered, requireEpoch(volume.Epoch))
 	}
@@ -153,19 +163,19 @@ func (f *Flusher) PublishWrites(ctx context.Context, volume id.Volume) error {
 }
 
 // publishTail publishes the closed segments of volume. The caller must close the result.
-func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, options destage.PublisherOptions) (*destage.Publisher, error) {
-	if len(volume.Segments) > 0 {
+func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, epoch id.Epoch, class scheduling.Class) (*destage.Publisher, error) {
+	if len(volume.Segments) > 0 && !class.IsDeferrable() {
 		release, err := f.tailSlots.AcquireSlot(ctx, scheduling.BlockedOperationTimeout)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	}
-	publisher, err := f.destage.OpenPublisher(ctx, volume, options)
+	publisher, err := f.destage.OpenPublisher(ctx, volume, requireEpoch(epoch))
 	if err != nil {
 		return nil, err
 	}
-	if err := publisher.PublishTail(ctx, f.config.Log); err != nil {
+	if err := publisher.PublishTail(ctx, class); err != nil {
 		publisher.Close()
 		return nil, err
 	}

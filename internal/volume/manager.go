@@ -31,6 +31,8 @@ const (
 	clockSampleInterval = time.Second
 	// maxTailCount bounds the log tails of other writers that a node publishes at once, apart from blocked ones.
 	maxTailCount = 8
+	// destageLoadBytes is destage.Config.LoadBytes in the default memory budget.
+	destageLoadBytes = 24 << 20
 	// commandConcurrency is the number of volumes that one command works on at once.
 	commandConcurrency = 64
 )
@@ -69,6 +71,7 @@ func NewManager(options Config) *Manager {
 	retentionClock := retention.NewClock(config.Catalog, config.Clock, config.Local)
 	service := destage.NewService(destage.Config{
 		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader, Retention: retentionClock,
+		Log: config.Log, Scheduler: config.Scheduler, LoadBytes: config.Memory.ScaleSize(destageLoadBytes),
 		OnPoolFull: config.Space.NotePoolRefusal, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	tasks, peers := newTaskGroup(config.Logger), &peerClient{config: config}
@@ -115,6 +118,7 @@ func NewManager(options Config) *Manager {
 	handleCommand(m.server, maintainMethod, m.flushVolume)
 	handleCommand(m.server, checkDeviceMethod, devices.checkDeviceUnused)
 	handleCommand(m.server, saveHeatMethod, m.saveHeat)
+	handleCommand(m.server, drainMethod, m.drainTail)
 	handleAttach(m.server, attachAtMethod, m.localViews.attachViewLocally)
 	handleCommand(m.server, syncViewsMethod, func(ctx context.Context, _ empty) error { return m.localViews.syncViews(ctx) })
 	return m

@@ -14,6 +14,9 @@ import (
 // heatSaveInterval is how much of a heat map a crash or a forced attach can lose.
 const heatSaveInterval = time.Minute
 
+// DrainInterval is how often a move that warms up must call DrainForMove.
+const DrainInterval = 5 * time.Second
+
 // CheckMovable accepts a volume that is neither deleted nor leaving.
 func CheckMovable(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) }
 
@@ -28,6 +31,22 @@ func (f *Flusher) PublishForMove(ctx context.Context, volume catalog.Volume) (er
 		})
 	}
 	return f.flushVolume(ctx, flushRequest{Volume: volume.ID})
+}
+
+// DrainForMove has the writer of a volume, if any, shorten its tail and keep it short for a while, because the cut-over
+// publishes it while no node accepts writes. A failure, as with a writer of release 0.1.0, only lengthens the cut-over.
+func (f *Flusher) DrainForMove(ctx context.Context, volumeID id.Volume) {
+	if volume, err := f.config.Catalog.GetVolume(ctx, volumeID); err == nil && volume.Attachment != nil {
+		_ = f.peers.callWriter(ctx, volume, drainMethod, getWriterID(volume))
+	}
+}
+
+func (w *Writers) drainTail(ctx context.Context, target writerID) error {
+	_, writer, err := w.findWriter(ctx, target.Volume, target.Epoch)
+	if err != nil {
+		return err
+	}
+	return writer.DrainTail(ctx, 3*DrainInterval)
 }
 
 // GetRecordForMove returns the record of a volume with the hold and the ambiguous instants

@@ -171,8 +171,8 @@ func (w *Writers) runWriter(ctx context.Context, attachment *localAttachment, ta
 	defer context.AfterFunc(ctx, writer.Abort)()
 	_, err = attachment.exportWriter(false)
 	w.tasks.logFailure(ctx, err, "export failed; attach the volume again to retry", "volume", name)
-	// Flush fails only if the writer stops or the pool's reserve is full, and the event is informative.
-	_ = writer.Flush(ctx, destage.Change{Index: timeindex.Change{Events: w.config.newEvents(timeindex.EventAttach, "node "+string(w.config.Self))}})
+	// This fails only if the writer stops or the pool's reserve is full, and the event is informative.
+	_ = writer.FlushIfShort(ctx, destage.Change{Index: timeindex.Change{Events: w.config.newEvents(timeindex.EventAttach, "node "+string(w.config.Self))}})
 	<-writer.Stopped()
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
@@ -37,6 +38,7 @@ var (
 
 	checkDeviceMethod = transport.Method{Code: 0x0520, Lane: transport.LaneRead, Name: "volume.check-device"}
 	saveHeatMethod    = transport.Method{Code: 0x0530, Lane: transport.LaneRead, Name: "volume.save-heat"}
+	drainMethod       = transport.Method{Code: 0x0531, Lane: transport.LaneRead, Name: "volume.drain"}
 )
 
 // empty is the request or response of a method that has none.
@@ -113,15 +115,30 @@ func callTarget[Response, Request any](ctx context.Context, p *peerClient, node 
 	return response, translateUnreachable(node, err)
 }
 
-// callWriter asks a writer's node for work that this node can also do, at a higher cost.
-func (p *peerClient) callWriter(ctx context.Context, node id.Node, method transport.Method, request any) error {
-	callContext, cancel := context.WithTimeout(ctx, writerProgressTimeout)
+// callWriter asks the writer of volume for work that this node can also do, at a higher cost. It waits while the writer keeps publishing.
+func (p *peerClient) callWriter(ctx context.Context, volume catalog.Volume, method transport.Method, request any) error {
+	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := p.callOptionalNode(callContext, node, method, request)
+	go func() {
+		p.waitWhilePublishing(callContext, volume)
+		cancel()
+	}()
+	err := p.callOptionalNode(callContext, volume.Attachment.Node, method, request)
 	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
 		return errNoWriter
 	}
 	return err
+}
+
+// waitWhilePublishing returns once no write of volume was published for writerProgressTimeout, or ctx has ended.
+func (p *peerClient) waitWhilePublishing(ctx context.Context, volume catalog.Volume) {
+	for retry.Sleep(ctx, writerProgressTimeout) == nil {
+		latest, err := p.config.Catalog.GetVolume(ctx, volume.ID)
+		if err != nil || latest.Epoch != volume.Epoch || latest.PublishedSequence == volume.PublishedSequence {
+			return
+		}
+		volume = latest
+	}
 }
 
 // isWriterAbsent reports whether a call to a writer's node failed for lack of a writer.

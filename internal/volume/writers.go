@@ -38,7 +38,7 @@ func newWriters(config *Config, service *destage.Service, tasks *taskGroup, epoc
 	w := &Writers{config: config, tasks: tasks, epochs: epochs, devices: devices, attachments: map[id.Volume]*localAttachment{}}
 	w.datapath = datapath.Config{
 		Catalog: config.Catalog, Log: config.Log, Members: config.Members, Pool: config.Pool, Destage: service, Clock: config.Clock,
-		Budget: datapath.NewBudget(config.Limits, config.Memory, config.Space, config.Registerer), Logger: config.Logger,
+		Budget: datapath.NewBudget(config.Limits, config.Memory, config.Space, config.Registerer), Scheduler: config.Scheduler, Logger: config.Logger,
 		Heat: heat.NewStore(heat.Config{
 			Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: service.OpenReader,
 			BudgetBytes: config.Memory.ScaleSize(heat.DefaultBudgetBytes),
@@ -142,7 +142,7 @@ func (w *Writers) detachLocally(ctx context.Context, target writerID) error {
 	}
 	attachment.unexportWriter()
 	// The export is gone, so the detach must complete even if its caller leaves.
-	err = writer.Close(w.tasks.ctx, destage.Change{
+	err = writer.Detach(w.tasks.ctx, destage.Change{
 		Index: timeindex.Change{Events: w.config.newEvents(timeindex.EventDetach, "node "+string(w.config.Self))},
 		Mutate: func(volume *catalog.Volume) error {
 			volume.Attachment = nil

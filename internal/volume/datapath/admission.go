@@ -18,7 +18,7 @@ const payloadOrderTimeout = 250 * time.Millisecond
 // admission_gates.go in their order of arrival. Its methods require the mutex, and release it while they wait.
 type admissionQueue struct {
 	*writerCore
-	tail     *memoryTail
+	tail     *logTail
 	stager   *stager
 	space    *spaceGate
 	payloads *scheduling.MemoryAccount
@@ -30,7 +30,7 @@ type admissionQueue struct {
 	// refusal is the error of new writes.
 	refusal  error
 	throttle throttle
-	pacer    pacer
+	bulk     bulkGate
 }
 
 // ticket is one write on its way through the gates.
@@ -47,7 +47,8 @@ type ticket struct {
 	// refusalCount is that of the spaceGate when the write arrived.
 	refusalCount int
 	pacedUntil   time.Time
-	// reservation and spaceReservation are the memory and the space that nextGate waits for.
+	// reservation, spaceReservation and bulkGrant are what nextGate waits for.
+	bulkGrant        *scheduling.Grant
 	reservation      *scheduling.Reservation
 	spaceReservation *space.Reservation
 	hasWaited        bool
@@ -55,6 +56,19 @@ type ticket struct {
 	isReceiving     bool
 	receiveDeadline time.Time
 	becameFirst     signal
+}
+
+// watchGrant returns nil unless nextGate has asked another component for something.
+func (t *ticket) watchGrant() <-chan struct{} {
+	switch {
+	case t.reservation != nil:
+		return t.reservation.Granted()
+	case t.spaceReservation != nil:
+		return t.spaceReservation.Done()
+	case t.bulkGrant != nil:
+		return t.bulkGrant.Granted()
+	}
+	return nil
 }
 
 // admitWrite returns nil once the write has passed all gates. The caller then owns reservedBytes
@@ -120,6 +134,9 @@ func (q *admissionQueue) finishAdmission(t *ticket, err error) (reservedBytes in
 }
 
 func (q *admissionQueue) cancelReservations(t *ticket) {
+	if t.bulkGrant != nil {
+		t.bulkGrant.Cancel()
+	}
 	if t.reservation != nil {
 		t.reservation.Cancel()
 	}
@@ -205,12 +222,7 @@ func (q *admissionQueue) waitForGates(t *ticket, end gate) error {
 			if err != nil || t.nextGate == end {
 				return err
 			}
-			changed = q.watchChanges()
-			if t.reservation != nil {
-				granted = t.reservation.Granted()
-			} else if t.spaceReservation != nil {
-				granted = t.spaceReservation.Done()
-			}
+			changed, granted = q.watchChanges(), t.watchGrant()
 		}
 		// A write behind others waits for the same reason as the first.
 		reason, start := first.nextGate, time.Now()

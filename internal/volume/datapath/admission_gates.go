@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -14,9 +15,11 @@ type gate uint8
 const (
 	// gateWriteLimit enforces the write limits of the volume.
 	gateWriteLimit gate = iota
+	// gateBulk lets the node's scheduler delay a bulk write in favor of commits.
+	gateBulk
 	// gateLogBudget keeps the tail within the volume's share of the log budget.
 	gateLogBudget
-	// gatePacing slows the writes to the rate of destage, from half of that share on.
+	// gatePacing slows the writes to the rate of destage, from three quarters of that share on.
 	gatePacing
 	// gateSpace reserves log and pool space, or refuses the write.
 	gateSpace
@@ -32,7 +35,7 @@ const (
 
 // gateNames are the values of the label "reason".
 var gateNames = [gateCount]string{
-	gateWriteLimit: "write_limit", gateSpace: "pool_space", gateLogBudget: "log_budget", gatePacing: "pacing",
+	gateWriteLimit: "write_limit", gateSpace: "pool_space", gateLogBudget: "log_budget", gatePacing: "pacing", gateBulk: "bulk",
 	gatePayloadMemory: "payload_memory", gateTailMemory: "tail_memory", gateEarlierPayload: "earlier_payload", gateStaging: "staging",
 }
 
@@ -46,6 +49,8 @@ func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
 		if q.throttle.limits != (catalog.WriteLimits{}) {
 			return q.throttle.tryAdmit(time.Now(), t.dataBytes), nil
 		}
+	case gateBulk:
+		return q.bulk.tryPass(t, q.stager.sequencer.queuedBytes.Load()), nil
 	case gateLogBudget:
 		return q.tryPassLogBudget(t)
 	case gatePacing:
@@ -66,7 +71,6 @@ func (q *admissionQueue) tryPassGate(t *ticket) (time.Duration, error) {
 		return q.computePayloadDelay(t), nil
 	case gateStaging:
 		if q.stager.isFull() {
-			q.tail.schedule.expeditePuts()
 			return untilNotified, nil
 		}
 	}
@@ -93,17 +97,22 @@ func (q *admissionQueue) tryReserveSpace(t *ticket) (time.Duration, error) {
 }
 
 func (q *admissionQueue) tryPassLogBudget(t *ticket) (time.Duration, error) {
-	usedBytes, share := q.tail.usedBytes, q.config.Budget.getShare()
-	if usedBytes <= share/2 {
-		return 0, nil
-	}
-	q.tail.schedule.expeditePuts()
-	if usedBytes < share {
-		now := time.Now()
-		t.pacedUntil = now.Add(q.pacer.reserveDelay(now, t.tailBytes-estimateTransferMemory(t.dataBytes), usedBytes, share))
+	q.tail.updateShare()
+	usedBytes, share := q.tail.cost.BudgetBytes, &q.tail.share
+	if usedBytes <= share.getPacingThreshold() {
 		return 0, nil
 	}
 	q.tail.freezeFullBatch() // The share may have shrunk below the size of the active batch.
+	q.tail.reportBacklog()
+	if usedBytes < share.limitBytes {
+		q.tail.endPutDelays()
+		now := time.Now()
+		t.pacedUntil = now.Add(share.reserveDelay(now, int64(max(t.dataBytes, block.Size)), usedBytes))
+		return 0, nil
+	}
+	if len(q.tail.frozen) > 0 {
+		q.tail.urgency.expediteThrough(q.tail.frozen[0].GetLastSequence())
+	}
 	return reclaimInterval, q.space.checkWaitingWrite(t)
 }
 
@@ -123,7 +132,7 @@ func (q *admissionQueue) tryReserveMemory(t *ticket, account *scheduling.MemoryA
 		return 0, err
 	}
 	if t.nextGate == gateTailMemory {
-		q.config.Budget.requestReclaim(q.config.Budget.limits.NodeBytes / unreclaimedDivisor)
+		q.config.Budget.requestMemory(byteCount)
 	}
 	return reclaimInterval, nil
 }

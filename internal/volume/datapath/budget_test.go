@@ -22,29 +22,52 @@ func TestSaturatedVolumesLeaveAShareFree(t *testing.T) {
 			}
 		}
 	}
-	require.InEpsilon(t, budget.limits.NodeBytes/(volumeCount+1), budget.getShare(), 0.01)
-	require.LessOrEqual(t, budget.getBatchLimit(), budget.getShare()/4, "a slow volume is destaged before it is paced")
+	require.InEpsilon(t, 2*budget.limits.NodeBytes/(2*volumeCount+1), budget.getShare(), 0.01)
+	require.LessOrEqual(t, budget.estimateIndexMemory(), budget.memoryBytes/indexMemoryDivisor)
 }
 
-// The test simulates time: a client without limit, and a destage that frees 8 MiB every 100 ms.
-func TestPacerMatchesTheDestageRateWithoutLongDelays(t *testing.T) {
-	const share, requestBytes, publishBytes, publishInterval = 128 << 20, 4096, 8 << 20, 100 * time.Millisecond
-	var (
-		limiter   pacer
-		usedBytes int64
-	)
-	now := time.Unix(0, 0)
-	for nextPublish := now.Add(publishInterval); now.Unix() < 5; {
+func TestDefaultBudgetAbsorbsEightySecondsOfPeakLoad(t *testing.T) {
+	const burstBytes, busiestVolumeBytes = 1200 << 20, 600 << 20
+	budget, share := NewBudget(DefaultLimits, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), space.NewAccount(), nil), newLogShare()
+	budget.usedBytes.Store(burstBytes)
+	share.updateLimit(budget.getShare(), 0)
+	require.Greater(t, share.getPacingThreshold(), int64(busiestVolumeBytes))
+}
+
+func TestShareFollowsTheMeasuredRateOfUrgentDestage(t *testing.T) {
+	budget := NewBudget(DefaultLimits, scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), space.NewAccount(), nil)
+	for _, bytesPerSecond := range []int64{16 << 20, 80 << 20} {
+		for range 10 {
+			budget.recordUrgentDestage(8*bytesPerSecond, 8*time.Second)
+			budget.recordUrgentDestage(4096, time.Second) // A short flush measures latency, not a rate.
+		}
+		require.InEpsilon(t, 20*bytesPerSecond, budget.getShare(), 0.01)
+	}
+}
+
+// The test simulates time: a client without limit, and a destage that frees 8 MiB every 100 ms. The target share falls to an eighth halfway.
+func TestPacingMatchesTheDestageRateWithoutLongDelays(t *testing.T) {
+	const requestBytes, publishBytes, publishInterval = 4096, 8 << 20, 100 * time.Millisecond
+	share, now, usedBytes, targetBytes := newLogShare(), time.Unix(0, 0), int64(0), int64(512<<20)
+	for nextPublish := now.Add(publishInterval); now.Unix() < 30; {
+		if now.Unix() == 15 {
+			targetBytes = 64 << 20
+		}
 		if !now.Before(nextPublish) {
 			require.GreaterOrEqual(t, usedBytes, int64(publishBytes), "destage is never idle")
 			usedBytes, nextPublish = usedBytes-publishBytes, nextPublish.Add(publishInterval)
+			share.notePublished(publishBytes)
 		}
-		require.Less(t, usedBytes, int64(share), "the hard limit is never reached")
+		share.updateLimit(targetBytes, usedBytes)
 		var delay time.Duration
-		if usedBytes > share/2 {
-			delay = limiter.reserveDelay(now, requestBytes, usedBytes, share)
+		if usedBytes > share.getPacingThreshold() {
+			delay = share.reserveDelay(now, requestBytes, usedBytes)
 		}
-		require.Less(t, delay, 2*minPacingSleep)
+		if usedBytes >= share.limitBytes || delay >= 2*minPacingSleep {
+			require.Failf(t, "a write stalled", "at %s: delay %s, %d of %d bytes", now.Sub(time.Unix(0, 0)), delay, usedBytes, share.limitBytes)
+			return
+		}
 		now, usedBytes = now.Add(delay+time.Microsecond), usedBytes+requestBytes
 	}
+	require.Less(t, usedBytes, targetBytes)
 }

@@ -41,8 +41,9 @@ func (s signal) notify() { notify.Send(s) }
 
 func (c *writerCore) checkEpoch(volume catalog.Volume) error { return CheckEpoch(volume, c.epoch) }
 
-func (c *writerCore) stopIfFenced(err error) {
-	if errors.Is(err, ErrFenced) || errors.Is(err, catalog.ErrNotFound) {
+// stopIfFatal includes the loss of a log record, because a salvage discards all later writes.
+func (c *writerCore) stopIfFatal(err error) {
+	if errors.Is(err, ErrFenced) || errors.Is(err, catalog.ErrNotFound) || errors.Is(err, writelog.ErrDataLost) {
 		c.cancel(err)
 	}
 }

@@ -4,8 +4,8 @@
 //  1. admissionQueue, the only place where it can be delayed or refused.
 //  2. stager, which puts the blocks of a direct write in the pool, and passes other writes on.
 //  3. sequencer, which stamps and logs it, and acknowledges it on the goroutine that receives the log's quorum.
-//  4. memoryTail, from which reads see it.
-//  5. destager, which hashes, puts and publishes it.
+//  4. logTail, from which reads see it. The tail indexes the log, and caches payloads while the node has memory for them.
+//  5. destager, which hashes, puts and publishes it when the node's scheduler permits.
 //
 // Invariants:
 //   - Writes are admitted in their order of arrival, with their memory, log space and pool space reserved.
@@ -29,6 +29,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/writelog"
@@ -48,12 +49,16 @@ var (
 	ErrReadOnly = fmt.Errorf("view of a past instant: %w", syscall.EROFS)
 )
 
-// Limits bounds the unpublished writes of a node, as counted by record.EstimateMemory.
+// Limits bounds the unpublished writes of a node, in the units of record.Cost.
 type Limits struct {
-	// NodeBytes is the log budget of all volumes together.
+	// NodeBytes is the log budget of all volumes together. Little memory or disk space lowers it.
 	NodeBytes int64
-	// VolumeBytes is the log budget of one volume. It bounds the work of a takeover.
+	// VolumeBytes is the log budget of one volume. A low measured rate of urgent destage lowers it.
 	VolumeBytes int64
+	// ShortTailBytes is the longest tail that a detach publishes, and the length to which a move drains one.
+	ShortTailBytes int64
+	// CacheBytes is the memory of all tails above which a frozen batch loses its payloads. A small memory budget lowers it.
+	CacheBytes int64
 	// BatchBytes and BatchAge start the destage of a volume's writes, whichever is reached first.
 	// BatchAge sets the catalog's write rate: one transaction per BatchAge for each slow volume.
 	BatchBytes int64
@@ -68,8 +73,10 @@ type Limits struct {
 
 // DefaultLimits suits a node that hosts a volume with 50,000 writes per second.
 var DefaultLimits = Limits{
-	NodeBytes:        512 << 20,
-	VolumeBytes:      128 << 20,
+	NodeBytes:        4 << 30,
+	VolumeBytes:      2 << 30,
+	ShortTailBytes:   32 << 20,
+	CacheBytes:       1 << 30,
 	BatchBytes:       8 << 20,
 	BatchAge:         20 * time.Second,
 	DirectQueueBytes: 1536 << 10,
@@ -78,15 +85,16 @@ var DefaultLimits = Limits{
 
 // Config holds what the writers of one node share.
 type Config struct {
-	Catalog *catalog.Catalog
-	Log     *writelog.Client
-	Members membership.View
-	Pool    pool.Writer
-	Destage *destage.Service
-	Clock   clock.Tracker
-	Budget  *Budget
-	Heat    *heat.Store
-	Logger  *slog.Logger
+	Catalog   *catalog.Catalog
+	Log       *writelog.Client
+	Members   membership.View
+	Pool      pool.Writer
+	Destage   *destage.Service
+	Clock     clock.Tracker
+	Budget    *Budget
+	Heat      *heat.Store
+	Scheduler *scheduling.Scheduler
+	Logger    *slog.Logger
 }
 
 func checkRange(offset block.Offset, length, sizeBytes uint64) error {

@@ -3,18 +3,38 @@ package datapath
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-
-	"golang.org/x/sync/semaphore"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/tail"
+)
+
+const (
+	// A put may wait delayedFillCount times as long as its batch took to fill, to share its messages with other puts.
+	delayedFillCount = 2
+	// maxDelayedBatchCount is the most unpublished batches with which it may.
+	maxDelayedBatchCount = destage.StoreConcurrency - 1
+	// maxPutDelay is below the floor delay of an automatic GC cycle, which therefore repeats no delayed put.
+	maxPutDelay = 28 * time.Second
+)
+
+// flushMode says what a flush does about the writes before it.
+type flushMode uint8
+
+const (
+	// flushUrgently publishes them ahead of all deferrable work.
+	flushUrgently flushMode = iota
+	// flushIfShort is flushUrgently for a short tail. It leaves a long one, and publishes its change before it.
+	flushIfShort
+	// flushWhenScheduled waits for their destage.
+	flushWhenScheduled
 )
 
 // destager publishes the tail, which freezes its active batch when that is full or old. Several
@@ -24,7 +44,7 @@ type destager struct {
 	*writerCore
 	stager    *stager
 	sequencer *sequencer
-	tail      *memoryTail
+	tail      *logTail
 	hold      *holdKeeper
 	space     *spaceGate
 	// onVolumeChanged receives each adopted volume record. It runs under the mutex.
@@ -33,12 +53,13 @@ type destager struct {
 	// publisher belongs to the goroutine runPublisher.
 	publisher     *destage.Publisher
 	publisherJobs chan publisherJob
-	storeSlots    *semaphore.Weighted
-	stored        map[*tail.Batch]*destage.StoredBatch
+	// payloads reads the evicted batches.
+	payloads   tail.Log
+	storeCount int
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
 
-	batchStored, mergeReady, flushNeeded, reclaimNeeded signal
+	batchStored, mergeReady, flushNeeded signal
 }
 
 // publisherJob is an operation that needs exclusive use of the publisher.
@@ -54,14 +75,19 @@ type barrier struct {
 }
 
 // flushWrites implements Writer.Flush.
-func (d *destager) flushWrites(ctx context.Context, change destage.Change) error {
+func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode flushMode) error {
 	position, err := d.freezeStartedWrites(ctx)
 	if err != nil {
 		return err
 	}
-	err = d.waitUntilPublished(ctx, position.sequence)
-	// The change may free the space that the tail waits for.
-	skipsTail := errors.Is(err, pool.ErrFull) && change.DropsHistory()
+	d.mutex.Lock()
+	skipsTail := mode == flushIfShort && !d.tail.isShort()
+	d.mutex.Unlock()
+	if !skipsTail {
+		err = d.waitUntilPublished(ctx, position.sequence, mode != flushWhenScheduled)
+		// The change may free the space that the tail waits for.
+		skipsTail = errors.Is(err, pool.ErrFull) && change.DropsHistory()
+	}
 	if err != nil && !skipsTail {
 		return err
 	}
@@ -82,10 +108,14 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change) error
 }
 
 // waitUntilPublished returns pool.ErrFull if the pool refuses a batch during the wait.
-func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence) error {
+func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence, isUrgent bool) error {
 	d.mutex.Lock()
-	refusedCount := d.refusedBatchCount
+	refusedCount, byteCount, start := d.refusedBatchCount, d.tail.cost.Bytes, time.Now()
 	d.mutex.Unlock()
+	if isUrgent {
+		endExpedition := d.tail.urgency.flow.Expedite()
+		defer endExpedition()
+	}
 	isPublished := false
 	err := d.waitUntil(ctx, func() bool {
 		isPublished = d.tail.published >= sequence
@@ -93,6 +123,9 @@ func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence)
 	})
 	if err == nil && !isPublished {
 		return pool.ErrFull
+	}
+	if err == nil && isUrgent {
+		d.config.Budget.recordUrgentDestage(byteCount, time.Since(start))
 	}
 	return err
 }
@@ -115,7 +148,6 @@ func (d *destager) freezeStartedWrites(ctx context.Context) (barrier, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.tail.freezeBatch()
-	d.tail.schedule.expeditePuts()
 	return position, nil
 }
 
@@ -123,43 +155,56 @@ func (d *destager) waitUntilAcknowledged(ctx context.Context, sequence id.Sequen
 	return d.waitUntil(ctx, func() bool { return d.tail.acknowledged >= sequence })
 }
 
-// runFlusher flushes when the log wants closed segments to be dropped, and destages when the node needs memory.
+// requireRedundancy is writelog.Callbacks.OnDestageNeeded.
+func (d *destager) requireRedundancy() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.tail.urgency.requireRedundancy(d.sequencer.sequenced, d.tail.cost.BudgetBytes)
+	d.flushNeeded.notify()
+}
+
+// runFlusher drops the closed segments after requireRedundancy.
 func (d *destager) runFlusher() {
-	for {
-		select {
-		case <-d.ctx.Done():
-			return
-		case <-d.reclaimNeeded:
-			d.tail.reclaimMemory(d.config.Budget.getReclaimThreshold())
-		case <-d.flushNeeded:
-			d.retryUntilStopped("flush", func() error { return d.flushWrites(d.ctx, destage.Change{}) })
-		}
+	for notify.Wait(d.ctx, d.flushNeeded) == nil {
+		d.retryUntilStopped("flush", func() error { return d.flushWrites(d.ctx, destage.Change{}, flushWhenScheduled) })
 	}
 }
 
-// startStore requires the mutex.
-func (d *destager) startStore(batch *tail.Batch, options pool.PutOptions) {
-	d.workers.Go(func() {
-		if d.storeSlots.Acquire(d.ctx, 1) != nil {
-			return
+// startStores requires the mutex.
+func (d *destager) startStores() {
+	frozen := d.tail.frozen
+	for _, batch := range frozen[:min(len(frozen), destage.MaxPublishBatchCount)] {
+		if batch.isStoring || batch.stored != nil || d.storeCount == destage.StoreConcurrency || d.ctx.Err() != nil {
+			continue
 		}
-		defer d.storeSlots.Release(1)
-		d.retryUntilStopped("store batch", func() error { return d.storeBatch(batch, options) })
-	})
+		if len(frozen) <= maxDelayedBatchCount && batch.GetCachedBytes() > 0 && d.tail.urgency.floorRate == 0 {
+			batch.maxPutDelay = min(delayedFillCount*batch.freezeTime.Sub(batch.firstWriteTime), maxPutDelay)
+		}
+		batch.isStoring = true
+		d.storeCount++
+		d.workers.Go(func() {
+			d.retryUntilStopped("store batch", func() error { return d.storeBatch(batch) })
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.storeCount--
+			d.startStores()
+		})
+	}
 }
 
-func (d *destager) storeBatch(batch *tail.Batch, options pool.PutOptions) error {
+func (d *destager) storeBatch(batch *frozenBatch) error {
 	base := d.tail.getImage()
-	position := slices.Index(base.Batches, batch)
+	position := slices.Index(base.Batches, batch.Batch)
 	if position < 0 {
 		return nil // Another node has published the batch.
 	}
-	base.Batches = base.Batches[:position]
-	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(d.ctx, base.View), batch, base, options)
+	base.Batches, base.Log = base.Batches[:position], d.payloads
+	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(d.ctx, base.View), batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
+	d.stopIfFatal(err)
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()
 		d.refusedBatchCount++
-		d.space.isTailRefused = slices.Contains(d.tail.image.Batches, batch)
+		d.space.isTailRefused = d.tail.hasBatch(batch)
 		d.broadcastChange()
 		d.mutex.Unlock()
 		err = errors.Join(err, d.hold.renewReferences(d.withViewCheck))
@@ -172,8 +217,8 @@ func (d *destager) storeBatch(batch *tail.Batch, options pool.PutOptions) error 
 	defer d.mutex.Unlock()
 	// The hold must advance even if no direct put succeeds.
 	d.hold.generation = max(d.hold.generation, stored.GetGeneration())
-	if slices.Contains(d.tail.image.Batches, batch) {
-		d.stored[batch], d.space.isTailRefused = stored, false
+	if d.tail.hasBatch(batch) {
+		batch.stored, batch.isStoring, d.space.isTailRefused = stored, false, false
 		d.batchStored.notify()
 	}
 	return nil
@@ -233,7 +278,7 @@ func (d *destager) reloadVolume(ctx context.Context) error {
 // usePublisher runs operation and installs the publisher's state, which may change on failure too.
 func (d *destager) usePublisher(operation func() error) error {
 	err := operation()
-	d.stopIfFenced(err)
+	d.stopIfFatal(err)
 	if installErr := d.installPublishedState(); installErr != nil {
 		return installErr
 	}
@@ -256,9 +301,8 @@ func (d *destager) installPublishedState() error {
 	defer d.mutex.Unlock()
 	d.tail.installView(image, volume.PublishedSequence)
 	d.space.releaseThrough(volume.PublishedSequence)
-	frozen := d.tail.image.Batches
-	maps.DeleteFunc(d.stored, func(batch *tail.Batch, _ *destage.StoredBatch) bool { return !slices.Contains(frozen, batch) })
-	if len(frozen) > 0 && d.stored[frozen[0]] != nil {
+	d.startStores()
+	if frozen := d.tail.frozen; len(frozen) > 0 && frozen[0].stored != nil {
 		d.batchStored.notify()
 	}
 	d.onVolumeChanged(volume)
@@ -272,11 +316,11 @@ func (d *destager) installPublishedState() error {
 func (d *destager) listStoredPrefix() (prefix []*destage.StoredBatch, lastStamp clock.Timestamp) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, batch := range d.tail.image.Batches {
-		if d.stored[batch] == nil {
+	for _, batch := range d.tail.frozen {
+		if batch.stored == nil {
 			break
 		}
-		prefix, lastStamp = append(prefix, d.stored[batch]), batch.GetLastStamp()
+		prefix, lastStamp = append(prefix, batch.stored), batch.GetLastStamp()
 	}
 	return prefix, lastStamp
 }

@@ -32,7 +32,7 @@ type holdKeeper struct {
 	// These stages have the references that the hold protects.
 	stager    *stager
 	sequencer *sequencer
-	tail      *memoryTail
+	tail      *logTail
 	// updateNeeded wakes runHoldUpdater.
 	updateNeeded signal
 	// updateSlot serializes the changes of the hold. It precedes mutex, and is held during catalog calls.
@@ -187,7 +187,7 @@ func (h *holdKeeper) recordHold(replace func(current *catalog.GCHold) *catalog.G
 		return h.checkEpoch(*volume)
 	}, options...)
 	if err != nil {
-		h.stopIfFenced(err)
+		h.stopIfFatal(err)
 		return err
 	}
 	h.log.NotePublished(volume)
@@ -229,7 +229,7 @@ func (h *holdKeeper) renewReferences(withViewCheck func(context.Context, *timein
 	}
 	image, through, held := h.tail.image.Extend(h.tail.active), h.tail.acknowledged, h.computeRequiredGeneration()
 	h.mutex.Unlock()
-	renewed, err := h.config.Destage.RenewReferences(withViewCheck(h.ctx, image.View), image.Batches, held)
+	renewed, err := h.config.Destage.RenewReferences(withViewCheck(h.ctx, image.View), image, held)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, span := range h.spans {

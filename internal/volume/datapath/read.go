@@ -44,6 +44,7 @@ func (w *Writer) TryRead(offset block.Offset, buffer []byte, done func(isRead bo
 }
 
 func (w *Writer) startRead(offset block.Offset, buffer []byte) (*tail.Read, tail.Image) {
+	w.config.Scheduler.NoteRequests(1)
 	read := tail.NewRead(offset, buffer)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -79,6 +80,7 @@ func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, er
 		if err == nil {
 			return w.checkLease(ctx)
 		}
+		w.stopIfFatal(err)
 		if w.tail.getImage().View == image.View {
 			if err := w.destager.reloadVolume(ctx); err != nil {
 				return err

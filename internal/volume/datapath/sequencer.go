@@ -3,10 +3,12 @@ package datapath
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/record"
 )
 
@@ -18,7 +20,9 @@ type request struct {
 	done         func(error)
 	dataBytes    int
 	isBulk       bool
-	// reservedBytes is what the tail's account holds for the request, beside memoryTail.usedBytes.
+	// commitStartTime is the admission of a commit, and zero for any other write.
+	commitStartTime time.Time
+	// reservedBytes is what the tail's account holds for the request, beside its cost.
 	reservedBytes int64
 	// spaceBytes is the log and pool space that was reserved for the request.
 	spaceBytes int64
@@ -29,11 +33,11 @@ type request struct {
 	group        *directGroup
 }
 
-func (r *request) estimateMemory() (byteCount int64) {
+func (r *request) estimateCost() (cost record.Cost) {
 	for _, payload := range r.payloads {
-		byteCount += record.EstimateMemory(payload)
+		cost = cost.Add(record.GetHeader(payload).EstimateCost())
 	}
-	return byteCount
+	return cost
 }
 
 // estimateTransferMemory returns what a write occupies in the transport's queues until its acknowledgement.
@@ -46,7 +50,7 @@ func estimateTransferMemory(dataBytes int) int64 {
 // sequencer stamps the admitted writes, appends them to the log, and acknowledges them in that order.
 type sequencer struct {
 	*writerCore
-	tail  *memoryTail
+	tail  *logTail
 	hold  *holdKeeper
 	space *spaceGate
 	// stampPending wakes runCommitWaiter.
@@ -71,12 +75,12 @@ func (s *sequencer) sequenceRequest(added request) {
 	for _, payload := range added.payloads {
 		record.SetTime(payload, added.stamp)
 	}
-	memoryBytes := added.estimateMemory()
+	cost := added.estimateCost()
 	if added.group != nil {
-		memoryBytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.
+		cost.Bytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.
 	}
 	transferBytes := estimateTransferMemory(added.dataBytes)
-	s.tail.addUsage(memoryBytes, added.reservedBytes-transferBytes)
+	s.tail.addUsage(cost, added.reservedBytes-transferBytes)
 	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), transferBytes
 	s.space.holdUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
@@ -120,9 +124,12 @@ func (s *sequencer) applyRequest(request *request) error {
 	if err := s.tail.appendRequest(request.payloads, request.lastSequence); err != nil {
 		return err
 	}
+	if !request.commitStartTime.IsZero() {
+		s.config.Scheduler.ObserveLatency(scheduling.StageWriter, time.Since(request.commitStartTime))
+	}
 	s.queuedBytes.Add(-int64(request.dataBytes))
 	if request.group != nil {
-		s.tail.removeUsage(int64(request.dataBytes))
+		s.tail.addUsage(record.Cost{Bytes: -int64(request.dataBytes)}, 0)
 		request.group.releaseBuffers()
 	}
 	return nil

@@ -151,7 +151,7 @@ func (g *spaceGate) saveRate(volume *catalog.Volume) {
 	}
 }
 
-// holdUntilPublished takes over the reservation of a sequenced request. memoryTail counts its log space from now on.
+// holdUntilPublished takes over the reservation of a sequenced request. logTail counts its log space from now on.
 func (g *spaceGate) holdUntilPublished(sequenced *request) {
 	g.account.AddUsage(space.Amount{LogBytes: -sequenced.spaceBytes})
 	if sequenced.group != nil {
@@ -163,6 +163,12 @@ func (g *spaceGate) holdUntilPublished(sequenced *request) {
 	}
 	span := &g.spans[len(g.spans)-1]
 	span.byteCount, span.last = span.byteCount+sequenced.spaceBytes, sequenced.lastSequence
+}
+
+// inheritTail reserves the pool space of the records through last, whose writer has released or lost it.
+func (g *spaceGate) inheritTail(byteCount int64, last id.Sequence) {
+	g.account.AddUsage(space.Amount{PoolBytes: byteCount})
+	g.spans = append(g.spans, reservedSpan{byteCount: byteCount, last: last})
 }
 
 func (g *spaceGate) releaseThrough(published id.Sequence) {

@@ -51,7 +51,7 @@ func (w *Writer) SampleStall() string {
 	writeCause := w.describeWriteWait()
 	writeWait := w.stalls.writes.RecordSample(writeCause != "", uint64(w.tail.acknowledged))
 	readWait := w.stalls.reads.RecordSample(true, w.stalls.activeReads.advanceGeneration())
-	destageWait := w.stalls.destage.RecordSample(len(w.tail.image.Batches) > 0, uint64(w.tail.published))
+	destageWait := w.stalls.destage.RecordSample(w.tail.isDestageDue(), uint64(w.tail.published))
 	switch {
 	case w.ctx.Err() != nil:
 		return ""
@@ -61,12 +61,18 @@ func (w *Writer) SampleStall() string {
 		return describeReadStall(readWait) + ", or for a lease from the log's members"
 	case readWait >= RequestStallTimeout:
 		return describeReadStall(readWait)
-	case destageWait >= destageStallTimeout && w.destager.stored[w.tail.image.Batches[0]] != nil:
+	case destageWait >= destageStallTimeout && w.tail.frozen[0].stored != nil:
 		return fmt.Sprintf("destage has waited %s to publish the index in the block pool and the catalog", destageWait)
 	case destageWait >= destageStallTimeout:
 		return fmt.Sprintf("destage has waited %s to store blocks in the block pool", destageWait)
 	}
 	return ""
+}
+
+// isDestageDue excludes the time in which the scheduler of a busy node may grant nothing. It requires the mutex.
+func (t *logTail) isDestageDue() bool {
+	return len(t.frozen) > 0 && (t.config.Scheduler.IsIdle() || t.urgency.flow.GetClass() == scheduling.ClassUrgent ||
+		time.Since(t.frozen[0].firstWriteTime) > maxDeferralFactor*t.config.Budget.limits.BatchAge/2)
 }
 
 // describeWriteWait returns what the oldest write waits for, or "". It requires the mutex.

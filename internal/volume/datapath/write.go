@@ -3,6 +3,7 @@ package datapath
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
@@ -75,16 +76,22 @@ func (w *Writer) CountQueuedWrites() int {
 }
 
 func (w *Writer) startRequest(client *scheduling.Client, started request, needsPoolSpace bool) {
-	tailBytes := started.estimateMemory() + estimateTransferMemory(started.dataBytes)
+	w.config.Scheduler.NoteRequests(1)
+	cost := started.estimateCost()
+	tailBytes := cost.Bytes + estimateTransferMemory(started.dataBytes)
 	arrived := ticket{client: client, dataBytes: started.dataBytes, tailBytes: tailBytes, needsPoolSpace: needsPoolSpace}
 	if needsPoolSpace {
-		started.spaceBytes = started.estimateMemory()
+		started.spaceBytes = cost.Bytes
 		arrived.spaceBytes = started.spaceBytes
 	}
 	var err error
 	w.mutex.Lock()
 	started.reservedBytes, err = w.admission.admitWrite(arrived)
 	if err == nil {
+		if isCommit(started.dataBytes, w.sequencer.queuedBytes.Load()) {
+			started.commitStartTime = time.Now()
+			w.admission.bulk.lastCommitTime = started.commitStartTime
+		}
 		w.stager.addRequest(started)
 	}
 	w.mutex.Unlock()

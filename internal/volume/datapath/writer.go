@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/heat"
 	"github.com/varve-storage/varve/internal/volume/tail"
@@ -25,7 +27,7 @@ type Writer struct {
 	admission admissionQueue
 	stager    stager
 	sequencer sequencer
-	tail      memoryTail
+	tail      logTail
 	destager  destager
 
 	hold           holdKeeper
@@ -50,28 +52,31 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w := &Writer{writerCore: core, heat: config.Heat.NewMap(), heatLoaded: make(chan struct{}), stopped: make(chan struct{})}
 	w.space = spaceGate{writerCore: core, account: config.Budget.space}
 	w.admission = admissionQueue{writerCore: core, space: &w.space, tail: &w.tail, stager: &w.stager, payloads: memory.Payloads.NewAccount()}
+	w.admission.bulk.flow = config.Scheduler.NewFlow(scheduling.ClassBulk)
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold}
 	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, stampPending: newSignal()}
-	w.tail = memoryTail{writerCore: core, onFrozen: w.destager.startStore, account: memory.Tails.NewAccount(), active: new(tail.Batch)}
+	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
+	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
 	w.hold = holdKeeper{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, updateNeeded: newSignal(), updateSlot: semaphore.NewWeighted(1),
 	}
 	w.destager = destager{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, space: &w.space, onVolumeChanged: w.installSettings,
-		publisherJobs: make(chan publisherJob), storeSlots: semaphore.NewWeighted(destage.StoreConcurrency),
-		stored:      map[*tail.Batch]*destage.StoredBatch{},
-		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), reclaimNeeded: newSignal(),
+		publisherJobs: make(chan publisherJob), payloads: config.Destage.OpenLog(w.getLogVolume),
+		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(),
 	}
 	return w
 }
 
+func (w *Writer) getLogVolume() catalog.Volume { return w.log.GetVolume() }
+
 // OpenWriter starts the writer of volume.Epoch. All segments of volume must be closed.
-// It loads the index and the log tail, and then calls waitForLease, which must return
+// It loads the time index and the headers of the log's records, and then calls waitForLease, which must return
 // once no earlier writer can hold a read lease.
 func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitForLease func(context.Context) error) (*Writer, error) {
 	w := newWriter(config, volume)
 	var err error
-	options := destage.PublisherOptions{Check: w.checkEpoch, Annotate: w.space.saveRate, OnMergeReady: w.destager.mergeReady.notify}
+	options := destage.PublisherOptions{Check: w.checkEpoch, Annotate: w.space.saveRate, OnMergeReady: w.destager.mergeReady.notify, Log: w.destager.payloads}
 	if w.destager.publisher, err = config.Destage.OpenPublisher(ctx, volume, options); err != nil {
 		return nil, err
 	}
@@ -81,7 +86,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 		w.destager.publisher.Close()
 		return nil, err
 	}
-	config.Budget.addTail(w.destager.reclaimNeeded)
+	config.Budget.reclaimer.addTail(&w.tail)
 	w.workers.Go(w.loadHeat)
 	w.workers.Go(func() { w.space.loadRateHistory(volume) })
 	w.workers.Go(w.destager.runFlusher)
@@ -95,7 +100,7 @@ func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitF
 }
 
 func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context) error) error {
-	batches, err := w.destager.publisher.ReadTail(ctx, w.config.Log)
+	batches, err := w.destager.publisher.ReadTail(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,7 +115,7 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	w.log, err = w.config.Log.OpenWriter(ctx, volume, writelog.Callbacks{
 		OnDurable:       w.sequencer.acknowledgeRequests,
 		OnFenced:        func(cause error) { w.cancel(fmt.Errorf("%w: %w", ErrFenced, cause)) },
-		OnDestageNeeded: w.destager.flushNeeded.notify,
+		OnDestageNeeded: w.destager.requireRedundancy,
 		CheckNewSegment: w.hold.checkHold,
 	})
 	if err != nil {
@@ -121,14 +126,14 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	defer w.mutex.Unlock()
 	w.installSettings(volume)
 	w.space.loadRate(volume)
-	w.tail.image, w.sequencer.sequenced, w.sequencer.lastStamp = w.destager.publisher.GetImage(), volume.PublishedSequence, volume.PublishedTime
+	w.tail.image, w.tail.published, w.tail.acknowledged = w.destager.publisher.GetImage(), volume.PublishedSequence, volume.PublishedSequence
+	w.tail.image.Log = w.config.Destage.OpenLogForReads(w.getLogVolume)
+	w.tail.inheritBatches(batches)
+	w.sequencer.sequenced, w.sequencer.durable, w.sequencer.lastStamp = w.tail.acknowledged, w.tail.acknowledged, volume.PublishedTime
 	for _, batch := range batches {
-		w.sequencer.sequenced, w.sequencer.lastStamp = batch.GetLastSequence(), max(w.sequencer.lastStamp, batch.GetLastStamp())
-		w.tail.addUsage(batch.GetMemoryBytes(), 0)
-		w.tail.addFrozenBatch(batch)
+		w.sequencer.lastStamp = max(w.sequencer.lastStamp, batch.GetLastStamp())
+		w.space.inheritTail(batch.GetCost().Bytes, batch.GetLastSequence())
 	}
-	w.tail.schedule.expeditePuts() // The closed segments may have lost members.
-	w.sequencer.durable, w.tail.acknowledged, w.tail.published = w.sequencer.sequenced, w.sequencer.sequenced, volume.PublishedSequence
 	w.hold.inheritHold(volume.GCHold)
 	return nil
 }
@@ -159,12 +164,46 @@ func (w *Writer) Stopped() <-chan struct{} { return w.stopped }
 // Flush publishes all writes that were admitted before the call, and then change, at a stamp
 // after those writes. It also adopts the changes that other nodes made to the volume record.
 func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
-	return w.destager.flushWrites(ctx, change)
+	return w.destager.flushWrites(ctx, change, flushUrgently)
+}
+
+// FlushIfShort is Flush for a change that needs no order with the writes, such as an event or a trim. It does not wait for a long tail.
+func (w *Writer) FlushIfShort(ctx context.Context, change destage.Change) error {
+	return w.destager.flushWrites(ctx, change, flushIfShort)
+}
+
+// DrainTail returns once the tail is short, and keeps it so for duration after each publish until then. It slows the writes if that needs it.
+func (w *Writer) DrainTail(ctx context.Context, duration time.Duration) error {
+	for {
+		w.mutex.Lock()
+		w.tail.share.drainBytes, w.tail.share.drainEnd = w.config.Budget.limits.ShortTailBytes, time.Now().Add(duration)
+		w.tail.reportBacklog()
+		isShort, published := w.tail.isShort(), w.tail.published
+		if !isShort && len(w.tail.frozen) == 0 {
+			w.tail.freezeBatch()
+		}
+		w.mutex.Unlock()
+		if isShort {
+			return nil
+		}
+		if err := w.destager.waitUntilPublished(ctx, published+1, false); err != nil {
+			return err
+		}
+	}
 }
 
 // Close completes the started writes, surrenders the lease, and publishes the whole log
 // followed by change. The writer is stopped whatever the result.
 func (w *Writer) Close(ctx context.Context, change destage.Change) error {
+	return w.closeLog(ctx, change, flushUrgently)
+}
+
+// Detach is Close, but leaves a long tail in the closed log, for the next writer or for maintenance.
+func (w *Writer) Detach(ctx context.Context, change destage.Change) error {
+	return w.closeLog(ctx, change, flushIfShort)
+}
+
+func (w *Writer) closeLog(ctx context.Context, change destage.Change, mode flushMode) error {
 	defer w.Abort()
 	var heatSave sync.WaitGroup
 	defer heatSave.Wait()
@@ -178,7 +217,7 @@ func (w *Writer) Close(ctx context.Context, change destage.Change) error {
 	if err := w.log.Close(ctx); err != nil {
 		return err
 	}
-	return w.Flush(ctx, change)
+	return w.destager.flushWrites(ctx, change, mode)
 }
 
 // Abort stops the writer at once. After it returns, no read succeeds. The log stays
@@ -203,14 +242,13 @@ func (w *Writer) releaseResources() {
 	}
 	w.space.releaseThrough(w.sequencer.sequenced) // The spare packs have room for a tail without a writer.
 	w.sequencer.pending, w.stager.groups = nil, nil
-	w.tail.stopBatchTimer()
-	w.tail.removeUsage(w.tail.usedBytes)
+	w.tail.releaseUsage()
 	w.mutex.Unlock()
 	for _, request := range failed {
 		w.tail.account.Release(request.reservedBytes)
 		request.done(cause)
 	}
-	w.config.Budget.removeTail(w.destager.reclaimNeeded)
+	w.config.Budget.reclaimer.removeTail(&w.tail)
 	w.log.Abort()
 	w.workers.Wait()
 	w.heat.Close()

@@ -51,7 +51,7 @@ func BenchmarkDestage(b *testing.B) {
 		if err := batch.Append(sequence, payload); err != nil {
 			b.Fatal(err)
 		}
-		if batch.GetMemoryBytes() >= batchBytes {
+		if batch.GetCost().Bytes >= batchBytes {
 			stored, err := dataService.StoreBatch(ctx, batch, publisher.GetImage(), pool.PutOptions{})
 			require.NoError(b, err)
 			require.NoError(b, publisher.Publish(ctx, []*StoredBatch{stored}, Change{}))

@@ -36,25 +36,34 @@ func (s *Service) PutLogged(ctx context.Context, blocks []block.Block, options p
 	})
 }
 
-// RenewReferences raises the stamps of the blocks that the references in batches name from held
+// RenewReferences raises the stamps of the blocks that the references in image.Batches name from held
 // to the current generation, which it returns. That needs no space for blocks, so a GC hold can
 // advance while a full pool keeps its log from being published.
-func (s *Service) RenewReferences(ctx context.Context, batches []*tail.Batch, held id.Generation) (id.Generation, error) {
+func (s *Service) RenewReferences(ctx context.Context, image tail.Image, held id.Generation) (id.Generation, error) {
 	renewed, err := s.RefreshGeneration(ctx)
 	if err != nil || renewed <= held {
 		return held, err
 	}
-	for _, batch := range batches {
-		for hashes := range slices.Chunk(batch.ListReferences(), referencesPerRenewal) {
+	renewPart := func(part *tail.Batch, _ tail.Image) error {
+		for hashes := range slices.Chunk(part.ListReferences(), referencesPerRenewal) {
 			blocks := make([]block.Block, len(hashes))
 			if err := s.config.Pool.GetMany(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) }); err != nil {
-				return held, err
+				return err
 			}
 			generation, err := s.PutLogged(ctx, blocks, pool.PutOptions{})
 			if err != nil {
-				return held, err
+				return err
 			}
 			renewed = min(renewed, generation)
+		}
+		return nil
+	}
+	for _, batch := range image.Batches {
+		if !batch.HasReferences() {
+			continue
+		}
+		if err := batch.VisitParts(ctx, tail.Image{Log: image.Log}, s.getPartBytes, renewPart); err != nil {
+			return held, err
 		}
 	}
 	return renewed, nil
@@ -66,13 +75,13 @@ func (p *Publisher) renewHold(ctx context.Context, batches []*tail.Batch) error 
 	if p.volume.GCHold == nil {
 		return nil
 	}
-	renewed, err := p.service.RenewReferences(ctx, batches, p.volume.GCHold.Generation)
+	renewed, err := p.service.RenewReferences(ctx, p.extendImage(batches), p.volume.GCHold.Generation)
 	if err != nil || renewed <= p.volume.GCHold.Generation {
 		return err
 	}
 	_, err = p.service.config.Catalog.UpdateVolume(ctx, p.volume, func(volume *catalog.Volume) error {
 		isOpen := slices.ContainsFunc(volume.Segments, func(segment catalog.Segment) bool { return !segment.Closed })
-		if volume.GCHold != nil && !isOpen && writelog.GetEnd(*volume) == writelog.GetEnd(p.volume) {
+		if volume.GCHold != nil && !isOpen && writelog.GetEnd(*volume) == batches[len(batches)-1].GetLastSequence()+1 {
 			volume.GCHold = &catalog.GCHold{Generation: renewed}
 		}
 		return nil

@@ -4,82 +4,119 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/volume/record"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
-// recoveredBatchBytes splits a recovered tail, so that several cores hash it.
-const recoveredBatchBytes = 4 << 20
+const (
+	// recoveredBatchBytes splits a recovered tail, so that several cores hash it.
+	recoveredBatchBytes = 4 << 20
+	// redundancyDeadline is the time in which records that may have lost a copy are published, whatever the load.
+	redundancyDeadline = time.Minute
+	// minRedundancyRate, in bytes per second, publishes a short tail well before that.
+	minRedundancyRate = 1 << 20
+)
 
-// ReadTail reads the unpublished records of the volume's closed segments. The batches
-// end on request boundaries, and directly follow the publisher's image.
-func (p *Publisher) ReadTail(ctx context.Context, log *writelog.Client) (batches []*tail.Batch, err error) {
+// ComputeRedundancyRate returns the least bytes per second for the destage of byteCount that may have lost a copy.
+func ComputeRedundancyRate(byteCount int64) float64 {
+	return max(float64(byteCount)/redundancyDeadline.Seconds(), minRedundancyRate)
+}
+
+// ReadTail indexes the unpublished records of the volume's closed segments, without their payloads.
+// The batches are frozen, end on request boundaries, and directly follow the publisher's image.
+func (p *Publisher) ReadTail(ctx context.Context) (batches []*tail.Batch, err error) {
 	err = p.retryOnNewRoot(ctx, func(ctx context.Context) (err error) {
-		batches, err = p.readTailOnce(ctx, log)
+		batches, err = p.readTailOnce(ctx)
 		return err
 	})
 	return batches, err
 }
 
-func (p *Publisher) readTailOnce(ctx context.Context, log *writelog.Client) ([]*tail.Batch, error) {
+func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 	var batches []*tail.Batch
 	var firstStamp clock.Timestamp
 	needsBatch := true
-	err := log.ReadRecords(ctx, p.volume, p.volume.PublishedSequence+1, func(record writelog.Record) error {
+	err := p.service.config.Log.ReadSummaries(ctx, p.volume, p.volume.PublishedSequence+1, func(summary writelog.Summary) error {
+		header, err := record.DecodeHeader(summary.Prefix, summary.PayloadSize)
+		if err != nil {
+			return fmt.Errorf("sequence %d: %w", summary.Sequence, err)
+		}
 		if needsBatch {
 			batches = append(batches, new(tail.Batch))
 		}
 		batch := batches[len(batches)-1]
-		if err := batch.Append(record.Sequence, record.Payload); err != nil {
-			return err
-		}
-		needsBatch = !record.Continued && batch.GetMemoryBytes() >= recoveredBatchBytes
-		firstStamp = cmp.Or(firstStamp, batch.GetLastStamp())
-		return nil
+		err = batch.AppendHeader(summary.Sequence, header)
+		needsBatch, firstStamp = !summary.Continued && batch.GetCost().Bytes >= recoveredBatchBytes, cmp.Or(firstStamp, header.Stamp)
+		return err
 	})
 	if err != nil || len(batches) == 0 {
 		return nil, err
+	}
+	for _, batch := range batches {
+		batch.Freeze()
 	}
 	stamps := clock.Interval{Earliest: firstStamp, Latest: batches[len(batches)-1].GetLastStamp()}
 	return batches, p.service.MarkStaleStamps(ctx, p.volume.ID, getConfirmedTime(p.volume), stamps)
 }
 
 // PublishTail publishes the records of the volume's closed segments, without a writer.
-func (p *Publisher) PublishTail(ctx context.Context, log *writelog.Client) error {
+func (p *Publisher) PublishTail(ctx context.Context, class scheduling.Class) error {
 	previous := p.volume
-	defer func() { log.FreeRecords(previous, p.volume) }()
-	return p.retryOnNewRoot(ctx, func(ctx context.Context) error {
-		batches, err := p.readTailOnce(ctx, log)
-		if err != nil {
-			return err
-		}
-		stored, err := p.storeBatches(ctx, batches)
-		if errors.Is(err, pool.ErrFull) {
-			return errors.Join(err, p.renewHold(ctx, batches))
-		}
-		if err != nil {
-			return err
-		}
-		return p.Publish(ctx, stored, Change{})
-	})
+	batches, err := p.ReadTail(ctx)
+	var byteCount int64
+	for _, batch := range batches {
+		byteCount += batch.GetCost().BudgetBytes
+	}
+	flow := p.service.config.Scheduler.NewFlow(class)
+	flow.SetFloor(ComputeRedundancyRate(byteCount))
+	for isDone := false; err == nil && !isDone; {
+		err = p.retryOnNewRoot(ctx, func(ctx context.Context) error {
+			batches = p.selectUnpublished(batches)
+			isDone = len(batches) <= MaxPublishBatchCount
+			return p.publishPrefix(ctx, batches, flow)
+		})
+		p.service.config.Log.FreeRecords(previous, p.volume)
+		previous = p.volume
+	}
+	return err
 }
 
-func (p *Publisher) storeBatches(ctx context.Context, batches []*tail.Batch) ([]*StoredBatch, error) {
-	stored := make([]*StoredBatch, len(batches))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(StoreConcurrency)
+func (p *Publisher) selectUnpublished(batches []*tail.Batch) []*tail.Batch {
 	for index, batch := range batches {
-		base := p.GetImage()
-		base.Batches = batches[:index]
-		group.Go(func() (err error) {
-			stored[index], err = p.service.StoreBatch(ctx, batch, base, pool.PutOptions{})
-			return err
-		})
+		batches[index] = batch.GetSuffix(p.volume.PublishedSequence)
 	}
-	return stored, group.Wait()
+	return slices.DeleteFunc(batches, (*tail.Batch).IsEmpty)
+}
+
+func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, flow *scheduling.Flow) error {
+	prefix := make([]*StoredBatch, min(len(batches), MaxPublishBatchCount))
+	for index := range prefix {
+		prefix[index] = &StoredBatch{batch: batches[index]}
+	}
+	err := p.storeBatches(ctx, prefix, maxGeneration, flow)
+	if errors.Is(err, pool.ErrFull) {
+		return errors.Join(err, p.renewHold(ctx, batches))
+	}
+	if err != nil {
+		return err
+	}
+	return p.Publish(ctx, prefix, Change{})
+}
+
+// extendImage returns the published state followed by batches.
+func (p *Publisher) extendImage(batches []*tail.Batch) tail.Image {
+	image, volume := p.GetImage(), p.volume
+	if image.Batches, image.Log = batches, p.options.Log; image.Log == nil {
+		image.Log = p.service.OpenLog(func() catalog.Volume { return volume })
+	}
+	return image
 }

@@ -58,6 +58,8 @@ type PublisherOptions struct {
 	OnMergeReady func()
 	// Annotate edits the volume record in the transaction of every publish.
 	Annotate func(*catalog.Volume)
+	// Log has the payloads of the batches. It defaults to the segments that the publisher has seen.
+	Log tail.Log
 	// ExtraImports are the imports of a view that the volume will be restored to.
 	ExtraImports []id.Move
 }
@@ -188,7 +190,7 @@ func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredB
 			if err := p.publishOnce(ctx, batches, change); !errors.Is(err, catalog.ErrBelowFloor) {
 				return err
 			}
-			if err := p.service.renewBatches(ctx, batches); err != nil {
+			if err := p.renewBatches(ctx, batches); err != nil {
 				return err
 			}
 		}

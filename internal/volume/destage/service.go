@@ -25,8 +25,10 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/retention"
+	"github.com/varve-storage/varve/internal/writelog"
 )
 
 // Pool is the block pool. *pool.Client satisfies it.
@@ -40,8 +42,12 @@ type Pool interface {
 type Config struct {
 	Catalog   *catalog.Catalog
 	Pool      Pool
+	Log       *writelog.Client
 	Index     *timeindex.Store
 	Retention *retention.Clock
+	Scheduler *scheduling.Scheduler
+	// LoadBytes is the memory for the payloads that destage has read from the log and not yet put.
+	LoadBytes int64
 	// OpenReader returns the reader of a root with imports. It defaults to Pool.
 	OpenReader func(imports []id.Move) pool.Reader
 	// OnPoolFull, if set, is called when a put needs the pool's reserve. It must not block.
@@ -56,7 +62,12 @@ type Service struct {
 	lastFloorRefusal atomic.Pointer[time.Time]
 
 	config Config
+	// storeCount counts the batches that are being stored.
+	storeCount    atomic.Int64
+	logReadSlots  scheduling.ExpiringSlots
+	recentRecords recordRing
 
+	logReadCount      prometheus.Counter
 	publishSeconds    prometheus.Observer
 	entryCount        prometheus.Counter
 	floorRefusalCount prometheus.Counter
@@ -66,7 +77,10 @@ type Service struct {
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		config: config,
+		config: config, logReadSlots: make(scheduling.ExpiringSlots, maxLogReadCount),
+		logReadCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "varve_volume_log_reads_total", Help: "Reads from the write log for the reads of clients.",
+		}),
 		publishSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "varve_volume_publish_seconds", Help: "Time to put the index pages of a root and publish it.",
 		}),

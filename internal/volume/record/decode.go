@@ -3,7 +3,6 @@ package record
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/clock"
@@ -12,28 +11,15 @@ import (
 // Decode returns the stamp of a record and its extents in ascending order, reusing
 // the memory of buffer. Adjacent zeroed blocks form one extent.
 func Decode(payload []byte, buffer []Extent) (stamp clock.Timestamp, extents []Extent, err error) {
-	if len(payload) > versionField && payload[versionField] != formatVersion {
-		return 0, nil, fmt.Errorf("%w: version %d, expected %d; upgrade this node", ErrUnknownFormat, payload[versionField], formatVersion)
+	header, err := DecodeHeader(payload, len(payload))
+	if err != nil {
+		return 0, nil, err
 	}
-	if len(payload) < headerSize {
-		return 0, nil, fmt.Errorf("%w: length %d is less than the header size %d", ErrMalformed, len(payload), headerSize)
+	if header.kind == kindZero {
+		return header.Stamp, header.ListExtents(buffer), nil
 	}
-	offset := binary.LittleEndian.Uint64(payload[offsetField:])
-	length := binary.LittleEndian.Uint64(payload[lengthField:])
-	if length == 0 || length > math.MaxUint64-offset {
-		return 0, nil, fmt.Errorf("%w: offset %d, length %d", ErrMalformed, offset, length)
-	}
-	switch kind := payload[kindField]; {
-	case kind == kindData, kind == kindReference:
-		extents, err = appendDataExtents(buffer[:0], payload, block.Offset(offset), length)
-	case kind != kindZero:
-		err = fmt.Errorf("%w: kind %d; upgrade this node", ErrUnknownFormat, kind)
-	case len(payload) != headerSize:
-		err = fmt.Errorf("%w: zero record of length %d, expected %d", ErrMalformed, len(payload), headerSize)
-	default:
-		extents = appendZeroExtents(buffer[:0], block.Offset(offset), length)
-	}
-	return clock.Timestamp(binary.LittleEndian.Uint64(payload[timeField:])), extents, err
+	extents, err = appendDataExtents(buffer[:0], payload, header.offset, header.length)
+	return header.Stamp, extents, err
 }
 
 func appendZeroExtents(extents []Extent, offset block.Offset, length uint64) []Extent {
@@ -77,31 +63,4 @@ func appendDataExtents(extents []Extent, payload []byte, offset block.Offset, le
 		return nil, fmt.Errorf("%w: length %d, expected %d", ErrMalformed, len(payload), position)
 	}
 	return extents, nil
-}
-
-// bytesPerEntry is the memory of the index structures of one unpublished block.
-const bytesPerEntry = 256
-
-// EstimateWriteMemory bounds the sum of EstimateMemory over the records of a write of length bytes.
-func EstimateWriteMemory(length int) int64 {
-	return int64(computeMaxEncodedLength(length) + (length/block.Size+2)*bytesPerEntry + 2*block.Size)
-}
-
-// EstimateMemory returns the bytes that a valid record occupies until it is published:
-// its payload, the index structures of each block, and a whole block for each partial one.
-func EstimateMemory(payload []byte) int64 {
-	offset := binary.LittleEndian.Uint64(payload[offsetField:])
-	length := binary.LittleEndian.Uint64(payload[lengthField:])
-	total := int64(len(payload)) + bytesPerEntry
-	if payload[kindField] != kindZero {
-		total += bytesPerEntry * int64((length-1)/block.Size)
-	}
-	first := getFirstExtent(block.Offset(offset), length)
-	if first.IsPartial() {
-		total += block.Size
-	}
-	if length > first.countBytes() && (offset+length)%block.Size != 0 {
-		total += block.Size
-	}
-	return total
 }

@@ -8,6 +8,7 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -71,6 +72,13 @@ func (e Extent) GetEndBlock() block.Index { return e.Block + block.Index(e.Count
 // for zeros, plain bytes for a partial block, a hash and a size for a reference, and otherwise a block.Encoded.
 func (e Extent) GetData(payload []byte) []byte {
 	return payload[e.dataOffset:][:e.dataLength:e.dataLength]
+}
+
+// CopyData returns an equivalent extent and payload that do not retain the rest of the record.
+func (e Extent) CopyData(payload []byte) (Extent, []byte) {
+	data := bytes.Clone(e.GetData(payload))
+	e.dataOffset = 0
+	return e, data
 }
 
 // ApplyPartial writes a partial extent of payload into the content of its block.

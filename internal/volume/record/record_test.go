@@ -110,11 +110,11 @@ func TestDecodeRefusesInvalidRecords(t *testing.T) {
 	require.ErrorIs(t, err, ErrMalformed)
 }
 
-func TestEstimateMemoryChargesAWholeBlockForEachPartialOne(t *testing.T) {
-	aligned := EstimateMemory(EncodeZero(0, 1<<30))
+func TestCostChargesAWholeBlockForEachPartialOne(t *testing.T) {
+	aligned := GetHeader(EncodeZero(0, 1<<30)).EstimateCost().Bytes
 	require.Less(t, aligned, int64(block.Size))
-	require.Equal(t, aligned+block.Size, EstimateMemory(EncodeZero(512, 512)))
-	require.Equal(t, aligned+2*block.Size, EstimateMemory(EncodeZero(512, 1<<30)))
+	require.Equal(t, aligned+block.Size, GetHeader(EncodeZero(512, 512)).EstimateCost().Bytes)
+	require.Equal(t, aligned+2*block.Size, GetHeader(EncodeZero(512, 1<<30)).EstimateCost().Bytes)
 }
 
 func FuzzDecode(f *testing.F) {

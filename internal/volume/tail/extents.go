@@ -6,19 +6,22 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/volume/record"
 )
 
 // Extend returns the image followed by a snapshot of batch, which may grow after the call.
 func (i Image) Extend(batch *Batch) Image {
-	snapshot := *batch
+	snapshot := &Batch{batchIndex: batch.batchIndex}
 	snapshot.newest, snapshot.zeroRuns = maps.Clone(batch.newest), slices.Clone(batch.zeroRuns)
-	i.Batches = append(slices.Clip(i.Batches), &snapshot)
+	snapshot.payloads.Store(new(batch.getPayloads()))
+	i.Batches = append(slices.Clip(i.Batches), snapshot)
 	return i
 }
 
 // OverlapsRange reports whether the batch writes any of the blocks [first, end).
 func (b *Batch) OverlapsRange(first, end block.Index) bool {
+	if !b.mayOverlap(first, end) {
+		return false
+	}
 	for index := range b.writes {
 		if write := &b.writes[index]; write.Block < end && first < write.GetEndBlock() {
 			return true
@@ -30,6 +33,7 @@ func (b *Batch) OverlapsRange(first, end block.Index) bool {
 // ListExtents visits consecutive allocated and unallocated ranges that cover the blocks
 // [first, end), until visit returns false. Adjacent ranges may have the same state.
 func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit func(end block.Index, isAllocated bool) bool) error {
+	i.Batches = slices.DeleteFunc(slices.Clone(i.Batches), func(batch *Batch) bool { return !batch.OverlapsRange(first, end) })
 	shouldContinue := true
 	for _, boundary := range i.listBoundaries(first, end) {
 		if isAllocated, isWritten := i.getUnpublishedState(first); isWritten {
@@ -56,9 +60,6 @@ func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit fu
 func (i Image) listBoundaries(first, end block.Index) []block.Index {
 	boundaries := []block.Index{end}
 	for _, batch := range i.Batches {
-		if !batch.OverlapsRange(first, end) {
-			continue
-		}
 		for _, write := range batch.writes {
 			for _, boundary := range [...]block.Index{write.Block, write.GetEndBlock()} {
 				if first < boundary && boundary < end {
@@ -74,8 +75,11 @@ func (i Image) listBoundaries(first, end block.Index) []block.Index {
 // getUnpublishedState counts a partly written block as allocated, because its content is not known.
 func (i Image) getUnpublishedState(target block.Index) (isAllocated, isWritten bool) {
 	for _, batch := range slices.Backward(i.Batches) {
-		batch.visitWrites(target, func(extent record.Extent, _ []byte) {
-			isAllocated = isAllocated || extent.IsPartial() || !extent.IsZero()
+		if !batch.mayOverlap(target, target+1) {
+			continue
+		}
+		batch.visitWrites(target, func(visited *write) {
+			isAllocated = isAllocated || visited.IsPartial() || !visited.IsZero()
 			isWritten = true
 		})
 		if isWritten {

@@ -103,6 +103,9 @@ func (r *Read) readPatchedBlocks(ctx context.Context, image Image) error {
 func (i Image) collectPatch(ctx context.Context, target block.Index) (*patch, error) {
 	r := Read{offset: target.Offset(), isCovered: []bool{false}}
 	r.addBatches(i)
+	if err := r.loadSources(ctx, i.Log); err != nil {
+		return nil, err
+	}
 	published, err := i.readPatches(ctx, target, r.isCovered)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
@@ -18,6 +19,8 @@ type Image struct {
 	Reader pool.Reader
 	// Batches is ordered oldest first.
 	Batches []*Batch
+	// Log is required if a batch may lack its payloads.
+	Log Log
 }
 
 // Read is one read in progress. It collects the writes that determine its range,
@@ -35,8 +38,11 @@ type Read struct {
 
 // source is an unpublished write that contributes to the block target.
 type source struct {
-	target  block.Index
-	extent  record.Extent
+	target   block.Index
+	extent   record.Extent
+	sequence id.Sequence
+	info     recordInfo
+	// payload is nil while it is only in the log.
 	payload []byte
 }
 
@@ -58,16 +64,21 @@ func NewRead(offset block.Offset, buffer []byte) *Read {
 // AddBatch collects the writes of a batch that is older than those added before. It
 // copies no data and keeps no reference to batch, which may grow after the call.
 func (r *Read) AddBatch(batch *Batch) {
-	if batch.IsEmpty() {
+	if !batch.mayOverlap(r.offset.Index(), r.offset.Index()+block.Index(len(r.isCovered))) {
 		return
 	}
+	payloads := batch.getPayloads()
 	for index, isCovered := range r.isCovered {
 		if isCovered {
 			continue
 		}
 		target := r.offset.Index() + block.Index(index)
-		r.isCovered[index] = batch.visitWrites(target, func(extent record.Extent, payload []byte) {
-			r.sources = append(r.sources, source{target: target, extent: extent, payload: payload})
+		r.isCovered[index] = batch.visitWrites(target, func(visited *write) {
+			added := source{target: target, extent: visited.Extent, sequence: batch.getSequence(visited), info: batch.records[visited.recordIndex]}
+			if payloads != nil {
+				added.payload = payloads[visited.recordIndex]
+			}
+			r.sources = append(r.sources, added)
 		})
 	}
 }
@@ -76,13 +87,16 @@ func (r *Read) AddBatch(batch *Batch) {
 func (r *Read) Finish(ctx context.Context, image Image) error {
 	defer r.release()
 	r.addBatches(image)
+	if err := r.loadSources(ctx, image.Log); err != nil {
+		return err
+	}
 	if err := r.readPatchedBlocks(ctx, image); err != nil {
 		return err
 	}
 	return r.applySources()
 }
 
-// TryFinish is a Finish without a waiting goroutine. It fails if an index page is not cached or a block needs
+// TryFinish is a Finish without a waiting goroutine. It fails if an index page or a payload is not cached or a block needs
 // a search. done runs once. See pool.Client.StartGetMany for what may block.
 func (r *Read) TryFinish(image Image, done func(isRead bool)) {
 	finish := func(hasPoolBlocks bool) {
@@ -92,7 +106,7 @@ func (r *Read) TryFinish(image Image, done func(isRead bool)) {
 	}
 	r.addBatches(image)
 	reader, isAsync := image.Reader.(pool.AsyncReader)
-	if !isAsync || image.View.MayHavePatches() || r.needsLookup() && !image.View.TryLookup(r.offset.Index(), r.hashes) {
+	if !isAsync || r.needsLog() || image.View.MayHavePatches() || r.needsLookup() && !image.View.TryLookup(r.offset.Index(), r.hashes) {
 		finish(false)
 		return
 	}
@@ -163,14 +177,16 @@ func (r *Read) copyPoolBlock(index int, content []byte) {
 }
 
 func (r *Read) applySource(source source) error {
-	data := source.extent.GetData(source.payload)
+	var data []byte
 	switch {
 	case source.extent.IsReference():
 		return nil
 	case source.extent.IsZero():
 		data = zeroContent[source.extent.Start:source.extent.End]
-	case !source.extent.IsPartial():
-		if err := decodeBlock(&r.content, data); err != nil {
+	case source.extent.IsPartial():
+		data = source.extent.GetData(source.payload)
+	default:
+		if err := decodeBlock(&r.content, source.extent.GetData(source.payload)); err != nil {
 			return err
 		}
 		data = r.content[:]

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -32,8 +31,8 @@ type blockState struct {
 
 type blockStates map[block.Index]*blockState
 
-// Resolve returns one index entry for each write of the batch, and the blocks that
-// the entries name. base is the state before the batch; only partial writes read it.
+// Resolve returns one index entry for each write of a part from VisitParts, and the blocks that
+// the entries name. base is the state before the part; only partial writes read it.
 //
 // If base.View already has writes of the batch, the entries of those writes are
 // arbitrary, and the later ones are exact.
@@ -42,11 +41,11 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 	if err != nil {
 		return nil, nil, err
 	}
-	entries := make([]timeindex.Entry, len(b.writes))
+	entries, payloads := make([]timeindex.Entry, len(b.writes)), b.getPayloads()
 	var blocks []block.Block
 	for index, write := range b.writes {
-		entry, payload := &entries[index], b.payloads[write.payloadIndex]
-		*entry = timeindex.Entry{Sequence: b.first + id.Sequence(write.payloadIndex), Time: write.stamp, Block: write.Block, Count: write.Count}
+		entry, payload := &entries[index], payloads[write.recordIndex]
+		*entry = timeindex.Entry{Sequence: b.getSequence(&write), Time: b.records[write.recordIndex].stamp, Block: write.Block, Count: write.Count}
 		if write.IsReference() {
 			entry.Hash, entry.StoredSize = write.GetReference(payload)
 			if content := referenced[writeIndex(index+1)]; content != nil {
@@ -134,7 +133,7 @@ func (b *Batch) readBaseStates(ctx context.Context, base Image) (blockStates, ma
 		if write.previous != noWrite && b.writes[write.previous-1].IsReference() {
 			previous, content := b.writes[write.previous-1], new([block.Size]byte)
 			referenced[write.previous] = content
-			hash, _ := previous.GetReference(b.payloads[previous.payloadIndex])
+			hash, _ := previous.GetReference(b.getPayloads()[previous.recordIndex])
 			group.Go(func() error {
 				return base.Reader.GetMany(ctx, []block.Hash{hash}, func(_ int, stored []byte) { copy(content[:], stored) })
 			})

@@ -1,0 +1,165 @@
+package volume_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/volumetest"
+)
+
+const longTailBytes = 8 << 20
+
+// longTail is a volume whose writes exceed the memory of all tails four times, and cannot be destaged until puts resume.
+type longTail struct {
+	*fixture
+	writer  disk
+	content []byte
+	memory  *scheduling.MemoryBudget
+	puts    *breakpoint
+	// flow is that of the latest put of content.
+	flow atomic.Pointer[scheduling.Flow]
+	// halfway is the instant at which half of content was written.
+	halfway volume.Instant
+}
+
+func newLongTail(t *testing.T) *longTail {
+	l := &longTail{content: generateData(1, longTailBytes), memory: scheduling.NewMemoryBudget(scheduling.MinMemoryBytes, nil), puts: newBreakpoint()}
+	l.memory.Tails = scheduling.NewMemoryPool(longTailBytes/4, longTailBytes/4)
+	limits := smallLimits
+	limits.VolumeBytes, limits.BatchBytes, limits.CacheBytes, limits.DirectQueueBytes = limits.NodeBytes, 64<<10, limits.NodeBytes, 0
+	l.fixture = newFixture(t, volumetest.Options{Limits: limits, Memory: l.memory})
+	l.writer = l.createStableDisk("data")
+	require.NoError(t, l.resizeVolume("data", longTailBytes))
+	isContent := map[block.Hash]bool{}
+	for content := range slices.Chunk(l.content, block.Size) {
+		isContent[block.ComputeHash(content)] = true
+	}
+	l.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block, options pool.PutOptions) error {
+		if !isContent[blocks[0].Hash] {
+			return nil
+		}
+		l.flow.Store(options.Flow)
+		return l.puts.waitForResume(ctx)
+	}})
+	const writeBytes = 8 * block.Size
+	for offset := 0; offset < longTailBytes; offset += writeBytes {
+		if offset == longTailBytes/2 {
+			l.halfway = l.readInstant()
+		}
+		l.writer.writeData(block.Offset(offset), l.content[offset:][:writeBytes])
+	}
+	return l
+}
+
+// requireHistory resumes the puts, and checks the present and a past state.
+func (l *longTail) requireHistory() {
+	require.Zero(l.t, l.getRecord("data").PublishedSequence)
+	close(l.puts.resumed)
+	requireSameBytes(l.t, l.content, l.readAt("data", volume.Instant{}))
+	requireSameBytes(l.t, append(generateData(1, longTailBytes/2), make([]byte, longTailBytes/2)...), l.readAt("data", l.halfway))
+}
+
+func TestTailOutgrowsMemoryWithoutUrgentDestage(t *testing.T) {
+	l := newLongTail(t)
+	l.writer.requireData(0, l.content)
+	require.LessOrEqual(t, l.memory.Tails.GetUsedBytes(), l.memory.Tails.GetHeavyCapacity())
+	require.Equal(t, scheduling.ClassDestage, l.flow.Load().GetClass())
+	published := make(chan error, 1)
+	go func() { published <- l.manager.PublishWrites(l.ctx, l.getRecord("data").ID) }()
+	l.waitUntil("the destage is urgent", func() bool { return l.flow.Load().GetClass() == scheduling.ClassUrgent })
+	l.requireHistory()
+	require.NoError(t, l.waitForResult(published))
+	l.detachVolume("data")
+	require.Zero(t, l.memory.Tails.GetUsedBytes())
+}
+
+func TestNextWriterServesBeforeALongTailIsPublished(t *testing.T) {
+	t.Parallel()
+	for name, endWriter := range map[string]func(*longTail){
+		"forced attach":     func(*longTail) {},
+		"detach":            func(l *longTail) { l.detachVolume("data") },
+		"cluster version 1": func(l *longTail) { l.Log.Members.SetClusterVersion(version.Cluster1) },
+		"two crashes": func(l *longTail) {
+			l.CrashNode(0)
+			l.CrashNode(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLongTail(t)
+			endWriter(l)
+			successor := l.attachVolume("data", 1)
+			copy(l.content[block.Size-2:], "patch")
+			successor.writeData(block.Size-2, []byte("patch"))
+			successor.requireData(0, l.content)
+			l.requireHistory()
+		})
+	}
+}
+
+func TestLongTailWithLostMembersIsUnhealthyUntilItIsPublished(t *testing.T) {
+	l := newLongTail(t)
+	countProblems := func() int {
+		health, err := l.manager.GetHealth(l.ctx)
+		require.NoError(t, err)
+		return len(health.Problems)
+	}
+	l.CrashNode(1)
+	l.CrashNode(2)
+	l.StartNode(1)
+	l.waitUntil("the segment is closed", func() bool { return l.getRecord("data").Segments[0].Closed })
+	l.writer.requireData(0, l.content)
+	require.Equal(t, 1, countProblems())
+	close(l.puts.resumed)
+	l.waitUntil("the log is healthy", func() bool { return countProblems() == 0 })
+	l.writer.requireData(0, l.content)
+}
+
+func TestWriterReadsEvictedWritesThatAnotherNodeHasPublished(t *testing.T) {
+	l := newLongTail(t)
+	l.IsolateNode(0)
+	l.requireHistory()
+	l.Heal()
+	l.writer.requireData(0, l.content)
+}
+
+func TestWriterStopsOnceAnEvictedWriteHasNoCopy(t *testing.T) {
+	l := newLongTail(t)
+	segment := l.getRecord("data").Segments[0]
+	for _, node := range l.Nodes {
+		node.Store.DropSegment(logstore.SegmentInfo{ID: segment.ID, IsUsed: true})
+	}
+	require.ErrorIs(t, l.writer.Read(l.ctx, longTailBytes/2, make([]byte, 1)), volume.ErrDataLost)
+	require.ErrorIs(t, l.writer.tryWrite(0, generateBlock(1)), volume.ErrDataLost)
+}
+
+func TestDrainShortensATailWhileWritesContinue(t *testing.T) {
+	l := newLongTail(t)
+	ctx, stopWrites := context.WithCancel(l.ctx)
+	var writing, draining sync.WaitGroup
+	writing.Go(func() {
+		for seed := 2; ctx.Err() == nil && <-l.writer.startWrite(0, generateBlock(seed)) == nil; seed++ {
+			copy(l.content, generateBlock(seed))
+		}
+	})
+	volumeID := l.getRecord("data").ID
+	draining.Go(func() { l.manager.DrainForMove(l.ctx, volumeID) })
+	l.waitUntil("the destage is urgent", func() bool { return l.flow.Load().GetClass() == scheduling.ClassUrgent })
+	close(l.puts.resumed)
+	draining.Wait()
+	stopWrites()
+	writing.Wait()
+	require.True(t, l.hasBlock(l.content[longTailBytes-2*smallLimits.ShortTailBytes:][:block.Size]))
+	l.writer.requireData(0, l.content)
+}

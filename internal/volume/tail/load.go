@@ -1,0 +1,162 @@
+package tail
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+// loadConcurrency is the number of log reads that one Read has in flight.
+const loadConcurrency = 8
+
+// ErrWrongRecord reports that the log returned another record than the one that was indexed.
+var ErrWrongRecord = errors.New("log record differs from its index entry")
+
+// Log has the payloads of the batches that do not cache them.
+type Log interface {
+	// ReadPayloads visits the records [from, end) in order. visit may retain payload, but not change it.
+	ReadPayloads(ctx context.Context, from, end id.Sequence, visit func(sequence id.Sequence, payload []byte) error) error
+}
+
+// checkPayload takes a payload that record.Decode has accepted.
+func (i recordInfo) checkPayload(sequence id.Sequence, payload []byte) error {
+	if actual := newRecordInfo(record.GetHeader(payload)); actual != i {
+		return fmt.Errorf("%w: sequence %d has stamp %s and size %d, expected %s and %d", ErrWrongRecord, sequence, actual.stamp, actual.byteCount, i.stamp, i.byteCount)
+	}
+	return nil
+}
+
+// VisitParts visits consecutive parts of the batch that keep their payloads, each with the state before it. base is the state before
+// the batch. A cached batch is one part. Any other is read from base.Log, in parts that end once they have getPartBytes.
+func (b *Batch) VisitParts(ctx context.Context, base Image, getPartBytes func() int64, visit func(part *Batch, base Image) error) error {
+	if payloads := b.getPayloads(); payloads != nil {
+		part := &Batch{batchIndex: b.batchIndex}
+		part.payloads.Store(&payloads)
+		return visit(part, base)
+	}
+	for index := 0; index < len(b.records); {
+		from := b.first + id.Sequence(index)
+		for remainingBytes := max(getPartBytes(), 1); index < len(b.records) && remainingBytes > 0; index++ {
+			remainingBytes -= int64(b.records[index].byteCount)
+		}
+		part, partBase := new(Batch), base
+		err := base.Log.ReadPayloads(ctx, from, b.first+id.Sequence(index), func(sequence id.Sequence, payload []byte) error {
+			if err := part.Append(sequence, payload); err != nil {
+				return err
+			}
+			return b.records[sequence-b.first].checkPayload(sequence, payload)
+		})
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(part.writes, write.IsPartial) { // Nothing else reads the state before the part.
+			partBase.Batches = append(slices.Clip(base.Batches), b.copyRange(b.first, from))
+		}
+		if err := visit(part, partBase); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// HasReferences reports whether ListReferences of a part of the batch may return a hash.
+func (b *Batch) HasReferences() bool { return slices.ContainsFunc(b.writes, write.IsReference) }
+
+// ListReferences returns the hashes of the blocks that are in the pool rather than in the log. b is a part from VisitParts.
+func (b *Batch) ListReferences() (hashes []block.Hash) {
+	payloads := b.getPayloads()
+	for _, write := range b.writes {
+		if write.IsReference() {
+			hash, _ := write.GetReference(payloads[write.recordIndex])
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+func (s source) isEvicted() bool { return s.payload == nil && !s.extent.IsZero() }
+
+func (r *Read) needsLog() bool { return slices.ContainsFunc(r.sources, source.isEvicted) }
+
+// loadSources reads the payloads of the evicted sources, with one log read for each run of consecutive records.
+func (r *Read) loadSources(ctx context.Context, log Log) error {
+	if !r.needsLog() {
+		return nil
+	}
+	r.dropOverwrittenSources()
+	var evicted []*source
+	for index := range r.sources {
+		if r.sources[index].isEvicted() {
+			evicted = append(evicted, &r.sources[index])
+		}
+	}
+	slices.SortFunc(evicted, func(a, b *source) int { return cmp.Compare(a.sequence, b.sequence) })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(loadConcurrency)
+	for len(evicted) > 0 {
+		count := 1
+		for count < len(evicted) && evicted[count].sequence <= evicted[count-1].sequence+1 {
+			count++
+		}
+		run := evicted[:count]
+		group.Go(func() error { return loadRun(ctx, log, run) })
+		evicted = evicted[count:]
+	}
+	return group.Wait()
+}
+
+// dropOverwrittenSources keeps a sector that was rewritten many times from costing as many log reads.
+func (r *Read) dropOverwrittenSources() {
+	const unwritten, written = 0, 1
+	masks, kept := map[block.Index]*[block.Size]byte{}, r.sources[:0]
+	for _, source := range r.sources {
+		mask := masks[source.target]
+		if mask == nil && source.extent.IsPartial() {
+			mask = new([block.Size]byte)
+			masks[source.target] = mask
+		}
+		if mask != nil {
+			marks := mask[source.extent.Start:source.extent.End]
+			if bytes.IndexByte(marks, unwritten) < 0 {
+				continue
+			}
+			for index := range marks {
+				marks[index] = written
+			}
+		}
+		kept = append(kept, source)
+	}
+	clear(r.sources[len(kept):])
+	r.sources = kept
+}
+
+// loadRun gives each source a copy of its data, so that a read retains no more than its own length.
+func loadRun(ctx context.Context, log Log, run []*source) error {
+	var extents []record.Extent
+	return log.ReadPayloads(ctx, run[0].sequence, run[len(run)-1].sequence+1, func(sequence id.Sequence, payload []byte) (err error) {
+		if _, extents, err = record.Decode(payload, extents); err != nil {
+			return fmt.Errorf("sequence %d: %w", sequence, err)
+		}
+		if err := run[0].info.checkPayload(sequence, payload); err != nil {
+			return err
+		}
+		for ; len(run) > 0 && run[0].sequence == sequence; run = run[1:] {
+			target := run[0].target
+			index := slices.IndexFunc(extents, func(extent record.Extent) bool { return extent.Block <= target && target < extent.GetEndBlock() })
+			if index < 0 {
+				return fmt.Errorf("%w: sequence %d does not write block %d", ErrWrongRecord, sequence, target)
+			}
+			run[0].extent, run[0].payload = extents[index].CopyData(payload)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,76 @@
+package tail
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/record"
+)
+
+// newEvictedImage returns an empty view followed by one batch of writes to offset 0.
+func newEvictedImage(t *testing.T, writes ...[]byte) (Image, *memoryLog) {
+	blocks, log, batch := pooltest.NewMemory(), new(memoryLog), new(Batch)
+	index, err := timeindex.NewStore(timeindex.Config{}).Open(t.Context(), blocks, block.Hash{})
+	require.NoError(t, err)
+	for _, data := range writes {
+		log.appendRecord(t, batch, record.EncodeWrite(0, data)[0])
+	}
+	batch.Freeze()
+	batch.EvictPayloads()
+	return Image{View: index.GetView(), Reader: blocks, Log: log, Batches: []*Batch{batch}}, log
+}
+
+func TestRewrittenSectorIsReadFromTheLogOnce(t *testing.T) {
+	writes := [][]byte{bytes.Repeat([]byte{0xff}, block.Size)}
+	for value := range byte(100) {
+		writes = append(writes, bytes.Repeat([]byte{value}, 512))
+	}
+	image, log := newEvictedImage(t, writes...)
+	actual := make([]byte, block.Size)
+	require.NoError(t, NewRead(0, actual).Finish(t.Context(), image))
+	require.Equal(t, append(writes[100], writes[0][512:]...), actual)
+	require.EqualValues(t, 2, log.readCount.Load())
+}
+
+func TestAnotherRecordAtTheSameSequenceIsRefused(t *testing.T) {
+	image, log := newEvictedImage(t, bytes.Repeat([]byte{1}, block.Size), bytes.Repeat([]byte{2}, block.Size))
+	log.payloads[1] = log.payloads[0]
+	require.ErrorIs(t, NewRead(0, make([]byte, 1)).Finish(t.Context(), image), ErrWrongRecord)
+	err := image.Batches[0].VisitParts(t.Context(), image, func() int64 { return 1 << 20 }, func(*Batch, Image) error { return nil })
+	require.ErrorIs(t, err, ErrWrongRecord)
+}
+
+// BenchmarkLongTailLookup measures a read that misses 1 GiB of unpublished random 4 KiB writes, and the memory of their index.
+func BenchmarkLongTailLookup(b *testing.B) {
+	const batchCount, writesPerBatch, blockCount = 136, 1914, 1 << 28
+	var image Image
+	var before, after runtime.MemStats
+	data, sequence := make([]byte, block.Size), id.Sequence(0)
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	for range batchCount {
+		batch := new(Batch)
+		for range writesPerBatch {
+			sequence++
+			require.NoError(b, batch.AppendHeader(sequence, record.GetHeader(record.EncodeWrite(rand.N[block.Index](blockCount).Offset(), data)[0])))
+		}
+		batch.Freeze()
+		image.Batches = append(image.Batches, batch)
+	}
+	runtime.GC()
+	runtime.ReadMemStats(&after)
+	for b.Loop() {
+		read := NewRead(rand.N[block.Index](blockCount).Offset(), data)
+		read.addBatches(image)
+		read.release()
+	}
+	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(sequence), "bytes/write")
+}
