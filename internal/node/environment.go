@@ -19,8 +19,11 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pki"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/voter"
 )
 
@@ -59,6 +62,10 @@ type Environment struct {
 	PackBytes    uint64
 	LogFileBytes int64
 	CacheBytes   int
+	// TailLimits, unless zero, replaces datapath.DefaultLimits.
+	TailLimits datapath.Limits
+	// WrapVolumePool, if set, returns the pool that volumes use.
+	WrapVolumePool func(*pool.Client) destage.Pool
 }
 
 // Voters is the part of voter.Service that a node uses.

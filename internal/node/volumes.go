@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/writelog"
 )
 
@@ -48,13 +50,17 @@ func (p *process) openVolumes() error {
 	p.index = timeindex.NewStore(timeindex.Config{
 		CacheBytes: p.computeCacheBytes(timeindex.DefaultCacheBytes), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
-	limits := datapath.DefaultLimits
+	var volumePool destage.Pool = p.pool
+	if wrapPool := p.environment.WrapVolumePool; wrapPool != nil {
+		volumePool = wrapPool(p.pool)
+	}
+	limits := cmp.Or(p.environment.TailLimits, datapath.DefaultLimits)
 	if queueBytes := p.options.DirectQueueBytes; queueBytes != nil {
 		limits.DirectQueueBytes = int64(min(*queueBytes, uint64(limits.NodeBytes)))
 	}
 	p.volumes = volume.NewManager(volume.Config{
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
-		Log: p.log, Pool: p.pool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
+		Log: p.log, Pool: volumePool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		Space: p.spaceAccount, Scheduler: p.scheduler, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
 		OnScan: func(volumes []catalog.Volume) { p.findings.ObserveScan(volumes) },
 	})

@@ -21,7 +21,7 @@ import (
 
 const longTailBytes = 8 << 20
 
-// longTail is a volume whose writes exceed the memory of all tails four times, and cannot be destaged until puts resume.
+// longTail is a volume whose writes exceed the memory of all tails three times, and cannot be destaged until puts resume.
 type longTail struct {
 	*fixture
 	writer  disk
@@ -36,7 +36,7 @@ type longTail struct {
 
 func newLongTail(t *testing.T) *longTail {
 	l := &longTail{content: generateData(1, longTailBytes), memory: scheduling.NewMemoryBudget(scheduling.MinMemoryBytes, nil), puts: newBreakpoint()}
-	l.memory.Tails = scheduling.NewMemoryPool(longTailBytes/4, longTailBytes/4)
+	l.memory.Tails = scheduling.NewMemoryPool(longTailBytes/3, longTailBytes/3)
 	limits := smallLimits
 	limits.VolumeBytes, limits.BatchBytes, limits.CacheBytes, limits.DirectQueueBytes = limits.NodeBytes, 64<<10, limits.NodeBytes, 0
 	l.fixture = newFixture(t, volumetest.Options{Limits: limits, Memory: l.memory})

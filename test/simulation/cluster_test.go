@@ -31,6 +31,7 @@ type settings struct {
 	directQueueBytes uint64
 	initialVersion   version.Cluster
 	usesTLSForData   bool
+	tailSettings
 }
 
 // cluster is a set of machines and its operator's client. One goroutine at a time may change it.
@@ -59,6 +60,7 @@ func (s *simulation) newCluster(name string) *cluster {
 		directQueueBytes: selectElement[uint64](random, 12<<10, 1536<<10),
 		initialVersion:   selectElement(random, version.Cluster1, version.MaxCluster, version.MaxCluster),
 		usesTLSForData:   random.IntN(16) == 0,
+		tailSettings:     drawTailSettings(random),
 	}}
 	if random.IntN(40) == 0 {
 		c.nodeCount = pacedNodeCount

@@ -56,6 +56,7 @@ func (m *machine) newEnvironment() *node.Environment {
 		NewAuditLog:  func(_ string, logger *slog.Logger) *audit.Log { return audit.NewLog("", logger) },
 
 		IsProcessShared: true, MaxClusterVersion: m.maxVersion, PackBytes: packBytes, LogFileBytes: logstore.MinFileSize, CacheBytes: m.cluster.cacheBytes,
+		TailLimits: m.cluster.tailLimits, WrapVolumePool: m.cluster.wrapPool,
 	}
 	if !m.cluster.usesTLSForData {
 		m.omitDataTLS(environment)

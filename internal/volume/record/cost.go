@@ -4,7 +4,7 @@ import "github.com/varve-storage/varve/internal/block"
 
 const (
 	// IndexBytesPerBlock is the memory of one unpublished block whose payload is only in the log.
-	IndexBytesPerBlock = 96
+	IndexBytesPerBlock = 112
 	// overheadPerBlock adds what the destage of the block allocates.
 	overheadPerBlock = 256
 )

@@ -11,6 +11,7 @@ package tail
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -112,7 +113,10 @@ func (b *Batch) appendRecord(sequence id.Sequence, info recordInfo, extents []re
 }
 
 // Freeze prepares a batch that takes no more records for lookups among many others.
-func (b *Batch) Freeze() { b.filter, b.scratch = newBlockFilter(b.writes), nil }
+func (b *Batch) Freeze() {
+	b.records, b.writes = slices.Clone(b.records), slices.Clone(b.writes) // This frees their spare capacity.
+	b.filter, b.scratch = newBlockFilter(b.writes), nil
+}
 
 // EvictPayloads frees the payloads of a frozen batch. It may run concurrently with reads.
 func (b *Batch) EvictPayloads() { b.payloads.Store(nil) }
