@@ -23,32 +23,43 @@ const (
 	extentSize      = 4 * block.Size
 )
 
-// visitExtents calls visit with every stride-th of the extents of unique data that are spread over a large volume.
-func visitExtents(t *testing.T, stride int, visit func(offset block.Offset, content []byte) error) {
-	extentCount := selectSize(1<<10, 1<<17)
+// visitGeneratedData calls visit concurrently with every stride-th index from 1 to count, and with unique data that depends only on it.
+func visitGeneratedData(t *testing.T, count, stride, length int, visit func(index int, content []byte) error) {
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(32)
-	for index := 1; index <= extentCount && ctx.Err() == nil; index += stride {
+	for index := 1; index <= count && ctx.Err() == nil; index += stride {
 		group.Go(func() error {
 			var seed [32]byte
 			binary.LittleEndian.PutUint64(seed[:], uint64(index))
-			content := make([]byte, extentSize)
+			content := make([]byte, length)
 			_, _ = rand.NewChaCha8(seed).Read(content) // It never fails.
-			return visit(block.Offset(index*(largeVolumeSize/extentCount)-extentSize), content)
+			return visit(index, content)
 		})
 	}
 	require.NoError(t, group.Wait())
 }
 
+// visitExtents calls visit with every stride-th of the extents of unique data that are spread over a large volume.
+func visitExtents(t *testing.T, stride int, visit func(offset block.Offset, content []byte) error) {
+	extentCount := selectSize(1<<10, 1<<17)
+	visitGeneratedData(t, extentCount, stride, extentSize, func(index int, content []byte) error {
+		return visit(block.Offset(index*(largeVolumeSize/extentCount)-extentSize), content)
+	})
+}
+
 func requireExtents(t *testing.T, attachment harness.Attachment, stride int) {
+	visitExtents(t, stride, newContentCheck(t, attachment))
+}
+
+func newContentCheck(t *testing.T, attachment harness.Attachment) func(offset block.Offset, expected []byte) error {
 	connection := attachment.Dial(t)
-	visitExtents(t, stride, func(offset block.Offset, expected []byte) error {
+	return func(offset block.Offset, expected []byte) error {
 		actual := make([]byte, len(expected))
 		if err := connection.Read(harness.NewContext(t), offset, actual); err != nil || bytes.Equal(actual, expected) {
 			return err
 		}
 		return fmt.Errorf("the extent at offset %d of %s has wrong bytes", offset, attachment.URI)
-	})
+	}
 }
 
 // TestLargeVolumeMovesWhileNodesAreDown has a link that needs almost three minutes for the data of -full-size.

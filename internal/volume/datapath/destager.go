@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
@@ -193,6 +194,7 @@ func (d *destager) startStores() {
 }
 
 func (d *destager) storeBatch(batch *frozenBatch) error {
+	defect.PauseAt(d.ctx, defect.PointDestage)
 	base := d.tail.getImage()
 	position := slices.Index(base.Batches, batch.Batch)
 	if position < 0 {
