@@ -115,6 +115,14 @@ etcd does not call the transport for a member's own address, so a replayed updat
 In one of 12 campaigns a clone started the member of its paused original in a cold start. The original resumed, stopped its member as superseded, and at once got a copy from the leader, because it was still the registered process.
 The clone had acknowledged nine entries beyond that copy, so Raft panicked in the original. A process now states that it was superseded, and the leader then refuses the copy while the member has open streams.
 
+## Two processes that both got a member
+
+Three of 12 later campaigns ended with the same panic, each after a clone and its original had started one member. The check for a superseded process applies only
+once the successor's name is committed, and not to open streams. The leader sent one process a commit index that only the other had acknowledged.
+
+The leader now records which process last asked for the copy, before it commits the barrier. It closes the streams of any other and refuses its messages, and that one stops.
+The record ends with the term, because a cold start needs no copy. A new leader therefore relies on the committed name again, and does not close streams that are already open.
+
 ## Refusing a clone on a slow catalog
 
 A new process made 36 claims to its name before it exited, so that an outage could not count as its predecessor's silence. With commits of 1 s that took 47 s.

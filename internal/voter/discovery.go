@@ -161,7 +161,7 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 			}
 		}
 		newest := s.getState().Configuration
-		s.isSuperseded.Store(s.getIdentity().isSupersededIn(newest))
+		s.isSuperseded.Store(running.isDisplaced.Load() || s.getIdentity().isSupersededIn(newest))
 		if s.isSuperseded.Load() || newest.Incarnation > running.incarnation {
 			s.config.Logger.Warn("stopping the catalog member, because another process of this node or a restore has replaced it")
 			return

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	etcdversion "go.etcd.io/etcd/api/v3/version"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -154,4 +156,45 @@ func TestLeaderRefusesACopyToASupersededProcessWhileItsSuccessorRuns(t *testing.
 		}
 		return requestCopy(false) == http.StatusOK && requestCopy(true) == http.StatusConflict
 	})
+}
+
+// The clone of a paused voter can register, and then gets a copy although the original has open streams.
+func TestLeaderDisconnectsAProcessOnceAnotherHasCopiedItsMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	original := (c.findLeader() + 1) % 3
+	self, _ := c.service.pollVoters(c.ctx, false).newest.findMemberAt(c.settings[original].Address)
+	self.Process.Boot = c.getNode(original).Boot
+	c.killNodes(original)
+	first, second := peerIdentity{Process: self.Process, MemberID: self.ID}, peerIdentity{Process: self.Process, MemberID: self.ID}
+	first.Process.Boot++ // The second is the registered process.
+	c.waitUntil("the leader closes the stream of the first process, and refuses its messages", func() bool {
+		current := c.service.pollVoters(c.ctx, false).newest
+		leader, _ := current.findMemberAt(c.settings[c.findLeader()].Address)
+		if c.postAs(first, leader.Address, databasePath) != http.StatusOK {
+			return false
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, peerSilenceTimeout)
+		defer cancel()
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("https://%s/raft/stream/message/%s", leader.Address, self.ID), nil)
+		require.NoError(t, err)
+		first.writeHeader(request.Header)
+		request.Header.Set("X-Server-From", self.ID.String())
+		request.Header.Set("X-Raft-To", leader.ID.String())
+		request.Header.Set("X-Server-Version", etcdversion.Version)
+		request.Header.Set("X-Etcd-Cluster-ID", current.ClusterID.String())
+		stream, err := c.service.peerClient.Load().Do(request)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = stream.Body.Close() }()
+		if stream.StatusCode != http.StatusOK || c.postAs(second, leader.Address, databasePath) != http.StatusOK {
+			return false
+		}
+		_, err = io.Copy(io.Discard, stream.Body)
+		return err == nil && c.postAs(first, leader.Address, "/raft") == http.StatusConflict &&
+			c.postAs(second, leader.Address, "/raft") == http.StatusPreconditionFailed
+	})
+	c.startNodes(original)
+	c.waitUntilUp(original)
 }

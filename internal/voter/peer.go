@@ -142,6 +142,7 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 		http.Error(writer, err.Error(), http.StatusConflict)
 		return
 	}
+	running.recordGrant(caller)
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

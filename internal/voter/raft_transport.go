@@ -94,6 +94,9 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	request = request.Clone(request.Context())
 	if recipient, err := types.IDFromString(request.URL.User.Username()); err == nil {
 		request.URL.Host = t.service.addresses.resolveMember(recipient, request.URL.Host, t.running.etcd.AppliedIndex(), t.service.getState().Configuration)
+		if grantee, exists := t.running.findOtherGrantee(recipient, 0); exists {
+			request.Header.Set(recipientHeader, grantee.String())
+		}
 	}
 	t.service.getIdentity().writeHeader(request.Header)
 	response, err := t.next.RoundTrip(request)
@@ -105,6 +108,9 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	}
 	switch response.StatusCode {
 	case http.StatusServiceUnavailable: // No member runs there.
+	case http.StatusConflict:
+		t.running.isDisplaced.Store(true)
+		err = errDisplaced
 	case http.StatusForbidden: // See misdirectionWriter.
 		err = fmt.Errorf("the member at %s refused the message", request.URL.Host)
 	default:
@@ -113,6 +119,8 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	if err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}
+	peer, _ := parseIdentity(response.Header)
+	response.Body = grantedReader{response.Body, t.running, peer}
 	return response, nil
 }
 
@@ -135,6 +143,15 @@ func (s *Service) checkRaftPeer(ctx context.Context, running *server, header htt
 }
 
 func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request *http.Request) {
+	peer, _ := parseIdentity(request.Header)
+	if running.isDisplacedPeer(peer) {
+		http.Error(writer, errDisplaced.Error(), http.StatusConflict)
+		return
+	}
+	if recipient := request.Header.Get(recipientHeader); recipient != "" && recipient != s.config.Self.Boot.String() {
+		http.Error(writer, errDisplaced.Error(), http.StatusMisdirectedRequest)
+		return
+	}
 	// etcd names the sender of every request that carries or asks for Raft messages.
 	if sender, err := types.IDFromString(request.Header.Get("X-Server-From")); err == nil {
 		if err := s.checkRaftPeer(request.Context(), running, request.Header, parsePeerURL(request.Header.Get("X-PeerURLs"))); err != nil {
@@ -149,7 +166,7 @@ func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request
 			running.streams.trackStream(request.Context(), sender)
 		}
 	}
-	running.peerHandler.ServeHTTP(misdirectionWriter{writer, writer.(http.Flusher)}, request)
+	running.peerHandler.ServeHTTP(misdirectionWriter{grantedWriter{writer, running, peer}, writer.(http.Flusher)}, request)
 }
 
 // misdirectionWriter replaces status 403. etcd sends it for a message to another member, and the sender

@@ -70,6 +70,10 @@ type server struct {
 	streams     streamTracker
 	// memberProcesses maps a types.ID to the catalog.Member that has last exchanged Raft messages as that member.
 	memberProcesses sync.Map
+	// grants maps a types.ID to a grant.
+	grants sync.Map
+	// isDisplaced means that the leader has refused this process with errDisplaced.
+	isDisplaced atomic.Bool
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex uint64
 	// confirmedIndex is peerIdentity.ConfirmedIndex.

@@ -223,7 +223,6 @@ func TestLeaderGivesNoCopyUntilASubstituteHasCommittedItsName(t *testing.T) {
 			return c.postAs(owner, c.settings[c.findLeader()].Address, databasePath) == expected
 		})
 	}
-	waitForCopyStatus(http.StatusOK)
 	for _, index := range c.listIndexes(0) {
 		c.postAs(substitute, c.settings[index].Address, "/raft")
 	}
