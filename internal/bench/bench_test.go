@@ -47,11 +47,13 @@ func (b faultyBackend) StartWrite(client *scheduling.Client, offset block.Offset
 	b.Memory.StartWrite(client, offset, data, done)
 }
 
-func (b faultyBackend) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
-	if b.alterRead != nil {
-		defer b.alterRead(buffer)
-	}
-	return b.Memory.Read(ctx, offset, buffer)
+func (b faultyBackend) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
+	b.Memory.StartRead(ctx, offset, buffer, func(err error) {
+		if b.alterRead != nil {
+			b.alterRead(buffer)
+		}
+		done(err)
+	})
 }
 
 func startTargets(t testing.TB, backends ...faultyBackend) (targets []Target) {

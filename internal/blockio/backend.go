@@ -34,12 +34,17 @@ type Backend interface {
 	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
 	// Dispatch submits the writes that were started. The server calls it before it waits.
 	Dispatch()
-	// Read fills all of buffer. Calls are concurrent.
-	Read(ctx context.Context, offset block.Offset, buffer []byte) error
-	// TryRead is a Read that needs no waiting goroutine. done runs once and does not block. After false,
-	// the server calls Read. The call itself may block, provided that this does not delay done.
-	TryRead(offset block.Offset, buffer []byte, done func(isRead bool))
+	// StartRead fills all of buffer, and never blocks. Calls are concurrent. done runs once, possibly
+	// during the call, and does not block.
+	StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error))
 	// ListExtents visits consecutive extents from offset until visit returns false.
 	// An extent that is not allocated reads as zeros.
 	ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error
+}
+
+// Read is StartRead for a caller that waits.
+func Read(ctx context.Context, backend Backend, offset block.Offset, buffer []byte) error {
+	result := make(chan error, 1)
+	backend.StartRead(ctx, offset, buffer, func(err error) { result <- err })
+	return <-result
 }

@@ -7,7 +7,7 @@ const maxSmallReplyBytes = 512 << 10
 
 // Memory is the use of a node's memory budget by all connections of one export.
 type Memory struct {
-	// Buffers covers idle workers, and the receive buffers of the server.
+	// Buffers covers the receive buffers of the server.
 	Buffers *scheduling.MemoryAccount
 	// With two accounts, a small read does not wait for the large ones of its own export.
 	smallReplies, largeReplies *scheduling.MemoryAccount

@@ -24,8 +24,6 @@ type Config struct {
 	Client  *scheduling.Client
 	Memory  *Memory
 	Metrics *Metrics
-	// RunDetached is poller.RunDetached for the connection.
-	RunDetached func(task func())
 }
 
 // Queue runs the requests of one connection. Only the goroutine that receives them may call Accept, Start and Dispatch.
@@ -46,8 +44,8 @@ func NewQueue(ctx context.Context, config Config) *Queue {
 
 // Accept notes the arrival of r, and returns an error unless Start may follow.
 func (q *Queue) Accept(r *Request) error {
-	r.acceptedAt, r.isSerial = time.Now(), q.activeCount.Load() == 0 && r.Length <= poller.MaxSerialLength
-	scheduling.NoteRequest(r.isSerial)
+	r.acceptedAt = time.Now()
+	scheduling.NoteRequest(q.activeCount.Load() == 0 && r.Length <= poller.MaxSerialLength)
 	switch size := q.config.Backend.GetSize(); {
 	case r.Operation.IsChange() && q.config.Backend.IsReadOnly():
 		return ErrReadOnly
@@ -66,12 +64,10 @@ func (q *Queue) Start(r *Request, data []byte) {
 		r.complete(nil, nil)
 	case r.Operation == OperationWrite:
 		q.needsDispatch = true
-		q.config.Backend.StartWrite(q.config.Client, r.Offset, data, r.completeChangeFunc)
+		q.config.Backend.StartWrite(q.config.Client, r.Offset, data, r.completeFunc)
 	case r.Operation.IsChange():
 		q.needsDispatch = true
-		q.config.Backend.StartZero(q.config.Client, r.Offset, r.Length, r.completeChangeFunc)
-	case r.Operation == OperationRead && r.isSerial:
-		q.config.RunDetached(r.tryRead)
+		q.config.Backend.StartZero(q.config.Client, r.Offset, r.Length, r.completeFunc)
 	default:
 		q.reads.queueRequest(r)
 	}
@@ -97,7 +93,7 @@ func (q *Queue) SetStalled(isStalled bool) {
 	q.reads.setStalled(isStalled)
 }
 
-// Close ends the workers. A read that still needs one gets no result.
+// Close ends the queue. A read that still waits for memory gets no result.
 func (q *Queue) Close() {
 	q.reads.close()
 	q.config.Metrics.connections.Dec()

@@ -11,27 +11,23 @@ import (
 const (
 	// MaxRequestsInFlight is the limit that a server must enforce for each Queue.
 	MaxRequestsInFlight = 1024
-	// MaxReadWorkers bounds the concurrent calls of Backend.Read by one Queue.
-	MaxReadWorkers = 128
-	// workerBytes is the typical stack of a goroutine that serves reads.
-	workerBytes = 8 << 10
+	// stackBytes is the typical stack of the goroutine of a read that has to wait.
+	stackBytes = 8 << 10
 	// unlimitedWindowBytes leaves room for the growth of a window.
 	unlimitedWindowBytes = math.MaxInt64 / 2
 )
 
 // readQueue reserves the reply memory of a connection's reads and block status requests,
-// and passes them to workers. Only drainBacklog blocks.
+// and starts those that do not run inline. Only drainBacklog blocks.
 type readQueue struct {
-	ctx      context.Context
-	memory   *Memory
-	reserved chan *Request
+	ctx    context.Context
+	memory *Memory
 
 	mutex sync.Mutex
 	// changed is signaled when hasWindow or isClosed may have become true.
 	changed sync.Cond
 	// backlog waits for memory or for the window. drainBacklog runs while it is not empty.
-	backlog                   []*Request
-	runningCount, workerCount int
+	backlog []*Request
 	// windowBytes bounds reservedBytes. A stall resets it, and each sent reply extends it,
 	// so that a slow client causes at most as many repeated reads as it receives replies.
 	reservedBytes, windowBytes int64
@@ -39,14 +35,14 @@ type readQueue struct {
 }
 
 func newReadQueue(ctx context.Context, memory *Memory) *readQueue {
-	q := &readQueue{ctx: ctx, memory: memory, reserved: make(chan *Request, MaxRequestsInFlight), windowBytes: unlimitedWindowBytes}
+	q := &readQueue{ctx: ctx, memory: memory, windowBytes: unlimitedWindowBytes}
 	q.changed.L = &q.mutex
 	return q
 }
 
 // computeReplyMemory returns the bytes that a read or block status request reserves.
 func (r *Request) computeReplyMemory() int64 {
-	return int64(bufferpool.ComputeCapacity(r.getReplyLength()) + workerBytes)
+	return int64(bufferpool.ComputeCapacity(r.getReplyLength()) + stackBytes)
 }
 
 // hasWindow requires q.mutex.
@@ -124,40 +120,14 @@ func (q *readQueue) waitForWindow() {
 func (q *readQueue) startRequest(r *Request) {
 	q.mutex.Lock()
 	isClosed, isStalled := q.isClosed, q.isStalled
-	if !isClosed && !isStalled {
-		q.assignWorker(r)
-	}
 	q.mutex.Unlock()
-	if isClosed || isStalled {
-		q.releaseMemory(r, false)
+	if !isClosed && !isStalled {
+		r.startQuery()
+		return
 	}
-	if isStalled && !isClosed {
+	q.releaseMemory(r, false)
+	if !isClosed {
 		q.queueRequest(r)
-	}
-}
-
-// assignWorker requires q.mutex.
-func (q *readQueue) assignWorker(r *Request) {
-	if q.runningCount >= q.workerCount && q.workerCount < MaxReadWorkers {
-		canStayIdle := q.memory.Buffers.TryReserve(workerBytes)
-		if !canStayIdle {
-			go r.serveQuery()
-			return
-		}
-		q.workerCount++
-		go q.runWorker()
-	}
-	q.runningCount++
-	q.reserved <- r
-}
-
-func (q *readQueue) runWorker() {
-	defer q.memory.Buffers.Release(workerBytes)
-	for r := range q.reserved {
-		r.serveQuery()
-		q.mutex.Lock()
-		q.runningCount--
-		q.mutex.Unlock()
 	}
 }
 
@@ -173,6 +143,5 @@ func (q *readQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isClosed = true
-	close(q.reserved)
 	q.changed.Signal()
 }

@@ -10,6 +10,9 @@ import (
 // MaxExtentReplyLength is the capacity of the buffer that ExtentEncoder receives.
 const MaxExtentReplyLength = 64 << 10
 
+// maxInlineReadLength bounds the time for which a read from the caches delays the next request of its connection.
+const maxInlineReadLength = 128 << 10
+
 // Operation is the kind of a Request.
 type Operation uint8
 
@@ -45,25 +48,25 @@ type Request struct {
 	Offset    block.Offset
 	Length    uint64
 
-	queue              *Queue
-	replier            Replier
-	completeChangeFunc func(error) // Bound once, so that a write does not allocate.
-	acceptedAt         time.Time
-	isSerial           bool
-	payload            *bufferpool.Buffer // Reserved by queue.reads.
+	queue        *Queue
+	replier      Replier
+	completeFunc func(error) // Bound once, so that a request does not allocate.
+	acceptedAt   time.Time
+	payload      *bufferpool.Buffer // Reserved by queue.reads.
 }
 
 // NewRequest returns a request whose results go to replier.
 func (q *Queue) NewRequest(replier Replier) *Request {
 	r := &Request{queue: q, replier: replier}
-	r.completeChangeFunc = func(err error) { r.complete(nil, err) }
+	r.completeFunc = r.completeBackendCall
 	return r
 }
 
 // ReleasePayload releases the payload of the result, if it had one. wasSent extends the window of a stalled client.
 func (r *Request) ReleasePayload(wasSent bool) {
 	if r.payload != nil {
-		r.freePayload()
+		r.payload.Release()
+		r.payload = nil
 		r.queue.reads.releaseMemory(r, wasSent)
 	}
 }
@@ -73,6 +76,14 @@ func (r *Request) Repeat() {
 	r.ReleasePayload(false)
 	r.queue.activeCount.Add(1)
 	r.queue.reads.queueRequest(r)
+}
+
+func (r *Request) completeBackendCall(err error) {
+	if r.Operation == OperationRead {
+		r.complete(r.payload.Bytes, err)
+	} else {
+		r.complete(nil, err)
+	}
 }
 
 func (r *Request) complete(payload []byte, err error) {
@@ -100,36 +111,18 @@ func (r *Request) allocatePayload() []byte {
 	return r.payload.Bytes
 }
 
-// freePayload keeps the reservation.
-func (r *Request) freePayload() {
-	r.payload.Release()
-	r.payload = nil
-}
-
-// serveQuery answers a read or block status request whose memory is reserved.
-func (r *Request) serveQuery() {
-	if buffer := r.allocatePayload(); r.Operation == OperationRead {
-		r.complete(buffer, r.queue.config.Backend.Read(r.queue.ctx, r.Offset, buffer))
-	} else {
-		r.complete(r.replier.(ExtentEncoder).AppendExtents(buffer[:0]))
+// startQuery starts a read or block status request whose memory is reserved. It does not block.
+func (r *Request) startQuery() {
+	switch {
+	case r.Operation == OperationBlockStatus:
+		go func() { r.complete(r.replier.(ExtentEncoder).AppendExtents(r.allocatePayload()[:0])) }()
+	case r.Length > maxInlineReadLength:
+		go r.startRead()
+	default:
+		r.startRead()
 	}
 }
 
-// tryRead starts a read on a goroutine that should not wait.
-func (r *Request) tryRead() {
-	reads := r.queue.reads
-	isReserved := reads.tryReserveMemory(r)
-	if !isReserved {
-		reads.queueRequest(r)
-		return
-	}
-	buffer := r.allocatePayload()
-	r.queue.config.Backend.TryRead(r.Offset, buffer, func(isRead bool) {
-		if isRead {
-			r.complete(buffer, nil)
-		} else {
-			r.freePayload()
-			reads.startRequest(r)
-		}
-	})
+func (r *Request) startRead() {
+	r.queue.config.Backend.StartRead(r.queue.ctx, r.Offset, r.allocatePayload(), r.completeFunc)
 }

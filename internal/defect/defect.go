@@ -15,7 +15,7 @@ const (
 	SkipAsyncLogSync       Name = "skip-async-log-sync"
 	SkipSeal               Name = "skip-seal"
 	SkipLease              Name = "skip-lease"
-	SkipSerialReadLease    Name = "skip-serial-read-lease"
+	SkipReadLease          Name = "skip-read-lease"
 	RestoreOffByOne        Name = "restore-off-by-one"
 )
 

@@ -45,10 +45,11 @@ func (d *partitionedDisk) StartZero(client *scheduling.Client, offset block.Offs
 	d.Backend.StartZero(client, offset-kernel.PartitionOffset, length, done)
 }
 
-// Read implements blockio.Backend.
-func (d *partitionedDisk) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+// StartRead implements blockio.Backend.
+func (d *partitionedDisk) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	if d.isInPartition(offset, uint64(len(buffer))) {
-		return d.Backend.Read(ctx, offset-kernel.PartitionOffset, buffer)
+		d.Backend.StartRead(ctx, offset-kernel.PartitionOffset, buffer, done)
+		return
 	}
 	// findOverlap returns the part of buffer that lies in a region of the disk, and its offset in that region.
 	findOverlap := func(regionStart block.Offset, length uint64) ([]byte, block.Offset) {
@@ -66,18 +67,10 @@ func (d *partitionedDisk) Read(ctx context.Context, offset block.Offset, buffer 
 	}
 	overlap, volumeOffset := findOverlap(kernel.PartitionOffset, sizeBytes)
 	if len(overlap) == 0 {
-		return nil
-	}
-	return d.Backend.Read(ctx, volumeOffset, overlap)
-}
-
-// TryRead implements blockio.Backend.
-func (d *partitionedDisk) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
-	if !d.isInPartition(offset, uint64(len(buffer))) {
-		done(false)
+		done(nil)
 		return
 	}
-	d.Backend.TryRead(offset-kernel.PartitionOffset, buffer, done)
+	d.Backend.StartRead(ctx, volumeOffset, overlap, done)
 }
 
 // ListExtents reports the whole range as allocated.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/device/kernel"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 	"github.com/varve-storage/varve/internal/volume"
@@ -41,7 +42,7 @@ func TestPartitionedDiskMatchesItsImage(t *testing.T) {
 		data, results := bytes.Repeat([]byte{byte(1 + random.IntN(255))}, length), make(chan error, 1)
 		switch random.IntN(3) {
 		case 0:
-			require.NoError(t, disk.Read(t.Context(), block.Offset(start), data))
+			require.NoError(t, blockio.Read(t.Context(), disk, block.Offset(start), data))
 			require.True(t, bytes.HasPrefix(image[start:], data), "offset %d, length %d", start, length)
 			continue
 		case 1:

@@ -137,7 +137,7 @@ func (o *overlay) writeInBlock(offset block.Offset, data []byte) error {
 	record := make([]byte, overlayRecordSize)
 	binary.LittleEndian.PutUint64(record, uint64(index))
 	if len(data) < block.Size {
-		if err := o.Backend.Read(o.ctx, index.Offset(), record[overlayHeaderSize:]); err != nil {
+		if err := blockio.Read(o.ctx, o.Backend, index.Offset(), record[overlayHeaderSize:]); err != nil {
 			return err
 		}
 	}
@@ -149,9 +149,15 @@ func (o *overlay) writeInBlock(offset block.Offset, data []byte) error {
 	return nil
 }
 
-// Read implements blockio.Backend.
-func (o *overlay) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
-	err := o.Backend.Read(ctx, offset, buffer)
+// StartRead implements blockio.Backend.
+func (o *overlay) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
+	o.Backend.StartRead(ctx, offset, buffer, func(err error) {
+		go func() { done(o.finishRead(ctx, offset, buffer, err)) }()
+	})
+}
+
+// finishRead follows the read of the backend, whose result is err.
+func (o *overlay) finishRead(ctx context.Context, offset block.Offset, buffer []byte, err error) error {
 	if err == nil {
 		err = o.readWrittenBlocks(offset, buffer)
 	}
@@ -171,9 +177,6 @@ func (o *overlay) readWrittenBlocks(start block.Offset, buffer []byte) error {
 		return err
 	})
 }
-
-// TryRead always leaves the read to Read.
-func (o *overlay) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
 
 // ListExtents reports the whole range as allocated.
 func (o *overlay) ListExtents(_ context.Context, _ block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {

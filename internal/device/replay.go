@@ -52,7 +52,7 @@ func (s *Set) replayJournal(key Key, backend blockio.Backend, sectorSize block.S
 		return nil
 	}
 	var firstBlock [block.Size]byte
-	if err := backend.Read(s.ctx, 0, firstBlock[:]); err != nil {
+	if err := blockio.Read(s.ctx, backend, 0, firstBlock[:]); err != nil {
 		return fmt.Errorf("read the superblock: %w", err)
 	}
 	fileSystem := detectJournal(&firstBlock)

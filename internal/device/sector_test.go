@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 )
 
@@ -61,7 +62,7 @@ func TestOverlayMatchesItsImage(t *testing.T) {
 		offset, data := random.IntN(len(image)-maxLength), bytes.Repeat([]byte{byte(1 + random.IntN(255))}, 1+random.IntN(maxLength))
 		switch random.IntN(3) {
 		case 0:
-			require.NoError(t, writable.Read(t.Context(), block.Offset(offset), data))
+			require.NoError(t, blockio.Read(t.Context(), writable, block.Offset(offset), data))
 			require.True(t, bytes.HasPrefix(image[offset:], data), "offset %d, length %d", offset, len(data))
 		case 1:
 			writable.StartWrite(nil, block.Offset(offset), data, requireSuccess)
@@ -76,7 +77,7 @@ func TestOverlayMatchesItsImage(t *testing.T) {
 	reopened, err := openOverlay(path, base)
 	require.NoError(t, err)
 	actual := make([]byte, len(image))
-	require.NoError(t, reopened.Read(t.Context(), 0, actual))
+	require.NoError(t, blockio.Read(t.Context(), reopened, 0, actual))
 	require.NoError(t, reopened.close())
 	require.True(t, bytes.Equal(image, actual))
 	require.True(t, bytes.Equal(original, base.CopyContent()))

@@ -134,13 +134,14 @@ func (s *session) StartZero(client *scheduling.Client, offset block.Offset, leng
 	s.Backend.StartZero(client, offset, length, func(err error) { done(s.checkResult(err)) })
 }
 
-// Read implements blockio.Backend.
-func (s *session) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
-	err := s.Backend.Read(ctx, offset, buffer)
-	if ctx.Err() != nil { // The connection has ended, which says nothing about the backend.
-		return err
-	}
-	return s.checkResult(err)
+// StartRead implements blockio.Backend.
+func (s *session) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
+	s.Backend.StartRead(ctx, offset, buffer, func(err error) {
+		if ctx.Err() == nil { // Otherwise the connection has ended, which says nothing about the backend.
+			err = s.checkResult(err)
+		}
+		done(err)
+	})
 }
 
 func (s *session) createLoopDevice(connections *holder.Store) (err error) {

@@ -82,11 +82,12 @@ func (b *testBackend) StartWrite(client *scheduling.Client, offset block.Offset,
 	}
 }
 
-func (b *testBackend) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+func (b *testBackend) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	if b.isIntercepted(offset) {
-		return b.intercept()
+		go func() { done(b.intercept()) }()
+		return
 	}
-	return b.Memory.Read(ctx, offset, buffer)
+	b.Memory.StartRead(ctx, offset, buffer, done)
 }
 
 // newBlockingBackend returns a backend whose intercepted requests wait. waitAndRelease

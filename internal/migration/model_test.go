@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -90,7 +91,7 @@ func (m *volumeModel) readWriteNumber(target volumeCopy, at volume.Instant) (int
 		return 0, err
 	}
 	content := make([]byte, block.Size)
-	err = target.cluster.exporter.GetBackend(view.ID).Read(m.ctx, 0, content)
+	err = blockio.Read(m.ctx, target.cluster.exporter.GetBackend(view.ID), 0, content)
 	return int(content[0]), errors.Join(err, volumes.DetachView(m.ctx, target.record.Name, view.ID))
 }
 

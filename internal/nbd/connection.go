@@ -24,7 +24,7 @@ const (
 )
 
 // connection is the server's side of one socket. One goroutine receives requests and starts
-// writes and serial reads; workers run the other reads; whichever goroutine completes a request sends its reply.
+// them; whichever goroutine completes a request sends its reply.
 type connection struct {
 	socket   net.Conn
 	backend  blockio.Backend
@@ -70,7 +70,7 @@ func newConnection(socket net.Conn, server *Server) *connection {
 	}
 	c.client = scheduling.NewClient(c.ctx, hasPeerClosed)
 	c.queue = blockio.NewQueue(c.ctx, blockio.Config{
-		Backend: c.backend, Client: c.client, Memory: c.memory.Memory, Metrics: c.metrics, RunDetached: c.runDetached,
+		Backend: c.backend, Client: c.client, Memory: c.memory.Memory, Metrics: c.metrics,
 	})
 	c.sender = newSender(socket, func(err error) {
 		server.logConnectionError(err)
@@ -129,15 +129,6 @@ func (c *connection) Close() error {
 	// The socket closes first, so that no client receives the error of a canceled read.
 	defer c.cancel()
 	return c.socket.Close()
-}
-
-// runDetached does not let task wait for a buffered request, which may be a write that blocks.
-func (c *connection) runDetached(task func()) {
-	if c.reader.Buffered() > 0 {
-		go task()
-	} else {
-		poller.RunDetached(c.socket, task)
-	}
 }
 
 func (c *connection) runHandshake(exportName string) (err error) {

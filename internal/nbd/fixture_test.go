@@ -153,11 +153,12 @@ func (b scriptedBackend) Dispatch() {
 	b.Memory.Dispatch()
 }
 
-func (b scriptedBackend) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+func (b scriptedBackend) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	if b.onRead != nil {
-		return b.onRead(ctx)
+		go func() { done(b.onRead(ctx)) }()
+		return
 	}
-	return b.Memory.Read(ctx, offset, buffer)
+	b.Memory.StartRead(ctx, offset, buffer, done)
 }
 
 func startScriptedServer(t testing.TB, backend scriptedBackend) (socketPath string) {

@@ -17,7 +17,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
 )
 
@@ -215,7 +214,7 @@ func TestWritesKeepOrderAndShareDispatch(t *testing.T) {
 }
 
 func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
-	const readCount = 4 * blockio.MaxReadWorkers
+	const readCount = maxRequestsInFlight / 2
 	started, canceled := make(chan struct{}, readCount), make(chan struct{}, readCount)
 	server := NewServer(scriptedBackend{Memory: nbdtest.NewMemory(testExportSize), onRead: func(ctx context.Context) error {
 		started <- struct{}{}
@@ -227,17 +226,16 @@ func TestBlockedReadsDoNotDelayWrites(t *testing.T) {
 	for range readCount {
 		client.StartRead(0, make([]byte, block.Size), func(err error) { results <- err })
 	}
-	for range blockio.MaxReadWorkers {
+	for range readCount {
 		receiveValue(t, started)
 	}
 	require.NoError(t, client.Write(t.Context(), 0, []byte{1}))
-	require.Empty(t, started)
 
 	require.NoError(t, server.Close())
 	for range readCount {
 		require.ErrorIs(t, receiveValue(t, results), ErrDisconnected)
 	}
-	for range blockio.MaxReadWorkers {
+	for range readCount {
 		receiveValue(t, canceled)
 	}
 }

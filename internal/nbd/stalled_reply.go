@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 )
 
 // rereadChunkSize is the only memory that a stalled reply needs. It is part of connectionBytes.
@@ -47,7 +48,7 @@ func (r *request) writeRemainder(write func(parts ...[]byte) error) error {
 	chunk := make([]byte, rereadChunkSize)
 	for _, expected := range checksums {
 		chunk = chunk[:min(rereadChunkSize, end-offset)]
-		if err := c.backend.Read(c.ctx, offset, chunk); err != nil {
+		if err := blockio.Read(c.ctx, c.backend, offset, chunk); err != nil {
 			return err
 		}
 		if maphash.Bytes(seed, chunk) != expected {

@@ -8,7 +8,7 @@ import (
 )
 
 // StartGetMany is reader.GetMany with a callback in place of the wait, and never blocks. done runs once, after the last
-// deliver, and must not block. hashes is retained until then. DispatchGets must follow before the caller waits.
+// deliver, and must not block. hashes is retained until then.
 //
 // A Client delivers cached blocks during the call, and needs a goroutine only for a search.
 func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) {
@@ -31,17 +31,26 @@ func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, deliv
 			}
 			go func() { done(c.searchMissing(ctx, hashes, call.missing, call.deliver)) }()
 		}
-		c.undispatched.addFetches(c.startFetches(ctx, routing, call, hashes, 0, true))
+		c.queueFetches(c.startFetches(ctx, routing, call, hashes, 0, true))
 	}
 }
 
-// DispatchGets sends the misses of earlier calls of StartGetMany together: one request to each holder, and one
-// submission to the local disk. It can block on that disk, which delays no get by more than a hedge.
-func DispatchGets(reader Reader) {
-	if c, isClient := reader.(*Client); isClient {
-		fetches := c.undispatched.takeFetches()
-		c.advanceFetches(fetches, selectGetKind(len(fetches), false), true)
+// queueFetches lets the small reads of one iteration of the event loop share a request to each holder, and a submission to the disk.
+func (c *Client) queueFetches(fetches []*fetch) {
+	if kind := selectGetKind(len(fetches), false); len(fetches) == 0 || kind != smallGet {
+		c.advanceFetches(fetches, kind, false)
+		return
 	}
+	wasEmpty := c.undispatched.addFetches(fetches)
+	if wasEmpty {
+		c.config.Endpoint.StartTask(c.dispatchFetches)
+	}
+}
+
+// dispatchFetches can block on the local disk, which delays no get by more than a hedge.
+func (c *Client) dispatchFetches() {
+	fetches := c.undispatched.takeFetches()
+	c.advanceFetches(fetches, selectGetKind(len(fetches), false), true)
 }
 
 type fetchQueue struct {
@@ -49,10 +58,11 @@ type fetchQueue struct {
 	fetches []*fetch
 }
 
-func (q *fetchQueue) addFetches(fetches []*fetch) {
+func (q *fetchQueue) addFetches(fetches []*fetch) (wasEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.fetches = append(q.fetches, fetches...)
+	return len(q.fetches) == len(fetches)
 }
 
 func (q *fetchQueue) takeFetches() (fetches []*fetch) {
@@ -60,12 +70,4 @@ func (q *fetchQueue) takeFetches() (fetches []*fetch) {
 	defer q.mutex.Unlock()
 	fetches, q.fetches = q.fetches, nil
 	return fetches
-}
-
-// StartGetMany implements AsyncReader. It leaves a search to GetMany.
-func (c *Client) StartGetMany(hashes []block.Hash, deliver func(index int, content []byte), done func(isComplete bool)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	StartGetMany(ctx, c, hashes, deliver, func(err error) { done(err == nil) })
-	DispatchGets(c)
 }

@@ -31,7 +31,6 @@ func (f *fixture) getAsync(from id.Node, hashes []block.Hash) (delivered []block
 		err = result
 		close(finished)
 	})
-	go pool.DispatchGets(client)
 	require.NoError(f.t, notify.Wait(f.ctx, finished))
 	return delivered, err
 }
@@ -100,12 +99,11 @@ func TestBlockedInlineReadIsHedgedAndNeverRunsOnAConnection(t *testing.T) {
 	})
 }
 
-func TestDispatchSendsEachHolderOneRequest(t *testing.T) {
+func TestCachedGetCompletesDuringTheCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, pooltest.ClusterOptions{CacheBytes: pool.DefaultCacheBytes})
 		client, hashes := f.GetNode("n0").Client, pooltest.ListHashes(f.putBlocks("n0", 1, 30))
-		var requestCount, doneCount atomic.Int32
-		f.hooks.Store(&storeHooks{beforeSubmit: func(id.Node) { requestCount.Add(1) }})
+		var doneCount atomic.Int32
 		startGets := func() {
 			for index := range hashes {
 				pool.StartGetMany(f.ctx, client, hashes[index:][:1], func(int, []byte) {}, func(err error) {
@@ -115,10 +113,8 @@ func TestDispatchSendsEachHolderOneRequest(t *testing.T) {
 			}
 		}
 		startGets()
-		pool.DispatchGets(client)
 		synctest.Wait()
-		require.LessOrEqual(t, int(requestCount.Load()), len(f.ListNodes()))
 		startGets()
-		require.EqualValues(t, 2*len(hashes), doneCount.Load(), "a cache hit completes during the call")
+		require.EqualValues(t, 2*len(hashes), doneCount.Load())
 	})
 }

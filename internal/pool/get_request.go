@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/peerlatency"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
@@ -58,7 +59,7 @@ type getRequest struct {
 
 	mutex sync.Mutex
 	state requestState
-	timer *time.Timer
+	timer poller.Timer
 }
 
 type requestState uint8
@@ -92,7 +93,7 @@ func (r *getRequest) startTimer() {
 	r.sentAt, r.tracked = readMonotonic(), r.source.latency.StartRequest(time.Now())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.timer = time.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
+	r.timer = poller.AfterFunc(r.computeHedgeDelay(), r.handleTimeout)
 }
 
 // send uses the local disk on the calling goroutine only with mayBlock.

@@ -46,11 +46,6 @@ type Reader interface {
 	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
 }
 
-// AsyncReader is a Reader that can get blocks without a waiting goroutine. Client documents the method.
-type AsyncReader interface {
-	StartGetMany(hashes []block.Hash, deliver func(index int, content []byte), done func(isComplete bool))
-}
-
 // Prefetcher is a Reader that can fill a cache in the background. Client documents the methods.
 type Prefetcher interface {
 	Prefetch([]block.Hash)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/volume"
@@ -199,38 +200,17 @@ func (d disk) readData(offset block.Offset, length int) []byte {
 	return buffer
 }
 
-// tryReadData returns nil if TryRead leaves the read to Read.
-func (d disk) tryReadData(offset block.Offset, length int) []byte {
-	buffer, finished := bytes.Repeat([]byte{0xee}, length), make(chan error, 1)
-	d.TryRead(offset, buffer, func(isRead bool) {
-		if !isRead {
-			buffer = nil
-		}
-		close(finished)
-	})
-	require.NoError(d.fixture.t, d.fixture.waitForResult(finished))
-	return buffer
+func (d disk) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+	return blockio.Read(ctx, d, offset, buffer)
 }
 
 func (d disk) readAll() []byte { return d.readData(0, int(d.GetSize())) }
 
-// readAllWithFallback reads as the NBD server does: with TryRead, and if that fails with Read.
-func (d disk) readAllWithFallback() []byte {
-	if content := d.tryReadData(0, int(d.GetSize())); content != nil {
-		return content
-	}
-	return d.readAll()
-}
-
 func (d disk) requireData(offset block.Offset, expected []byte) {
 	requireSameBytes(d.fixture.t, expected, d.readData(offset, len(expected)))
-	if actual := d.tryReadData(offset, len(expected)); actual != nil {
-		requireSameBytes(d.fixture.t, expected, actual)
-	}
 }
 
 func (d disk) requireFenced() {
-	require.Nil(d.fixture.t, d.tryReadData(0, 1))
 	require.Error(d.fixture.t, d.Read(d.fixture.ctx, 0, make([]byte, 1)))
 	require.Error(d.fixture.t, d.tryWrite(0, []byte{1}))
 	require.NoError(d.fixture.t, d.fixture.ctx.Err())

@@ -35,7 +35,6 @@ func TestRepeatedDetachCompletesAnInterruptedFence(t *testing.T) {
 	f.detachVolume("data")
 	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
 	defer cancel()
-	require.Nil(t, deposed.tryReadData(0, 1))
 	require.Error(t, deposed.Read(ctx, 0, make([]byte, block.Size)))
 	require.False(t, f.getRecord("data").LeaseOutstanding)
 }

@@ -139,7 +139,7 @@ func TestInstantsAreExactPrefixes(t *testing.T) {
 			for index := range 8 {
 				load.waitForWrites(10)
 				load.requireCurrentPrefix(source.readAll)
-				load.requireCurrentPrefix(source.readAllWithFallback)
+				load.requireCurrentPrefix(source.readAll)
 				bounds, name := load.sampleBounds(), fmt.Sprint("clone-", index)
 				_, err := f.manager.Clone(f.ctx, volume.CloneRequest{Source: "source", Name: name, At: bounds.instant})
 				require.NoError(t, err)
@@ -176,7 +176,7 @@ func TestPrefixesSurviveFaults(t *testing.T) {
 				if random.IntN(2) == 0 {
 					f.Heal()
 					load.requireCurrentPrefix(target.readAll)
-					load.requireCurrentPrefix(target.readAllWithFallback)
+					load.requireCurrentPrefix(target.readAll)
 					continue
 				}
 				writerIndex = (writerIndex + 1) % 4

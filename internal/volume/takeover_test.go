@@ -30,7 +30,6 @@ func TestIsolatedWriterServesNoStaleReadAfterAForcedAttach(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
 	defer cancel()
-	require.Nil(t, deposed.tryReadData(0, 1))
 	require.Error(t, deposed.Read(ctx, 0, make([]byte, block.Size)))
 	f.Heal()
 	require.Error(t, f.waitForResult(refused))

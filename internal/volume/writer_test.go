@@ -46,7 +46,6 @@ func TestRequestLimits(t *testing.T) {
 	require.ErrorIs(t, target.tryWrite(0, data), datapath.ErrInvalidRange)
 	require.ErrorIs(t, target.tryWrite(sizeBytes-1, data[:2]), datapath.ErrInvalidRange)
 	require.ErrorIs(t, target.Read(f.ctx, 1<<64-1, data[:2]), datapath.ErrInvalidRange)
-	require.Nil(t, target.tryReadData(sizeBytes-1, 2))
 
 	offset, data := block.Offset(sizeBytes-len(data)), data[1:]
 	target.writeData(offset, data)
@@ -67,9 +66,6 @@ func TestWriteIsInvisibleUntilDurable(t *testing.T) {
 	ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
 	defer cancel()
 	buffer := make([]byte, block.Size)
-	if actual := target.tryReadData(0, block.Size); actual != nil {
-		requireSameBytes(t, generateBlock(1), actual)
-	}
 	// The read waits instead if the lease has already expired.
 	require.True(t, target.Read(ctx, 0, buffer) != nil || bytes.Equal(generateBlock(1), buffer))
 	require.Empty(t, result)
@@ -200,20 +196,14 @@ func TestReadOfACollectedViewIsRepeated(t *testing.T) {
 	requireSameBytes(t, generateBlock(2), buffer)
 }
 
-func TestTryReadCombinesPublishedAndUnpublishedWrites(t *testing.T) {
+func TestReadCombinesPublishedAndUnpublishedWrites(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	target, expected := f.createDisk("data"), append(generateData(1, 3*block.Size), make([]byte, block.Size)...)
 	target.writeData(0, expected[:3*block.Size])
 	f.publishVolume("data")
 	copy(expected[100:], generateBlock(2))
 	target.writeData(100, generateBlock(2))
-	var actual []byte
-	f.waitUntil("TryRead succeeds", func() bool {
-		target.readAll() // It renews the lease and caches the index pages.
-		actual = target.tryReadData(7, len(expected)-7)
-		return actual != nil
-	})
-	requireSameBytes(t, expected[7:], actual)
+	target.requireData(7, expected[7:])
 }
 
 func TestReadOfALostBlockFails(t *testing.T) {
@@ -223,7 +213,6 @@ func TestReadOfALostBlockFails(t *testing.T) {
 	f.publishVolume("data")
 	f.Pool.Delete(block.ComputeHash(generateBlock(1)))
 	require.ErrorIs(t, target.Read(f.ctx, 0, make([]byte, 1)), pool.ErrNotFound)
-	require.Nil(t, target.tryReadData(0, 1))
 	target.writeData(0, generateBlock(2))
 	target.requireData(0, generateBlock(2))
 }

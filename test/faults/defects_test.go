@@ -56,7 +56,7 @@ var defectCases = []defectCase{
 		injectFault: isolateLastWriter,
 	},
 	{
-		defect: defect.SkipSerialReadLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
+		defect: defect.SkipReadLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
 		injectFault: isolateLastWriter,
 	},
 	{

@@ -63,7 +63,6 @@ func NewServer(connection int, config Config) (*Server, error) {
 func (s *Server) Serve() {
 	s.queue = blockio.NewQueue(s.ctx, blockio.Config{
 		Backend: s.config.Backend, Client: scheduling.NewClient(s.ctx, nil), Memory: s.memory, Metrics: s.config.Metrics,
-		RunDetached: func(task func()) { poller.RunDetached(s.connection, task) },
 	})
 	defer s.queue.Close()
 	err := poller.Serve(s.connection, s.receiveRequests)

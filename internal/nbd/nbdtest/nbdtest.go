@@ -70,16 +70,13 @@ func (m *Memory) Dispatch() {
 	m.callbacks = m.callbacks[:0]
 }
 
-// Read implements blockio.Backend.
-func (m *Memory) Read(_ context.Context, offset block.Offset, buffer []byte) error {
+// StartRead implements blockio.Backend.
+func (m *Memory) StartRead(_ context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	m.mutex.RLock()
-	defer m.mutex.RUnlock()
 	copy(buffer, m.content[offset:][:len(buffer)])
-	return nil
+	m.mutex.RUnlock()
+	done(nil)
 }
-
-// TryRead implements blockio.Backend. It leaves every read to Read, which a test may replace.
-func (m *Memory) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
 
 // ListExtents implements blockio.Backend with one extent per block.
 func (m *Memory) ListExtents(_ context.Context, offset block.Offset, length uint64, visit func(uint64, bool) bool) error {

@@ -158,11 +158,6 @@ func (m *Memory) GetMany(ctx context.Context, hashes []block.Hash, deliver func(
 	return nil
 }
 
-// StartGetMany implements pool.AsyncReader. Its hooks get a context that never ends.
-func (m *Memory) StartGetMany(hashes []block.Hash, deliver func(index int, content []byte), done func(isComplete bool)) {
-	go func() { done(m.GetMany(context.Background(), hashes, deliver) == nil) }()
-}
-
 // GetStamp returns the GC stamp of a block and whether the block exists.
 func (m *Memory) GetStamp(hash block.Hash) (id.Generation, bool) {
 	m.mutex.RLock()

@@ -48,18 +48,19 @@ func (v *PastView) StartZero(_ *scheduling.Client, _ block.Offset, _ uint64, don
 // Dispatch does nothing.
 func (v *PastView) Dispatch() {}
 
-// Read fills buffer.
-func (v *PastView) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+// StartRead is as for Writer.
+func (v *PastView) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	if err := checkRange(offset, uint64(len(buffer)), v.GetSize()); err != nil || len(buffer) == 0 {
-		return err
+		done(err)
+		return
 	}
-	defer v.activeReads.addRead().Add(-1)
+	readCount := v.activeReads.addRead()
+	tail.NewRead(offset, buffer).Start(ctx, v.image, func(err error) {
+		readCount.Add(-1)
+		done(err)
+	})
 	v.readahead.observeRead(v.ctx, v.image, offset, len(buffer))
-	return tail.NewRead(offset, buffer).Finish(ctx, v.image)
 }
-
-// TryRead always leaves the read to Read.
-func (v *PastView) TryRead(_ block.Offset, _ []byte, done func(isRead bool)) { done(false) }
 
 // ListExtents is as for Writer.
 func (v *PastView) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {

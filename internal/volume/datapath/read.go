@@ -11,45 +11,42 @@ import (
 // maxExtentCount bounds the extents that are collected between two lease checks.
 const maxExtentCount = 4096
 
-// Read fills buffer with the state after all acknowledged writes.
-func (w *Writer) Read(ctx context.Context, offset block.Offset, buffer []byte) error {
+// StartRead fills buffer with the state after all acknowledged writes. See blockio.Backend.
+func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	if err := checkRange(offset, uint64(len(buffer)), w.GetSize()); err != nil || len(buffer) == 0 {
-		return err
-	}
-	w.heat.RecordRead(offset, len(buffer))
-	return w.readUnderLease(ctx, func() (tail.Image, error) {
-		read, image := w.startRead(offset, buffer)
-		w.readahead.observeRead(w.ctx, image, offset, len(buffer))
-		return image, read.Finish(w.destager.withViewCheck(ctx, image.View), image)
-	})
-}
-
-// TryRead is a Read without a waiting goroutine. done runs once; after false, the caller uses Read.
-func (w *Writer) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
-	if checkRange(offset, uint64(len(buffer)), w.GetSize()) != nil || len(buffer) == 0 {
-		done(false)
+		done(err)
 		return
 	}
-	read, image := w.startRead(offset, buffer)
-	readCount := w.stalls.activeReads.addRead()
-	read.TryFinish(image, func(isRead bool) {
-		readCount.Add(-1)
-		// As in checkLease, the test of w.ctx follows that of the lease.
-		isRead = isRead && (w.log.HasLease() || defect.IsEnabled(defect.SkipSerialReadLease)) && w.ctx.Err() == nil
-		if done(isRead); isRead {
-			w.heat.RecordRead(offset, len(buffer))
-			w.readahead.observeRead(w.ctx, image, offset, len(buffer))
-		}
-	})
-}
-
-func (w *Writer) startRead(offset block.Offset, buffer []byte) (*tail.Read, tail.Image) {
+	if w.ctx.Err() != nil {
+		done(context.Cause(w.ctx))
+		return
+	}
 	w.config.Scheduler.NoteRequests(1)
-	read := tail.NewRead(offset, buffer)
+	w.heat.RecordRead(offset, len(buffer))
+	read, readCount := tail.NewRead(offset, buffer), w.stalls.activeReads.addRead()
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	read.AddBatch(w.tail.active)
-	return read, w.tail.image
+	image := w.tail.image
+	w.mutex.Unlock()
+	finish := func(err error) {
+		readCount.Add(-1)
+		done(err)
+	}
+	read.Start(w.destager.withViewCheck(ctx, image.View), image, func(err error) {
+		// As in checkLease, the test of w.ctx follows that of the lease.
+		if err == nil && (w.log.HasLease() || defect.IsEnabled(defect.SkipReadLease)) && w.ctx.Err() == nil {
+			finish(nil)
+			return
+		}
+		go func() {
+			if isSuperseded, err := w.checkRead(ctx, image, err); isSuperseded {
+				w.StartRead(ctx, offset, buffer, finish)
+			} else {
+				finish(err)
+			}
+		}()
+	})
+	w.readahead.observeRead(w.ctx, image, offset, len(buffer))
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.
@@ -71,26 +68,31 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 	})
 }
 
-// readUnderLease runs read, which returns the image that it used. Nothing pins that
-// image, so a read that fails on a superseded view runs again.
+// readUnderLease runs read, which returns the image that it used, until checkRead accepts its result.
 func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) error {
 	defer w.stalls.activeReads.addRead().Add(-1)
 	for w.ctx.Err() == nil {
 		image, err := read()
-		if err == nil {
-			return w.checkLease(ctx)
-		}
-		w.stopIfFatal(err)
-		if w.tail.getImage().View == image.View {
-			if err := w.destager.reloadVolume(ctx); err != nil {
-				return err
-			}
-		}
-		if w.tail.getImage().View == image.View || ctx.Err() != nil {
+		if isSuperseded, err := w.checkRead(ctx, image, err); !isSuperseded {
 			return err
 		}
 	}
 	return context.Cause(w.ctx)
+}
+
+// checkRead returns the result of a read of image that ended with readErr. Nothing pins
+// that image, so a read that has failed on a superseded view must run again.
+func (w *Writer) checkRead(ctx context.Context, image tail.Image, readErr error) (isSuperseded bool, err error) {
+	if readErr == nil {
+		return false, w.checkLease(ctx)
+	}
+	w.stopIfFatal(readErr)
+	if w.tail.getImage().View == image.View {
+		if err := w.destager.reloadVolume(ctx); err != nil {
+			return false, err
+		}
+	}
+	return w.tail.getImage().View != image.View && ctx.Err() == nil, readErr
 }
 
 func (w *Writer) checkLease(ctx context.Context) error {

@@ -78,24 +78,12 @@ func (i Image) readPatches(ctx context.Context, first block.Index, isCovered []b
 	return patches, err
 }
 
-// readPatchedBlocks is readPoolBlocks followed by the view's patches.
-func (r *Read) readPatchedBlocks(ctx context.Context, image Image) error {
-	if !image.View.MayHavePatches() {
-		return r.readPoolBlocks(ctx, image)
-	}
-	patches, err := image.readPatches(ctx, r.offset.Index(), r.isCovered)
-	if err != nil {
-		return err
-	}
-	if err := r.readPoolBlocks(ctx, image); err != nil {
-		return err
-	}
-	for index, found := range patches {
+func (r *Read) applyPatches() {
+	for index, found := range r.patches {
 		if offset := (r.offset.Index() + block.Index(index)).Offset(); found != nil {
 			found.visitRanges(func(start int, data []byte) { r.copyOverlap(offset+block.Offset(start), data) })
 		}
 	}
-	return nil
 }
 
 // collectPatch returns the partial writes to target since its last whole-block write or published

@@ -156,12 +156,6 @@ func checkRandomWrites(t *testing.T, source *rand.ChaCha8) (patchedCount int) {
 		offset := random.IntN(block.Size)
 		require.NoError(t, NewRead(block.Offset(offset), content[offset:]).Finish(ctx, image))
 		require.True(t, bytes.Equal(expected[offset:], content[offset:]), "content at instant %d", instant)
-		clear(content)
-		isRead := make(chan bool, 1)
-		NewRead(block.Offset(offset), content[offset:]).TryFinish(image, func(result bool) { isRead <- result })
-		if <-isRead {
-			require.True(t, bytes.Equal(expected[offset:], content[offset:]), "content of TryFinish at instant %d", instant)
-		}
 		if image.View.MayHavePatches() {
 			patchedCount++
 		}

@@ -33,7 +33,10 @@ type Read struct {
 	sources   []source
 	hashes    []block.Hash
 	targets   []block.Index
-	content   [block.Size]byte
+	// patches has the published patch, or nil, of each block. It is empty if the view has none.
+	patches []*patch
+	done    func(error)
+	content [block.Size]byte
 }
 
 // source is an unpublished write that contributes to the block target.
@@ -51,7 +54,7 @@ var (
 	zeroContent [block.Size]byte
 )
 
-// NewRead starts a read into a non-empty buffer. Finish must follow, once.
+// NewRead starts a read into a non-empty buffer. Start or Finish must follow, once.
 func NewRead(offset block.Offset, buffer []byte) *Read {
 	r := reads.Get().(*Read)
 	blockCount := int((offset+block.Offset(len(buffer))-1).Index()-offset.Index()) + 1
@@ -83,34 +86,61 @@ func (r *Read) AddBatch(batch *Batch) {
 	}
 }
 
-// Finish fills the buffer from the collected writes and image, which precedes them.
-func (r *Read) Finish(ctx context.Context, image Image) error {
-	defer r.release()
+// Start fills the buffer from the collected writes and image, which precedes them. It never blocks. done
+// runs once, during the call if memory has all data, and must not block.
+func (r *Read) Start(ctx context.Context, image Image, done func(error)) {
+	r.done = done
 	r.addBatches(image)
+	isLocated := !r.needsLog() && !image.View.MayHavePatches() && (!r.needsLookup() || image.View.TryLookup(r.offset.Index(), r.hashes))
+	if isLocated {
+		r.startPoolReads(ctx, image.Reader)
+		return
+	}
+	go func() {
+		if err := r.locateBlocks(ctx, image); err != nil {
+			r.completeRead(err)
+			return
+		}
+		r.startPoolReads(ctx, image.Reader)
+	}()
+}
+
+// Finish is Start for a caller that waits.
+func (r *Read) Finish(ctx context.Context, image Image) error {
+	result := make(chan error, 1)
+	r.Start(ctx, image, func(err error) { result <- err })
+	return <-result
+}
+
+// locateBlocks waits for the payloads, patches and index pages that are not in memory.
+func (r *Read) locateBlocks(ctx context.Context, image Image) (err error) {
 	if err := r.loadSources(ctx, image.Log); err != nil {
 		return err
 	}
-	if err := r.readPatchedBlocks(ctx, image); err != nil {
-		return err
+	if image.View.MayHavePatches() {
+		if r.patches, err = image.readPatches(ctx, r.offset.Index(), r.isCovered); err != nil {
+			return err
+		}
 	}
-	return r.applySources()
+	if !r.needsLookup() {
+		return nil
+	}
+	return image.View.Lookup(ctx, r.offset.Index(), r.hashes)
 }
 
-// TryFinish is a Finish without a waiting goroutine. It fails if an index page or a payload is not cached or a block needs
-// a search. done runs once. See pool.Client.StartGetMany for what may block.
-func (r *Read) TryFinish(image Image, done func(isRead bool)) {
-	finish := func(hasPoolBlocks bool) {
-		isRead := hasPoolBlocks && r.applySources() == nil
-		r.release()
-		done(isRead)
+// startPoolReads reads the blocks that the view or a reference names.
+func (r *Read) startPoolReads(ctx context.Context, reader pool.Reader) {
+	pool.StartGetMany(ctx, reader, r.selectPoolBlocks(), r.copyPoolBlock, r.completeRead)
+}
+
+func (r *Read) completeRead(err error) {
+	if err == nil {
+		r.applyPatches()
+		err = r.applySources()
 	}
-	r.addBatches(image)
-	reader, isAsync := image.Reader.(pool.AsyncReader)
-	if !isAsync || r.needsLog() || image.View.MayHavePatches() || r.needsLookup() && !image.View.TryLookup(r.offset.Index(), r.hashes) {
-		finish(false)
-		return
-	}
-	reader.StartGetMany(r.selectPoolBlocks(), r.copyPoolBlock, finish)
+	done := r.done
+	r.release()
+	done(err)
 }
 
 func (r *Read) addBatches(image Image) {
@@ -130,21 +160,8 @@ func (r *Read) applySources() error {
 
 func (r *Read) release() {
 	clear(r.sources)
-	r.buffer, r.sources = nil, r.sources[:0]
+	r.buffer, r.sources, r.patches, r.done = nil, r.sources[:0], nil, nil
 	reads.Put(r)
-}
-
-// readPoolBlocks reads the blocks that the view or a reference names.
-func (r *Read) readPoolBlocks(ctx context.Context, image Image) error {
-	if r.needsLookup() {
-		if err := image.View.Lookup(ctx, r.offset.Index(), r.hashes); err != nil {
-			return err
-		}
-	}
-	if hashes := r.selectPoolBlocks(); len(hashes) > 0 {
-		return image.Reader.GetMany(ctx, hashes, r.copyPoolBlock)
-	}
-	return nil
 }
 
 func (r *Read) needsLookup() bool { return slices.Contains(r.isCovered, false) }

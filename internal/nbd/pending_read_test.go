@@ -13,24 +13,22 @@ import (
 type readAttempt struct {
 	offset block.Offset
 	buffer []byte
-	done   func(isRead bool)
+	done   func(error)
 }
 
-// stalledBackend leaves the completion of TryRead to the test. The call blocks until ctx ends, as on a stalled disk.
+// stalledBackend leaves the completion of reads to the test.
 type stalledBackend struct {
 	*nbdtest.Memory
-	ctx      context.Context
 	attempts chan readAttempt
 }
 
-func (b stalledBackend) TryRead(offset block.Offset, buffer []byte, done func(isRead bool)) {
+func (b stalledBackend) StartRead(_ context.Context, offset block.Offset, buffer []byte, done func(error)) {
 	b.attempts <- readAttempt{offset, buffer, done}
-	<-b.ctx.Done()
 }
 
 // startReadAttempt sends a read with cookie 1. While that is pending, it completes a write to the same range.
 func startReadAttempt(t *testing.T) (*Server, rawClient, readAttempt) {
-	backend := stalledBackend{nbdtest.NewMemory(testExportSize), t.Context(), make(chan readAttempt, 1)}
+	backend := stalledBackend{nbdtest.NewMemory(testExportSize), make(chan readAttempt, 1)}
 	server := NewServer(backend, Options{})
 	client := dialSimpleClient(t, nbdtest.StartServer(t, server))
 	client.writeBytes(appendRequest(nil, requestHeader{command: commandRead, cookie: 1, offset: 100, length: block.Size}))
@@ -48,37 +46,21 @@ func (c rawClient) requireBlockReply(cookie uint64, seed byte) {
 	require.Equal(c.t, generateBytes(seed, block.Size), c.readBytes(block.Size))
 }
 
-func TestBlockedTryReadDelaysNoOtherRequest(t *testing.T) {
+func TestDisconnectWaitsForAPendingRead(t *testing.T) {
 	_, client, attempt := startReadAttempt(t)
-	client.writeBytes(appendRequest(nil, requestHeader{command: commandRead, cookie: 3, offset: 100, length: block.Size}))
-	client.requireBlockReply(3, 1)
-	attempt.done(true)
+	client.writeBytes(appendRequest(appendRequest(nil, requestHeader{command: commandFlush, cookie: 3}), requestHeader{command: commandDisconnect}))
+	client.requireSimpleReply(3, 0)
+	attempt.done(nil)
 	client.requireBlockReply(1, 2)
+	client.requireClosed()
 }
 
-func TestFailedTryReadFallsBackToRead(t *testing.T) {
-	_, client, attempt := startReadAttempt(t)
-	attempt.done(false)
-	client.requireBlockReply(1, 1)
-}
-
-func TestDisconnectWaitsForTryRead(t *testing.T) {
-	for isRead, seed := range map[bool]byte{false: 1, true: 2} {
-		_, client, attempt := startReadAttempt(t)
-		client.writeBytes(appendRequest(appendRequest(nil, requestHeader{command: commandFlush, cookie: 3}), requestHeader{command: commandDisconnect}))
-		client.requireSimpleReply(3, 0)
-		attempt.done(isRead)
-		client.requireBlockReply(1, seed)
-		client.requireClosed()
-	}
-}
-
-func TestTryReadMayCompleteAfterClose(t *testing.T) {
-	for _, isRead := range []bool{false, true} {
+func TestReadMayCompleteAfterClose(t *testing.T) {
+	for _, result := range []error{nil, context.Canceled} {
 		server, client, attempt := startReadAttempt(t)
 		require.NoError(t, server.Close())
 		client.requireClosed()
 		require.Equal(t, generateBytes(2, block.Size), attempt.buffer)
-		attempt.done(isRead)
+		attempt.done(result)
 	}
 }
