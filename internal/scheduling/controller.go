@@ -23,7 +23,7 @@ const (
 	idleTimeout = 200 * time.Millisecond
 	// referenceDuration is the time constant with which a higher latency or request rate becomes the usual one.
 	referenceDuration = time.Minute
-	// The latency without use of the shared rate is averaged over quietDuration. It is provisional below minQuietDuration.
+	// The latency without elastic work is averaged over quietDuration. It is provisional below minQuietDuration.
 	minQuietDuration, quietDuration = 400 * time.Millisecond, 10 * time.Second
 
 	// The shared rate, in bytes per second, is defaultRate until commits are measured.
@@ -50,7 +50,9 @@ const (
 
 // controller derives the shared rate from the foreground requests. The rate is zero during a burst. Otherwise it
 // falls while the mean commit latency exceeds its reference by more than a tolerance, and rises while work waits.
-// The reference is the latency at times when nothing uses the shared rate.
+//
+// The reference is the latency at times when no elastic work, which would take any rate, uses the shared rate.
+// Destage is not elastic. Its usual cost is part of the reference, so a steady load builds no backlog.
 type controller struct {
 	bytesPerSecond float64
 	intervalStart  time.Time
@@ -62,7 +64,7 @@ type controller struct {
 
 	lastRequestTime, lastCommitTime, lastFeedbackTime time.Time
 	// These are the last uses of the shared rate, and the last wait for it.
-	lastGrantTime, lastBulkGrantTime, lastWaitTime time.Time
+	lastGrantTime, lastElasticGrantTime, lastBulkGrantTime, lastWaitTime time.Time
 }
 
 // stageLatency is in seconds. sum and count cover the present interval.
@@ -111,7 +113,11 @@ func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Dur
 }
 
 func (c *controller) noteGrant(now time.Time, class Class) {
-	if c.lastGrantTime = now; class == ClassBulk {
+	c.lastGrantTime = now
+	if class != ClassDestage {
+		c.lastElasticGrantTime = now
+	}
+	if class == ClassBulk {
 		c.lastBulkGrantTime = now
 	}
 }
@@ -169,7 +175,7 @@ func (c *controller) applyFeedback(now time.Time) {
 		if stage.reference > 0 {
 			excess += (latency - stage.reference) / meanLatency
 		}
-		if sinceGrant >= quantumEffectDuration && !c.isInBurst() {
+		if now.Sub(c.lastElasticGrantTime) >= quantumEffectDuration && !c.isInBurst() {
 			stage.quiet.addSample(latency, controlInterval, quietDuration)
 		}
 		stage.updateReference(elapsed)

@@ -29,8 +29,8 @@ type classPolicy struct {
 }
 
 var classPolicies = [classCount]classPolicy{
-	// The checkpoint of a database fits in the burst.
-	ClassBulk:        {classFloor: 16 << 20, flowFloor: 2 << 20, flowBurstDuration: 2 * time.Second},
+	// An occasional large write never waits.
+	ClassBulk:        {classFloor: 4 << 20, flowFloor: 256 << 10, flowBurstDuration: 8 * time.Second},
 	ClassDestage:     {classFloor: 128 << 10, flowBurstDuration: sharedBurstDuration},
 	ClassRepair:      {classFloor: 16 << 20, flowBurstDuration: sharedBurstDuration},
 	ClassMaintenance: {classFloor: TaskBytesPerSecond / 16, flowBurstDuration: sharedBurstDuration},
