@@ -28,6 +28,7 @@ const (
 
 	// The shared rate, in bytes per second, is defaultRate until commits are measured.
 	minRate, defaultRate, maxRate = 256 << 10, 64 << 20, 4 << 30
+	congestedRate                 = 2 << 20
 	// rateTimeConstant is the time in which the shared rate grows e-fold while it costs no latency.
 	rateTimeConstant = time.Second
 	// These are the shares by which work may raise the mean commit latency.
@@ -128,6 +129,10 @@ func (c *controller) hasCommits(now time.Time) bool { return now.Sub(c.lastCommi
 
 func (c *controller) isInBurst() bool {
 	return c.recentRequestCount > burstFactor*c.usualRequestRate.value*burstWindow.Seconds()+burstMarginCount
+}
+
+func (c *controller) isCongested(now time.Time) bool {
+	return c.hasCommits(now) && (c.isInBurst() || c.bytesPerSecond < congestedRate)
 }
 
 // getMeanLatency returns the reference of a whole commit, or of its sync on a node that has no writers.

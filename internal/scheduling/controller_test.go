@@ -87,12 +87,15 @@ func TestDestageStopsWithinEachBurst(t *testing.T) {
 func TestDestageYieldsToSlowDiskAndResumes(t *testing.T) {
 	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
 		n.diskBytesPerSecond /= 8
-		n.runSteps(5 * time.Second)
+		n.runSteps(time.Second)
+		require.True(t, n.scheduler.IsCongested())
+		n.runSteps(4 * time.Second)
 		slow := n.runSteps(20 * time.Second)
-		require.Less(t, slow.mibPerSecond, 1.0)
+		require.Less(t, slow.mibPerSecond, 2.0, "commits leave 3 MiB/s")
 		require.Less(t, slow.queueDelay, 2*n.roundTrip)
 		n.diskBytesPerSecond *= 8
 		n.runSteps(10 * time.Second)
+		require.False(t, n.scheduler.IsCongested())
 		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
 	})
 }

@@ -122,13 +122,20 @@ func (s *Scheduler) ObserveLatency(stage Stage, latency time.Duration) {
 }
 
 // IsIdle reports whether the node has had no foreground request for idleTimeout.
-func (s *Scheduler) IsIdle() bool {
-	if s == nil {
-		return true
-	}
+func (s *Scheduler) IsIdle() bool { return s == nil || s.queryController((*controller).isIdle) }
+
+// HasCommits reports whether the node has taken part in a commit within idleTimeout.
+func (s *Scheduler) HasCommits() bool { return s != nil && s.queryController((*controller).hasCommits) }
+
+// IsCongested reports whether a burst or slow commits leave next to no shared rate. Optional work is then omitted.
+func (s *Scheduler) IsCongested() bool {
+	return s != nil && s.queryController((*controller).isCongested)
+}
+
+func (s *Scheduler) queryController(predicate func(*controller, time.Time) bool) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.controller.isIdle(time.Now())
+	return predicate(&s.controller, time.Now())
 }
 
 func (s *Scheduler) addWaitingFlow(f *Flow) {
