@@ -34,6 +34,8 @@ const (
 	// These are the shares by which work may raise the mean commit latency.
 	deferrableTolerance = 0.15
 	bulkTolerance       = 0.5
+	// maxUsualDestageCost is the share by which a reference may exceed the latency during probes.
+	maxUsualDestageCost = 0.5
 	// maxExcess, in multiples of the mean latency, limits the effect of one slow commit.
 	maxExcess = 8
 
@@ -70,8 +72,8 @@ type controller struct {
 
 // stageLatency is in seconds. sum and count cover the present interval.
 type stageLatency struct {
-	sum, count float64
-	quiet      movingAverage
+	sum, count    float64
+	quiet, probed movingAverage
 	// reference follows quiet, but rises at most e-fold per referenceDuration.
 	reference float64
 }
@@ -81,6 +83,9 @@ func (s *stageLatency) updateReference(elapsed time.Duration) {
 		s.reference = s.quiet.value
 	}
 	s.reference = min(s.quiet.value, s.reference*(1+float64(elapsed)/float64(referenceDuration)))
+	if s.probed.duration >= probeDuration {
+		s.reference = min(s.reference, s.probed.value*(1+maxUsualDestageCost))
+	}
 }
 
 // movingAverage is the mean of its samples until they cover its time constant, and then exponential.
@@ -140,12 +145,14 @@ func (c *controller) getMeanLatency() float64 {
 	return max(c.stages[StageWriter].reference, c.stages[StageLogMember].reference)
 }
 
+func getProbePhase(now time.Time) time.Duration { return time.Duration(now.UnixNano()) % probePeriod }
+
 // getRate returns the shared rate. advanceInterval must precede it.
 func (c *controller) getRate(now time.Time) float64 {
 	switch {
 	case !c.hasCommits(now):
 		return defaultRate
-	case c.isInBurst() || time.Duration(now.UnixNano())%probePeriod < probeDuration:
+	case c.isInBurst() || getProbePhase(now) < probeDuration:
 		return 0
 	}
 	return c.bytesPerSecond
@@ -182,6 +189,9 @@ func (c *controller) applyFeedback(now time.Time) {
 		}
 		if now.Sub(c.lastElasticGrantTime) >= quantumEffectDuration && !c.isInBurst() {
 			stage.quiet.addSample(latency, controlInterval, quietDuration)
+		}
+		if phase := getProbePhase(now); phase >= quantumEffectDuration && phase < probeDuration && !c.isInBurst() {
+			stage.probed.addSample(latency, controlInterval, 3*probeDuration)
 		}
 		stage.updateReference(elapsed)
 		stage.sum, stage.count = 0, 0

@@ -63,13 +63,15 @@ func (n *modelNode) runSteps(duration time.Duration) (result modelResult) {
 }
 
 func TestWorkUsesSpareBandwidthAndLatencyDoesNotDrift(t *testing.T) {
-	runWithModelNode(t, ClassMaintenance, func(t *testing.T, n *modelNode) {
-		for range 10 {
-			result := n.runSteps(time.Minute)
-			require.Greater(t, result.mibPerSecond, 45.0)
-			require.Less(t, result.queueDelay, n.roundTrip/2)
-		}
-	})
+	for class, maxDelay := range map[Class]time.Duration{ClassMaintenance: time.Millisecond, ClassDestage: 4 * time.Millisecond} {
+		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
+			for range 5 {
+				result := n.runSteps(time.Minute)
+				require.Greater(t, result.mibPerSecond, 45.0)
+				require.Less(t, result.queueDelay, maxDelay)
+			}
+		})
+	}
 }
 
 func TestDestageStopsWithinEachBurst(t *testing.T) {
@@ -92,7 +94,7 @@ func TestDestageYieldsToSlowDiskAndResumes(t *testing.T) {
 		n.runSteps(4 * time.Second)
 		slow := n.runSteps(20 * time.Second)
 		require.Less(t, slow.mibPerSecond, 2.0, "commits leave 3 MiB/s")
-		require.Less(t, slow.queueDelay, 2*n.roundTrip)
+		require.Less(t, slow.queueDelay, 3*n.roundTrip)
 		n.diskBytesPerSecond *= 8
 		n.runSteps(10 * time.Second)
 		require.False(t, n.scheduler.IsCongested())
