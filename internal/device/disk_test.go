@@ -126,6 +126,10 @@ func testRescanKeepsNBDPartition(t *testing.T, s *Set, backend *testBackend) {
 	runWhenClosed := func(name string, arguments ...string) {
 		require.Eventually(t, func() bool { return exec.CommandContext(t.Context(), name, arguments...).Run() == nil }, testTimeout, testTimeout/1000)
 	}
+	s.Close()
+	s = NewSet(s.config) // The next process must generate the table for the same sector size.
+	defer s.Close()
+	require.NoError(t, startAttach(t, s, backend)())
 	runWhenClosed("blockdev", "--rereadpt", diskPath)
 	requirePartition()
 

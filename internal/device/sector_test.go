@@ -40,10 +40,6 @@ func TestDirectIOOfOneSector(t *testing.T) {
 		actual := generateBlocks(t, 1)[:len(sector)]
 		require.NoError(t, getError(file.ReadAt(actual, offset)))
 		require.Equal(t, sector, actual)
-
-		devices, err := s.listDevices()
-		require.NoError(t, err)
-		require.Contains(t, devices, s.entries[testKey].device, "the next process finds the same sector size")
 	})
 }
 

@@ -126,6 +126,7 @@ func (s *Set) attachEntry(key Key, backend blockio.Backend, sectorSize block.Sec
 	switch {
 	case err != nil:
 	case e.hasDevice():
+		e.device.SectorSize = sectorSize
 		err = s.resumeDevice(e, backend)
 	default:
 		err = s.createDevice(e, key, backend, sectorSize)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -260,4 +261,16 @@ func TestLabelFormatIsUnchanged(t *testing.T) {
 	defer set.cancel()
 	require.Equal(t, "varve1-14bad0a29d923333-0000000000000001-00000000000000ff", set.formatLabel(layoutWholeDisk, Key{1, 255}))
 	require.Equal(t, "varve2-14bad0a29d923333-0000000000000001-00000000000000ff", set.formatLabel(layoutPartitioned, Key{1, 255}))
+}
+
+func TestQueueNeitherFlushesNorDelaysRequests(t *testing.T) {
+	s := newTestSet(t)
+	attachAndOpen(t, s, testKey, newTestBackend())
+	readSetting := func(name string) string {
+		content, _ := os.ReadFile(filepath.Join("/sys/block", s.entries[testKey].device.GetName(), "queue", name))
+		return string(content)
+	}
+	require.Equal(t, "write through\n", readSetting("write_cache"))
+	require.Contains(t, readSetting("scheduler"), "[none]")
+	require.Contains(t, []string{"", "0\n"}, readSetting("wbt_lat_usec"))
 }

@@ -88,13 +88,6 @@ func (d Device) readLabel() string {
 	return strings.TrimPrefix(d.readAttribute(labelAttributes[d.Driver]), "/")
 }
 
-func (d Device) readSectorSize() block.SectorSize {
-	if d.readAttribute("queue/logical_block_size") == fmt.Sprint(block.SectorSize512) {
-		return block.SectorSize512
-	}
-	return block.SectorSize4096
-}
-
 // readAttribute returns "" for a missing attribute.
 func (d Device) readAttribute(name string) string {
 	content, _ := os.ReadFile(filepath.Join(sysfsDirectory, d.GetName(), name))
@@ -110,7 +103,19 @@ func (d Device) tuneQueue(name, value string) error {
 	return err
 }
 
-// ListDevices returns the devices whose label starts with labelPrefix, which must not be empty. The caller sets IsPartitioned.
+// disableQueueScheduling makes the kernel pass on requests as they arrive. Writeback throttling would take a read latency
+// above 2 ms, as a network has, for congestion, and then send one buffered write at a time. See journal/device-queue.md.
+func (d Device) disableQueueScheduling() (err error) {
+	for _, setting := range [][2]string{{"scheduler", "none"}, {"wbt_lat_usec", "0"}} {
+		if name, value := setting[0], setting[1]; d.readAttribute("queue/"+name) != "" { // The kernel may lack the feature.
+			err = errors.Join(err, d.tuneQueue(name, value))
+		}
+	}
+	return err
+}
+
+// ListDevices returns the devices whose label starts with labelPrefix, which must not be empty. The caller sets IsPartitioned and
+// SectorSize. To read a queue limit could wait for a change of another one, which waits for the requests in flight.
 func ListDevices(labelPrefix string) ([]Device, error) {
 	entries, err := os.ReadDir(sysfsDirectory)
 	if errors.Is(err, os.ErrNotExist) {
@@ -124,7 +129,6 @@ func ListDevices(labelPrefix string) ([]Device, error) {
 				continue
 			}
 			if device.Label = device.readLabel(); strings.HasPrefix(device.Label, labelPrefix) {
-				device.SectorSize = device.readSectorSize()
 				devices = append(devices, device)
 			}
 		}

@@ -75,7 +75,7 @@ func configureLoop(loop int, request controlRequest) error {
 		return fmt.Errorf("LOOP_CONFIGURE: %w", err)
 	}
 	// Every acknowledged write is durable, and a flush would only stall the loop driver's worker.
-	return request.tuneQueue("write_cache", "write through")
+	return errors.Join(request.tuneQueue("write_cache", "write through"), request.disableQueueScheduling())
 }
 
 func useDescriptor(path string, flags int, use func(descriptor int) error) error {

@@ -127,7 +127,10 @@ func createNBDDevice(request controlRequest) error {
 	attributes.Uint64(nbdAttributeSizeBytes, diskSizeBytes)
 	attributes.Uint64(nbdAttributeBlockSizeBytes, uint64(request.SectorSize))
 	addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
-	if err := passSocket(request.Device, nbdCommandConnect, attributes); err != nil || !request.IsPartitioned {
+	if err := passSocket(request.Device, nbdCommandConnect, attributes); err != nil {
+		return err
+	}
+	if err := request.disableQueueScheduling(); err != nil || !request.IsPartitioned {
 		return err
 	}
 	return request.resizePartition()
