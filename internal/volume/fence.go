@@ -64,7 +64,7 @@ func (f *Fencer) completeFence(ctx context.Context, taken takeover, events []tim
 	if err != nil {
 		return catalog.Volume{}, err
 	}
-	publisher, err := f.flusher.publishTail(ctx, volume, volume.Epoch, scheduling.ClassUrgent)
+	publisher, err := f.flusher.publishTail(ctx, f.flusher.delegateLongTail(ctx, volume), volume.Epoch, scheduling.ClassUrgent)
 	if err != nil {
 		return catalog.Volume{}, cmp.Or(waitForLease(ctx), err)
 	}

@@ -16,7 +16,11 @@ import (
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/retention"
+	"github.com/varve-storage/varve/internal/writelog"
 )
+
+// minDelegatedRecordCount is the length of a tail whose destage takes longer than a call to another node adds.
+const minDelegatedRecordCount = 256
 
 // flushRequest asks for a barrier, optionally followed by a resize, a trim or an expiry.
 type flushRequest struct {
@@ -180,6 +184,19 @@ func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, epoch 
 		return nil, err
 	}
 	return publisher, nil
+}
+
+// delegateLongTail has the owner of a fenced volume publish a long tail, so that a restore of many volumes does
+// not pass all their data through one node. It returns the newest record. After a failure, the tail remains.
+func (f *Flusher) delegateLongTail(ctx context.Context, volume catalog.Volume) catalog.Volume {
+	if writelog.GetEnd(volume)-volume.PublishedSequence < minDelegatedRecordCount {
+		return volume
+	}
+	_ = f.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
+	if latest, err := f.config.Catalog.GetVolume(ctx, volume.ID); err == nil {
+		return latest
+	}
+	return volume
 }
 
 // flushOnOwner spreads the work for volumes without a writer over all nodes.

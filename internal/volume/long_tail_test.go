@@ -163,3 +163,20 @@ func TestDrainShortensATailWhileWritesContinue(t *testing.T) {
 	require.True(t, l.hasBlock(l.content[longTailBytes-2*smallLimits.ShortTailBytes:][:block.Size]))
 	l.writer.requireData(0, l.content)
 }
+
+func TestRestoreKeepsTheLongTailThatItReplaces(t *testing.T) {
+	l := newLongTail(t)
+	restored := make(chan error, 1)
+	request := volume.RestoreRequest{Name: "data", To: volume.Instant{Time: l.getRecord("data").PublishedTime}, Force: true}
+	var result volume.RestoreResult
+	go func() {
+		var err error
+		result, err = l.manager.Restore(l.ctx, request)
+		restored <- err
+	}()
+	l.waitUntil("the writer is fenced", func() bool { return l.GetBackend(l.writer.attachment) == nil })
+	close(l.puts.resumed)
+	require.NoError(t, l.waitForResult(restored))
+	l.attachVolume("data", 1).requireData(0, make([]byte, longTailBytes))
+	requireSameBytes(t, l.content, l.readAt("data", volume.Instant{Time: result.UndoTime}))
+}

@@ -12,19 +12,15 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/peerlatency"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
-const (
-	// A read goes to one more member after readHedgeFactor times the duration of the previous
-	// one, within these bounds, so that a load which slows all members adds no reads.
-	readHedgeFactor   = 4
-	minReadHedgeDelay = 50 * time.Millisecond
-	maxReadHedgeDelay = time.Second
-	// readOutcomeLifetime is how long a reply or its absence affects the order in which members are asked.
-	readOutcomeLifetime = 10 * time.Second
-)
+// readOutcomeLifetime is how long a reply or its absence affects the order in which members are asked.
+const readOutcomeLifetime = 10 * time.Second
+
+var readHedgePolicy = peerlatency.Policy{Factor: 4, MinDelay: 50 * time.Millisecond, MaxDelay: 2 * time.Second}
 
 var errNotHeld = errors.New("member does not hold the record")
 
@@ -42,13 +38,13 @@ const (
 // Reader reads durable records, from this node's copy if it has one. It remembers which
 // members have answered, so one Reader should serve one log. It is safe for concurrent use.
 type Reader struct {
-	client *Client
-	method transport.Method
+	client    *Client
+	method    transport.Method
+	latencies *peerlatency.Tracker
 
 	mutex         sync.Mutex
 	outcomes      map[id.Node]readOutcome
 	outcomeExpiry time.Time
-	lastDuration  time.Duration
 }
 
 // NewReader returns a Reader whose requests use lane.
@@ -59,7 +55,7 @@ func (c *Client) NewReader(lane transport.Lane) *Reader {
 }
 
 func (c *Client) newReader(method transport.Method) *Reader {
-	return &Reader{client: c, method: method}
+	return &Reader{client: c, method: method, latencies: peerlatency.NewTracker(readHedgePolicy)}
 }
 
 // ReadRecords is Reader.ReadRange from sequence from to GetEnd(volume).
@@ -114,27 +110,33 @@ func (r *Reader) planRead(volume catalog.Volume, from, end id.Sequence) *segment
 	return r.newSegmentRead(from, end, listOpenSegments(volume)...)
 }
 
-// rankNodes sorts nodes by preference, and returns the hedge delay.
-func (r *Reader) rankNodes(nodes []id.Node) time.Duration {
+func (r *Reader) sortByPreference(nodes []id.Node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if now := time.Now(); now.After(r.outcomeExpiry) {
 		r.outcomes, r.outcomeExpiry = map[id.Node]readOutcome{r.client.endpoint.GetSelf(): readLocally}, now.Add(readOutcomeLifetime)
 	}
 	slices.SortStableFunc(nodes, func(a, b id.Node) int { return cmp.Compare(r.outcomes[a], r.outcomes[b]) })
-	return min(max(readHedgeFactor*r.lastDuration, minReadHedgeDelay), maxReadHedgeDelay)
 }
 
-func (r *Reader) recordOutcome(node id.Node, outcome readOutcome, start time.Time) {
+func (r *Reader) recordOutcome(node id.Node, outcome readOutcome) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if outcome == readHit {
-		r.lastDuration = time.Since(start)
-	}
 	if outcome != readUnanswered && node == r.client.endpoint.GetSelf() {
 		outcome = readLocally // A local miss costs no round trip.
 	}
 	r.outcomes[node] = outcome
+}
+
+func (r *Reader) callMember(ctx context.Context, node id.Node, request readRequest) ([]logstore.Batch, error) {
+	tracked := r.latencies.GetPeer(node).StartRequest(time.Now())
+	batches, err := transport.CallTyped[readRequest, []logstore.Batch](ctx, r.client.endpoint, node, r.method, request)
+	if len(batches) > 0 {
+		tracked.RecordReply(time.Now())
+	} else {
+		tracked.RecordCancellation()
+	}
+	return batches, err
 }
 
 // segmentRead fetches a prefix of the records [from, end) from whichever member holds it.
@@ -231,22 +233,22 @@ func (r *segmentRead) searchHolders(ctx context.Context, volumeID id.Volume, wai
 // the members that satisfy mayHold, and calls noteMiss, concurrently, for those that lack it.
 func (r *segmentRead) fetchBatches(ctx context.Context, mayHold func(id.Node) bool, noteMiss func(catalog.Member)) ([]logstore.Batch, error) {
 	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node id.Node) bool { return !mayHold(node) })
-	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: r.rankNodes(nodes)}
+	r.sortByPreference(nodes)
+	policy := callPolicy{targetCount: 1, minCount: 1, hedgeDelay: r.latencies.GetHedgeDelay()}
 	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
-		process, start := r.client.getRegisteredMember(node), time.Now()
+		process := r.client.getRegisteredMember(node)
 		for _, segment := range r.segments {
-			request := readRequest{Segment: segment.ID, From: r.from, End: r.end}
-			batches, err := transport.CallTyped[readRequest, []logstore.Batch](ctx, r.client.endpoint, node, r.method, request)
+			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end})
 			if err != nil {
-				r.recordOutcome(node, readUnanswered, start)
+				r.recordOutcome(node, readUnanswered)
 				return nil, err
 			}
 			if len(batches) > 0 {
-				r.recordOutcome(node, readHit, start)
+				r.recordOutcome(node, readHit)
 				return batches, nil
 			}
 		}
-		r.recordOutcome(node, readMiss, start)
+		r.recordOutcome(node, readMiss)
 		noteMiss(process)
 		return nil, errNotHeld
 	})
