@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,7 +67,10 @@ func TestDiskCacheSurvivesRestartsAndFollowsTheVolumeUntilItsPurge(t *testing.T)
 	restartAndRead("a-4")
 	require.Positive(t, readMetric("a-4", "failed_reads_total"))
 
-	require.Subset(t, findFilesWithMarker(t, cluster, marker), listCacheFiles("a-3")[1:2])
+	// The number of cache files depends on the free space.
+	markedPaths := findFilesWithMarker(t, cluster, marker)
+	require.True(t, slices.ContainsFunc(listCacheFiles("a-3"), func(path string) bool { return slices.Contains(markedPaths, path) }),
+		"no cache file of a-3 is among %q", markedPaths)
 	cluster.Run(t, "volume", "delete", "data", "--force")
 	cluster.Run(t, "volume", "purge", "data")
 	require.Empty(t, collectGarbage(t, cluster))
