@@ -11,6 +11,7 @@ on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating 
 | "target is busy" in `NodeUnpublishVolume` | Inferred: a child of a parallel test holds copies of all descriptors between fork and exec. | The test waits until the mount has no open file. Holding `ForkLock` during I/O would deadlock tests that restart a node under a blocked write. |
 | "the workload never exercised single-writer" | Ten faults ended before the first fenced write. | A campaign injects up to 40 more faults until each promise was checked. |
 | A closed client's write was admitted | The test closed the client and opened the gate during one admission attempt, which correctly counts as earlier. | The test waits for the attempt. |
+| A restore "sent to a-4" failed on an isolated node | Clients learn all members and hedge after 25 ms, so a test's client of one node could use another. | Its dialer reaches only that node. |
 | Most voter tests timed out together | Probably their syncs, on a disk shared with linkers | Their data is in memory, like that of the other test clusters. |
 
 Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -80,7 +82,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	c.CLI = &harness.Cluster{ConfigPath: filepath.Join(c.directory, config.ClientFileName)}
 	c.CLI.Environment = []string{"VARVE_CONFIG=" + c.CLI.ConfigPath}
 	c.clientConfig = clusterConfig
-	c.Client = c.NewClient(c.ListVoters()...)
+	c.Client = c.newClientWithDialer(transport.DialTCP, c.ListVoters()...)
 	c.StartNodes(c.Nodes...)
 	c.WaitUntilHealthy()
 	return c
@@ -89,14 +91,24 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 // ListVoters returns the initial voters.
 func (c *Cluster) ListVoters() []*Node { return slices.Clone(c.Nodes[:config.VoterCount]) }
 
-// NewClient returns a client that sends its requests to nodes. It is closed when the test ends.
-func (c *Cluster) NewClient(nodes ...*Node) *client.Client {
+// NewClient returns a client that reaches only node, although it learns of the others. It is closed when the test ends.
+func (c *Cluster) NewClient(node *Node) *client.Client {
+	nodeAddress := node.host + nodePort
+	return c.newClientWithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if address != nodeAddress {
+			return nil, fmt.Errorf("address %s is not that of node %s", address, node.Name)
+		}
+		return transport.DialTCP(ctx, address)
+	}, node)
+}
+
+func (c *Cluster) newClientWithDialer(dial transport.Dialer, nodes ...*Node) *client.Client {
 	clientConfig := c.clientConfig
 	clientConfig.Endpoints = nil
 	for _, node := range nodes {
 		clientConfig.Endpoints = append(clientConfig.Endpoints, node.host+nodePort)
 	}
-	created, err := client.New(clientConfig)
+	created, err := client.NewWithDialer(clientConfig, dial)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, created.Close()) })
 	return created
