@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,13 +24,9 @@ const (
 	hysteresisDivisor = 3
 	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
 	directPipelineDepth = 2
-	// minStagingBytes is the least length of the staged requests at which further ones wait, so
-	// that a deep queue alone does not cause timeouts.
+	// minStagingBytes is the least length of the staged requests at which further ones wait.
 	minStagingBytes = 8 << 20
-	// directTimeoutPerByte extends Limits.DirectPutTimeout.
-	directTimeoutPerByte = 8 * time.Nanosecond
-	// After a failed or overdue put has ended, writes keep their data for a delay that doubles
-	// with each such put, and halves with each successful one.
+	// After a failed put, writes keep their data for a delay that doubles with each such put, and halves with each successful one.
 	minDirectRetryDelay = 20 * time.Millisecond
 	maxDirectRetryDelay = 10 * time.Second
 )
@@ -55,7 +52,7 @@ type directGroup struct {
 	// hold and generation are the confirmed GC hold and the lowest stamp, from before the put.
 	hold       id.GCHold
 	generation id.Generation
-	// useCount counts the queue, the put and the pending requests that use the buffers of requests.
+	// useCount counts the queue and the pending requests that use the buffers of requests.
 	useCount int
 }
 
@@ -68,14 +65,10 @@ type stager struct {
 
 	groups      []*directGroup
 	stagedBytes int
-	// putCount counts the puts in flight, and abandonedCount those of them that no request waits for.
-	putCount, abandonedCount int
-	retryDelay               time.Duration
-	suspendedUntil           time.Time
-}
-
-func (s *stager) increaseRetryDelay() {
-	s.retryDelay = min(max(2*s.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
+	// putCount counts the puts in flight.
+	putCount       int
+	retryDelay     time.Duration
+	suspendedUntil time.Time
 }
 
 func (g *directGroup) releaseBuffers() {
@@ -143,7 +136,7 @@ func (s *stager) isFull() bool {
 func (s *stager) canPutDirectly() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.hold.confirmed != 0 && s.abandonedCount == 0 && time.Now().After(s.suspendedUntil)
+	return s.hold.confirmed != 0 && time.Now().After(s.suspendedUntil)
 }
 
 // stageRequest requires the mutex.
@@ -170,17 +163,13 @@ func (s *stager) startOpenGroup() {
 		return
 	}
 	group := s.groups[len(s.groups)-1]
-	if group.state != groupOpen || !s.isGroupFull(group) && s.putCount-s.abandonedCount >= directPipelineDepth {
+	if group.state != groupOpen || !s.isGroupFull(group) && s.putCount >= directPipelineDepth {
 		return
 	}
 	group.state = groupPutting
-	group.useCount++
 	s.putCount++
 	s.workers.Go(func() {
-		timeout := s.config.Budget.limits.DirectPutTimeout + time.Duration(group.byteCount)*directTimeoutPerByte
-		timer := time.AfterFunc(timeout, func() { s.expireGroup(group) })
 		references, generation, err := s.putGroup(group)
-		timer.Stop()
 		s.completeGroup(group, references, generation, err)
 	})
 }
@@ -199,7 +188,9 @@ func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation
 			}
 		}
 	}
-	generation, err = s.config.Pool.Put(s.ctx, blocks, pool.PutOptions{})
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.Budget.limits.DirectPutTimeout)
+	defer cancel()
+	generation, err = s.config.Pool.Put(ctx, blocks, pool.PutOptions{FailsFast: true})
 	return references, generation, err
 }
 
@@ -208,42 +199,17 @@ func (s *stager) completeGroup(group *directGroup, references [][][]byte, genera
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.putCount--
-	switch {
-	case group.state != groupPutting:
-		s.abandonedCount--
-		s.suspendedUntil = time.Now().Add(s.retryDelay)
-	case err != nil || generation < group.generation:
-		s.increaseRetryDelay()
+	if err != nil || generation < group.generation {
+		s.config.Budget.directTimeoutCount.Inc()
+		s.retryDelay = min(max(2*s.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
 		group.state, s.suspendedUntil = groupUnstored, time.Now().Add(s.retryDelay)
-	default:
+	} else {
 		group.state, group.references, group.generation = groupStored, references, generation
 		s.hold.generation = max(s.hold.generation, generation)
 		s.retryDelay /= 2
 	}
-	group.releaseBuffers()
 	s.sequenceReadyGroups()
 	s.startOpenGroup()
-}
-
-// expireGroup stops waiting for all puts if that of overdue is still in flight, because they use the same nodes.
-func (s *stager) expireGroup(overdue *directGroup) {
-	defer s.log.Dispatch()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if overdue.state != groupPutting {
-		return
-	}
-	s.config.Budget.directTimeoutCount.Inc()
-	s.increaseRetryDelay()
-	for _, group := range s.groups {
-		if group.state == groupPutting {
-			s.abandonedCount++
-		}
-		if group.state != groupStored {
-			group.state = groupUnstored
-		}
-	}
-	s.sequenceReadyGroups()
 }
 
 // sequenceReadyGroups requires the mutex.
