@@ -15,6 +15,8 @@ const (
 	// maxWriteSize bounds each write. One write reaches the device before the next is submitted,
 	// so a sync of the write log on the same disk queues behind at most this many bytes.
 	maxWriteSize = 256 << 10
+	// maxUnsharedWriteSize replaces it while the node has no commits.
+	maxUnsharedWriteSize = 1536 << 10
 	// minDirectWriteSize is the length from which the page cache costs more than another disk request.
 	minDirectWriteSize = 64 << 10
 )
@@ -56,7 +58,11 @@ func (w *packWriter) endDirectWrites() {
 
 // writeGroup writes and syncs the records of group, which have size bytes.
 func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
-	memory := fileio.GetDirectBuffer(fileio.Alignment + fileHeaderSize + int(min(size, maxWriteSize+recordHeaderSize+maxPayloadSize)))
+	writeSize := maxUnsharedWriteSize
+	if w.engine.config.Scheduler.HasCommits() {
+		writeSize = maxWriteSize
+	}
+	memory := fileio.GetDirectBuffer(fileio.Alignment + fileHeaderSize + min(int(size), writeSize+recordHeaderSize+maxPayloadSize))
 	defer memory.Release()
 	// An address in pending has the alignment of its offset in the pack.
 	startOffset := w.size.Load()
@@ -70,7 +76,7 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 		parts, request.locations = layoutRecords(request.records, start, w.salt, w.version == formatVersion)
 		for _, part := range parts {
 			pending = append(pending, part...)
-			length := maxWriteSize - int(w.size.Load()%fileio.Alignment)
+			length := writeSize - int(w.size.Load()%fileio.Alignment)
 			if len(pending) <= length {
 				continue
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
@@ -106,6 +107,25 @@ func TestFailedDirectPutIsLoggedInOrder(t *testing.T) {
 	}
 }
 
+func TestSlowDirectPutIsNotLoggedAgain(t *testing.T) {
+	options := newDirectOptions()
+	options.Limits.DirectPutTimeout = datapath.DefaultLimits.DirectPutTimeout
+	f := newFixture(t, options)
+	writer := f.createStableDisk("data")
+	writer.writeDirectly(0, 1)
+	expected := generateData(2, directWriteBytes)
+	var putCount atomic.Int64
+	f.interceptPuts(expected, func(context.Context, pool.PutOptions) error {
+		putCount.Add(1)
+		time.Sleep(200 * time.Millisecond)
+		return nil
+	})
+	writer.writeData(0, expected)
+	f.publishVolume("data")
+	require.EqualValues(t, 1, putCount.Load())
+	writer.requireData(0, expected)
+}
+
 func TestLargeWritesContinueWithoutCatalog(t *testing.T) {
 	f := newFixture(t, newDirectOptions())
 	withHold, withoutHold := f.createStableDisk("data"), f.createStableDisk("other")
@@ -180,10 +200,12 @@ func TestHoldAdvancesWhileDirectPutsTimeOut(t *testing.T) {
 
 	late, resume := generateData(2, directWriteBytes), make(chan struct{})
 	var isDestaging atomic.Bool
-	f.interceptPuts(late, func(_ context.Context, options pool.PutOptions) error {
-		if options.Flow != nil {
-			isDestaging.Store(true)
+	f.interceptPuts(late, func(ctx context.Context, options pool.PutOptions) error {
+		if options.FailsFast {
+			<-ctx.Done()
+			return ctx.Err()
 		}
+		isDestaging.Store(true)
 		<-resume
 		return nil
 	})

@@ -41,7 +41,7 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
-// TestPacedPutsUnderRandomFaults has the 16 or more nodes from which puts are paced over seconds and share their syncs.
+// TestPacedPutsUnderRandomFaults has enough nodes for puts to wait over a second for shared messages.
 func TestPacedPutsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	if !*isFullSize {

@@ -45,7 +45,7 @@ type Budget struct {
 	urgentRate             atomic.Int64
 
 	waitSeconds                                                     [gateCount]prometheus.Counter
-	delaySeconds, throttledSeconds, directBytes, directTimeoutCount prometheus.Counter
+	delaySeconds, throttledSeconds, directBytes, directFailureCount prometheus.Counter
 	refusedWriteCount, evictedBytes                                 prometheus.Counter
 }
 
@@ -71,8 +71,8 @@ func NewBudget(limits Limits, memory *scheduling.MemoryBudget, account *space.Ac
 	b.directBytes = factory.NewCounter(prometheus.CounterOpts{
 		Name: "varve_volume_direct_bytes_total", Help: "Written bytes that went to the pool without passing through the log.",
 	})
-	b.directTimeoutCount = factory.NewCounter(prometheus.CounterOpts{
-		Name: "varve_volume_direct_timeouts_total", Help: "Times that a volume logged its direct writes because a put was overdue.",
+	b.directFailureCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "varve_volume_direct_timeouts_total", Help: "Times that a volume logged its direct writes because a put failed or timed out.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_volume_unpublished_bytes", Help: "Log budget that this node's writers use.",

@@ -67,7 +67,7 @@ type Limits struct {
 	// Large clusters raise it. Zero disables direct writes.
 	DirectQueueBytes int64
 	// DirectPutTimeout is when direct writes are logged with their data instead, because a put
-	// needs particular nodes and the log needs any three.
+	// needs particular nodes and the log needs any three. Load alone must not reach it.
 	DirectPutTimeout time.Duration
 }
 
@@ -80,7 +80,7 @@ var DefaultLimits = Limits{
 	BatchBytes:       8 << 20,
 	BatchAge:         20 * time.Second,
 	DirectQueueBytes: 1536 << 10,
-	DirectPutTimeout: 35 * time.Millisecond,
+	DirectPutTimeout: 10 * time.Second,
 }
 
 // Config holds what the writers of one node share.

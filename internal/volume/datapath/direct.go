@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/record"
 )
 
@@ -47,6 +48,8 @@ type directGroup struct {
 	requests  []request
 	byteCount int
 	state     groupState
+	// flow gives the class of the put and of the references. The admission has charged it.
+	flow *scheduling.Flow
 	// references has the reference records of each request, once the group is stored.
 	references [][][]byte
 	// hold and generation are the confirmed GC hold and the lowest stamp, from before the put.
@@ -61,6 +64,7 @@ type stager struct {
 	*writerCore
 	sequencer    *sequencer
 	hold         *holdKeeper
+	bulk         *bulkGate
 	hasDeepQueue atomic.Bool
 
 	groups      []*directGroup
@@ -166,7 +170,7 @@ func (s *stager) startOpenGroup() {
 	if group.state != groupOpen || !s.isGroupFull(group) && s.putCount >= directPipelineDepth {
 		return
 	}
-	group.state = groupPutting
+	group.state, group.flow = groupPutting, s.bulk.selectFlow()
 	s.putCount++
 	s.workers.Go(func() {
 		references, generation, err := s.putGroup(group)
@@ -190,7 +194,7 @@ func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.Budget.limits.DirectPutTimeout)
 	defer cancel()
-	generation, err = s.config.Pool.Put(ctx, blocks, pool.PutOptions{FailsFast: true})
+	generation, err = s.config.Pool.Put(ctx, blocks, pool.PutOptions{Flow: group.flow, IsCharged: true, FailsFast: true})
 	return references, generation, err
 }
 
@@ -200,7 +204,7 @@ func (s *stager) completeGroup(group *directGroup, references [][][]byte, genera
 	defer s.mutex.Unlock()
 	s.putCount--
 	if err != nil || generation < group.generation {
-		s.config.Budget.directTimeoutCount.Inc()
+		s.config.Budget.directFailureCount.Inc()
 		s.retryDelay = min(max(2*s.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
 		group.state, s.suspendedUntil = groupUnstored, time.Now().Add(s.retryDelay)
 	} else {

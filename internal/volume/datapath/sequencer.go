@@ -75,13 +75,14 @@ func (s *sequencer) sequenceRequest(added request) {
 	for _, payload := range added.payloads {
 		record.SetTime(payload, added.stamp)
 	}
-	cost := added.estimateCost()
+	cost, class := added.estimateCost(), scheduling.ClassForeground
 	if added.group != nil {
+		class = added.group.flow.GetClass()
 		cost.Bytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.
 	}
 	transferBytes := estimateTransferMemory(added.dataBytes)
 	s.tail.addUsage(cost, added.reservedBytes-transferBytes)
-	added.lastSequence, added.reservedBytes = s.log.Append(added.payloads...), transferBytes
+	added.lastSequence, added.reservedBytes = s.log.AppendInClass(class, added.payloads...), transferBytes
 	s.space.holdUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {

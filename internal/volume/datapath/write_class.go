@@ -27,11 +27,19 @@ func isCommit(dataBytes int, queuedBytes int64) bool {
 	return dataBytes <= maxCommitBytes && queuedBytes < maxCommitBytes
 }
 
+// selectFlow returns the flow of the volume's bulk writes, or nil while they have the priority of its commits.
+func (g *bulkGate) selectFlow() *scheduling.Flow {
+	if time.Since(g.lastCommitTime) < commitPriorityDuration {
+		return nil
+	}
+	return g.flow
+}
+
 // tryPass returns zero, or untilNotified while t waits for t.bulkGrant.
 func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	if t.bulkGrant == nil {
 		isBulk := t.dataBytes > maxCommitBytes || queuedBytes > minBulkQueueBytes
-		if !isBulk || time.Since(g.lastCommitTime) < commitPriorityDuration {
+		if !isBulk || g.selectFlow() == nil {
 			return 0
 		}
 		t.bulkGrant = g.flow.StartAcquire(t.dataBytes)
