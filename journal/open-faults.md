@@ -10,3 +10,9 @@ while the clone and the other two commit. See [voter-identity.md](voter-identity
 
 Seed 10370 of `TestOperatorMistakes`, without root and at a load average near 280 on 8 cores, ended after 75 attempts of one step of the workload. Each had at most 3.75 s.
 The audit log shows that at least 7 of those attaches succeeded, so the rest of the step probably ran out of time. That is not verified.
+
+## A clone and its original in one cold start
+
+With the leader's record of copies in place, Raft still panicked with "tocommit is out of range" in 1 of 12 clusters of `TestOperatorMistakes` (seed 9374, without root, fault 54).
+A clone that advertised its paused original's address started the member while there was no leader. The original resumed, started it too, and panicked. No poll reaches such a clone, and a cold start has no copy to record.
+Not built: a leader that gives each member to the first process it hears in its term, and voters that refuse a starter which their own poll does not reach.
