@@ -33,6 +33,11 @@ func TestDiskCacheSurvivesRestartsAndFollowsTheVolumeUntilItsPurge(t *testing.T)
 		require.NoError(t, err)
 		return paths
 	}
+	// The number of files depends on the free space, and a file may hold only metadata blocks.
+	listCacheFilesWithData := func(node string) []string {
+		markedPaths := findFilesWithMarker(t, cluster, marker)
+		return slices.DeleteFunc(listCacheFiles(node), func(path string) bool { return !slices.Contains(markedPaths, path) })
+	}
 	waitForFill := func(node string) {
 		harness.WaitUntil(t, "the cache of "+node+" is filled", func() bool { return readMetric(node, "bytes") > minRemoteCount*block.Size*9/8 })
 		cluster.Run(t, "volume", "detach", "data")
@@ -44,7 +49,7 @@ func TestDiskCacheSurvivesRestartsAndFollowsTheVolumeUntilItsPurge(t *testing.T)
 	}
 	cluster.CreateAndAttachVolume(t, "data", len(content), "--node", "a-3").WriteBytes(t, 0, content)
 	cluster.Run(t, "volume", "detach", "data")
-	require.Empty(t, listCacheFiles("a-3"), "writes do not fill the cache")
+	require.Empty(t, listCacheFilesWithData("a-3"), "writes do not fill the cache")
 
 	cluster.AttachVolume(t, "data", "--node", "a-3").RequireContent(t, 0, content)
 	cluster.Run(t, "volume", "detach", "data")
@@ -67,10 +72,7 @@ func TestDiskCacheSurvivesRestartsAndFollowsTheVolumeUntilItsPurge(t *testing.T)
 	restartAndRead("a-4")
 	require.Positive(t, readMetric("a-4", "failed_reads_total"))
 
-	// The number of cache files depends on the free space.
-	markedPaths := findFilesWithMarker(t, cluster, marker)
-	require.True(t, slices.ContainsFunc(listCacheFiles("a-3"), func(path string) bool { return slices.Contains(markedPaths, path) }),
-		"no cache file of a-3 is among %q", markedPaths)
+	require.NotEmpty(t, listCacheFilesWithData("a-3"))
 	cluster.Run(t, "volume", "delete", "data", "--force")
 	cluster.Run(t, "volume", "purge", "data")
 	require.Empty(t, collectGarbage(t, cluster))
