@@ -13,12 +13,10 @@ import (
 )
 
 const (
-	// A retired file is sparse if less than 1/sparseRatio of it is live. Each relocated byte is read
-	// and written beside the commits, so a store of at most maxSmallStoreFactor times its preallocation
-	// applies smallStoreSparseRatio.
-	sparseRatio           = 4
-	smallStoreSparseRatio = 16
-	maxSmallStoreFactor   = 4
+	// A retired file is sparse if less than 1/sparseRatio of it is live. Each relocated byte is read and written beside
+	// the commits, and most would soon be published. So only a store above half of its target size applies urgentSparseRatio.
+	sparseRatio       = 16
+	urgentSparseRatio = 4
 	// maxRelocatingSpareFiles is the number of spare files above which no relocation is needed yet.
 	maxRelocatingSpareFiles = 2 * minSpareFiles
 	// maxSparseFiles is the number of sparse files that are left to empty by themselves.
@@ -57,8 +55,8 @@ func (s *Store) selectSparseFile() *logFile {
 		return nil
 	}
 	ratio := int64(sparseRatio)
-	if s.fileBytes <= maxSmallStoreFactor*s.minFileBytes && !s.isShortOfSpaceLocked() {
-		ratio = smallStoreSparseRatio
+	if s.isShortOfSpaceLocked() || s.fileBytes > s.targetBytes/2 {
+		ratio = urgentSparseRatio
 	}
 	var sparse []*logFile
 	for _, file := range s.retiredFiles {
