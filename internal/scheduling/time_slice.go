@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timeSlice is the shortest that Linux accepts. From Linux 6.12, a waking thread with a shorter slice
-// preempts one with a longer slice, without receiving more CPU time. Older kernels ignore it.
-const timeSlice = 100 * time.Microsecond
+// timeSlice is below the default of Linux. From 6.12, a waking thread with a shorter slice preempts one with a longer
+// slice, without receiving more CPU time. Older kernels ignore it. With the minimum of 100 µs, the node's threads preempt each other.
+const timeSlice = 500 * time.Microsecond
 
 // shortenTimeSlices sets timeSlice on all threads. Later threads inherit it. A failure leaves the default.
 func shortenTimeSlices() {
