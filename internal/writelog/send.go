@@ -156,11 +156,11 @@ func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
 	}
 	share, hasUnsentBatch := current.takeShare(), w.queue.getUnsentBatch() != nil
 	w.mutex.Unlock()
-	w.reportDurable()
 	w.client.pipeline.releaseShare(share)
 	if hasUnsentBatch {
 		w.Dispatch()
 	}
+	w.reportDurable()
 }
 
 // countCopyLocked records an acknowledgement and reports whether it completed a quorum.
