@@ -2,6 +2,11 @@ package scheduling
 
 import "time"
 
+// catchUpFactor times the rate of arrival keeps a steady load from building a backlog, whose deferral would gain nothing.
+const catchUpFactor = 1.25
+
+const minArrivalDuration = 250 * time.Millisecond
+
 // Backlog is the work that a flow has deferred, and the bounds that it must keep. A zero bound does not apply.
 type Backlog struct {
 	// Bytes is in the unit of the flow's quanta.
@@ -11,21 +16,25 @@ type Backlog struct {
 	MaxAge     time.Duration
 }
 
-// computeFloor returns bytes per second: zero up to half of the nearer bound, the backlog's rate of
-// arrival at three quarters, and unlimitedRate at the bound. A steady load thus settles at three quarters.
-func (b Backlog) computeFloor(now time.Time) float64 {
-	age, usedShare := max(now.Sub(b.OldestTime), time.Millisecond), 0.0
+// computeFloor returns bytes per second. On a congested node that is zero up to half of the
+// nearer bound, the backlog's rate of arrival at three quarters, and unlimitedRate at the bound.
+func (b Backlog) computeFloor(now time.Time, isCongested bool) float64 {
+	age, usedShare := now.Sub(b.OldestTime), 0.0
 	if b.MaxBytes > 0 {
 		usedShare = float64(b.Bytes) / float64(b.MaxBytes)
 	}
 	if b.MaxAge > 0 {
 		usedShare = max(usedShare, float64(age)/float64(b.MaxAge))
 	}
-	switch {
-	case b.Bytes <= 0 || usedShare <= 0.5:
+	if b.Bytes <= 0 {
 		return 0
-	case usedShare >= 1:
+	}
+	if usedShare >= 1 {
 		return unlimitedRate
 	}
-	return float64(b.Bytes) / age.Seconds() * (usedShare - 0.5) / (1 - usedShare)
+	factor := max(usedShare-0.5, 0) / (1 - usedShare)
+	if !isCongested {
+		factor = max(factor, catchUpFactor)
+	}
+	return factor * float64(b.Bytes) / max(age, minArrivalDuration).Seconds()
 }

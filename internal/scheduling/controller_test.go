@@ -63,15 +63,36 @@ func (n *modelNode) runSteps(duration time.Duration) (result modelResult) {
 }
 
 func TestWorkUsesSpareBandwidthAndLatencyDoesNotDrift(t *testing.T) {
-	for class, maxDelay := range map[Class]time.Duration{ClassMaintenance: time.Millisecond, ClassDestage: 4 * time.Millisecond} {
-		runWithModelNode(t, class, func(t *testing.T, n *modelNode) {
-			for range 5 {
-				result := n.runSteps(time.Minute)
-				require.Greater(t, result.mibPerSecond, 45.0)
-				require.Less(t, result.queueDelay, maxDelay)
-			}
-		})
-	}
+	runWithModelNode(t, ClassMaintenance, func(t *testing.T, n *modelNode) {
+		for range 10 {
+			result := n.runSteps(time.Minute)
+			require.Greater(t, result.mibPerSecond, 45.0)
+			require.Less(t, result.queueDelay, n.roundTrip/2)
+		}
+	})
+}
+
+func TestLongBurstBecomesTheUsualLoad(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20
+		require.Less(t, n.runSteps(maxBurstDuration).mibPerSecond, 0.5)
+		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
+	})
+}
+
+func TestFirstLoadAfterIdleTimeIsNoBurst(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		time.Sleep(loadEndTimeout)
+		n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20
+		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
+	})
+}
+
+func TestBacklogIsDeferredOnlyOnCongestedNode(t *testing.T) {
+	now := time.Now()
+	backlog := Backlog{Bytes: 2000, OldestTime: now.Add(-2 * time.Second), MaxAge: time.Minute}
+	require.Zero(t, backlog.computeFloor(now, true))
+	require.Greater(t, backlog.computeFloor(now, false), 1000.0)
 }
 
 func TestDestageStopsWithinEachBurst(t *testing.T) {
@@ -93,8 +114,8 @@ func TestDestageYieldsToSlowDiskAndResumes(t *testing.T) {
 		require.True(t, n.scheduler.IsCongested())
 		n.runSteps(4 * time.Second)
 		slow := n.runSteps(20 * time.Second)
-		require.Less(t, slow.mibPerSecond, 2.0, "commits leave 3 MiB/s")
-		require.Less(t, slow.queueDelay, 3*n.roundTrip)
+		require.Less(t, slow.mibPerSecond, 1.0)
+		require.Less(t, slow.queueDelay, 2*n.roundTrip)
 		n.diskBytesPerSecond *= 8
 		n.runSteps(10 * time.Second)
 		require.False(t, n.scheduler.IsCongested())
@@ -107,7 +128,7 @@ func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 		n.roundTrip *= 3
 		n.runSteps(5 * time.Second)
 		require.InEpsilon(t, classPolicies[ClassRepair].classFloor/(1<<20), n.runSteps(10*time.Second).mibPerSecond, 0.1)
-		n.runSteps(3 * referenceDuration)
+		n.runSteps(3 * baselineRiseTime)
 		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
 	})
 }
@@ -127,4 +148,23 @@ func TestBacklogStaysWithinItsBoundsAtAnyLatency(t *testing.T) {
 			require.InEpsilon(t, 6*arrivalRate, backlog.Bytes, 0.05)
 		})
 	}
+}
+
+func TestStalledSyncsPauseWorkForALimitedTime(t *testing.T) {
+	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+		countPausedSeconds := func(secondCount int) (pausedCount int) {
+			for range secondCount {
+				for range 100 {
+					n.scheduler.ObserveLatency(StageLogMember, time.Millisecond)
+				}
+				n.scheduler.ObserveLatency(StageLogMember, 50*time.Millisecond)
+				if n.runSteps(time.Second).mibPerSecond < 1 {
+					pausedCount++
+				}
+			}
+			return pausedCount
+		}
+		require.Equal(t, 30, countPausedSeconds(30))
+		require.Less(t, countPausedSeconds(200), 40)
+	})
 }

@@ -137,7 +137,8 @@ func (f *Flow) updateState(change func()) {
 }
 
 func (f *Flow) refillFloor(now time.Time) {
-	f.floor.refillTokens(now, max(f.floorRate, f.backlog.computeFloor(now)), classPolicies[f.class].flowBurstDuration)
+	floor := max(f.floorRate, f.backlog.computeFloor(now, f.scheduler.controller.isCongested(now)))
+	f.floor.refillTokens(now, floor, classPolicies[f.class].flowBurstDuration)
 }
 
 // Granted returns a channel that is closed once the work may start.

@@ -31,7 +31,7 @@ type classPolicy struct {
 var classPolicies = [classCount]classPolicy{
 	// An occasional large write never waits.
 	ClassBulk:        {classFloor: 4 << 20, flowFloor: 256 << 10, flowBurstDuration: 8 * time.Second},
-	ClassDestage:     {classFloor: 128 << 10, flowBurstDuration: sharedBurstDuration},
+	ClassDestage:     {flowBurstDuration: sharedBurstDuration},
 	ClassRepair:      {classFloor: 16 << 20, flowBurstDuration: sharedBurstDuration},
 	ClassMaintenance: {classFloor: TaskBytesPerSecond / 16, flowBurstDuration: sharedBurstDuration},
 }
@@ -127,7 +127,7 @@ func (s *Scheduler) IsIdle() bool { return s == nil || s.queryController((*contr
 // HasCommits reports whether the node has taken part in a commit within idleTimeout.
 func (s *Scheduler) HasCommits() bool { return s != nil && s.queryController((*controller).hasCommits) }
 
-// IsCongested reports whether a burst or slow commits leave next to no shared rate. Optional work is then omitted.
+// IsCongested reports whether the node has a burst, a stalling disk, or commits of twice the usual latency. Optional work is then omitted.
 func (s *Scheduler) IsCongested() bool {
 	return s != nil && s.queryController((*controller).isCongested)
 }
@@ -191,6 +191,8 @@ func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
 	switch {
 	case f.expediteCount > 0 || f.class == ClassForeground || f.class == ClassUrgent:
 		return false
+	case f.class == ClassDestage && f.maxDelay > 0: // The sender has paced it.
+		return s.controller.isCongested(now)
 	case f.class == ClassBulk || f.class == ClassDestage: // Without commits, a node's throughput matters most.
 		return s.controller.hasCommits(now)
 	}
@@ -205,16 +207,25 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 		if index < 0 {
 			return false
 		}
-		if buckets[index].balanceBytes -= float64(byteCount); buckets[index] == &s.shared {
-			s.controller.noteGrant(now, f.class)
+		if buckets[index].balance -= float64(byteCount); buckets[index] == &s.shared {
+			s.controller.lastGrantTime = now
+			s.advanceVirtualTime(f, byteCount)
 		}
 	}
+	if f.class == ClassBulk {
+		s.controller.lastBulkGrantTime = now
+	}
 	state := &s.classes[f.class]
-	state.virtualTime = max(state.virtualTime, f.virtualTime)
-	f.virtualTime = state.virtualTime + int64(byteCount)
 	state.grantedBytes.Add(float64(byteCount))
 	state.waitSeconds.Add(now.Sub(startTime).Seconds())
 	return true
+}
+
+func (s *Scheduler) advanceVirtualTime(f *Flow, byteCount int) {
+	if order := &s.classes[f.class]; f.maxDelay == 0 { // The requests of peers are outside the fair order.
+		order.virtualTime = max(order.virtualTime, f.virtualTime)
+		f.virtualTime = order.virtualTime + int64(byteCount)
+	}
 }
 
 func (s *Scheduler) resetTimer(now time.Time) {

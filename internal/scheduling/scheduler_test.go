@@ -106,8 +106,13 @@ func TestCanceledAcquireLeavesNothingWaiting(t *testing.T) {
 
 func TestPeerRequestWaitsAtMostMaxPeerDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := newBusyScheduler(t)
+		var slowdown atomic.Int64
+		s := NewScheduler(nil)
+		startCommits(t, s, func() time.Duration { return time.Millisecond << slowdown.Load() })
 		startWaitingGrant(s.NewFlow(ClassDestage)).Cancel()
+		require.True(t, s.classes[ClassDestage].peerFlow.TryAcquire(QuantumBytes))
+		slowdown.Store(3)
+		time.Sleep(time.Second)
 		start := time.Now()
 		require.NoError(t, s.AdmitPeerRequest(t.Context(), ClassUrgent, QuantumBytes))
 		require.Zero(t, time.Since(start))

@@ -63,6 +63,9 @@ type destager struct {
 	batchStored, mergeReady, flushNeeded signal
 }
 
+// maxPublisherDelay is far above the time of a publish that repeats no put.
+const maxPublisherDelay = 500 * time.Millisecond
+
 // publisherJob is an operation that needs exclusive use of the publisher.
 type publisherJob struct {
 	run    func() error
@@ -258,18 +261,31 @@ func (d *destager) publishStoredPrefix(step string, publish func([]*destage.Stor
 
 func (d *destager) runPublisherJob(ctx context.Context, run func() error) error {
 	job := publisherJob{run: run, result: make(chan error, 1)}
-	select {
-	case d.publisherJobs <- job:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-d.ctx.Done():
-		return context.Cause(d.ctx)
+	if err := d.submitPublisherJob(ctx, job); err != nil {
+		return err
 	}
 	select {
 	case err := <-job.result:
 		return err
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+}
+
+// submitPublisherJob expedites destage if the publisher stays busy, because a publish may wait for deferred puts that it repeats.
+func (d *destager) submitPublisherJob(ctx context.Context, job publisherJob) error {
+	for timeout := time.After(maxPublisherDelay); ; {
+		select {
+		case d.publisherJobs <- job:
+			return nil
+		case <-timeout:
+			endExpedition := d.tail.urgency.flow.Expedite()
+			defer endExpedition()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // maxDeferralFactor times Limits.BatchAge is the age from which the scheduler no longer defers the destage of a write.
-const maxDeferralFactor = 4
+const maxDeferralFactor = 8
 
 // destageUrgency holds the reasons, beside its backlog, for which the destage of a volume
 // cannot be deferred. Each lasts until a sequence is published. Its methods require the mutex.

@@ -76,7 +76,7 @@ func (w *Writer) getLogVolume() catalog.Volume { return w.log.GetVolume() }
 func OpenWriter(ctx context.Context, config Config, volume catalog.Volume, waitForLease func(context.Context) error) (*Writer, error) {
 	w := newWriter(config, volume)
 	var err error
-	options := destage.PublisherOptions{Check: w.checkEpoch, Annotate: w.space.saveRate, OnMergeReady: w.destager.mergeReady.notify, Log: w.destager.payloads}
+	options := destage.PublisherOptions{Check: w.checkEpoch, Annotate: w.space.saveRate, OnMergeReady: w.destager.mergeReady.notify, RenewalFlow: w.tail.urgency.flow, Log: w.destager.payloads}
 	if w.destager.publisher, err = config.Destage.OpenPublisher(ctx, volume, options); err != nil {
 		return nil, err
 	}

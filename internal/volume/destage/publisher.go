@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
 	"github.com/varve-storage/varve/internal/writelog"
@@ -60,6 +61,8 @@ type PublisherOptions struct {
 	Annotate func(*catalog.Volume)
 	// Log has the payloads of the batches. It defaults to the segments that the publisher has seen.
 	Log tail.Log
+	// RenewalFlow paces the puts that are repeated after a refusal by the GC floor. By default they are urgent.
+	RenewalFlow *scheduling.Flow
 	// ExtraImports are the imports of a view that the volume will be restored to.
 	ExtraImports []id.Move
 }

@@ -1,6 +1,7 @@
 package destage
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -46,6 +47,10 @@ func (b *StoredBatch) GetGeneration() id.Generation {
 func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.Image, options pool.PutOptions) (*StoredBatch, error) {
 	if refusal := s.lastFloorRefusal.Load(); refusal != nil && time.Since(*refusal) < pacingSuspension {
 		options.MaxDelay = 0
+	}
+	// A store that starts while destage is deferred would hash during a burst, and its GC generation could expire.
+	if err := options.Flow.Acquire(ctx, 0); err != nil {
+		return nil, err
 	}
 	s.storeCount.Add(1)
 	defer s.storeCount.Add(-1)
@@ -95,5 +100,5 @@ func (p *Publisher) renewBatches(ctx context.Context, batches []*StoredBatch) er
 	if err != nil {
 		return err
 	}
-	return p.storeBatches(ctx, batches, state.Floor, p.service.config.Scheduler.NewFlow(scheduling.ClassUrgent))
+	return p.storeBatches(ctx, batches, state.Floor, cmp.Or(p.options.RenewalFlow, p.service.config.Scheduler.NewFlow(scheduling.ClassUrgent)))
 }
