@@ -22,11 +22,13 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/varve-storage/varve/internal/cli"
 )
 
 type options struct {
 	databaseNames, scenarioNames, filesystemSpecs []string
-	devicePaths                                   map[string]string
+	devicePaths, exportURIs                       map[string]string
 	measuresLocal                                 bool
 	roundCount, dataMiB                           int
 	duration                                      time.Duration
@@ -39,6 +41,9 @@ type options struct {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "device" { // A device.Set runs its own binary.
+		os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newCommand().ExecuteContext(ctx)
 	stop()
@@ -66,6 +71,7 @@ func newCommand() *cobra.Command {
 	flags.StringArrayVar(&o.filesystemSpecs, "filesystem", []string{"ext4", "xfs"},
 		"`TYPE[:MKFS_OPTIONS[:MOUNT_OPTIONS]]`, where the options add to those of the CSI driver; may be repeated")
 	flags.StringToStringVar(&o.devicePaths, "overwrite-device", nil, "also measure the block device `NAME=PATH`, and destroy its content")
+	flags.StringToStringVar(&o.exportURIs, "overwrite-export", nil, "also measure the NBD export `NAME=URI` through the device driver of a volume, and destroy its content")
 	flags.BoolVar(&o.measuresLocal, "local", true, "also measure one local copy: a loop device with direct I/O on a file in --dir")
 	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each database on each file system and target")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "length of a measurement; the other times of a scenario scale with it")
@@ -97,6 +103,9 @@ func (o *options) parseArguments(binaries []string) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(o.devicePaths)) {
 		o.targets = append(o.targets, target{name: name, path: o.devicePaths[name], openStorage: openGivenDevice})
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.exportURIs)) {
+		o.targets = append(o.targets, target{name: name, path: o.exportURIs[name], openStorage: openExport})
 	}
 	for _, argument := range binaries {
 		name, _, _ := strings.Cut(argument, "=")

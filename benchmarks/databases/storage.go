@@ -19,7 +19,7 @@ const volumeName = "database"
 
 // target is a source of block devices.
 type target struct {
-	// path is that of a varve binary or of a device.
+	// path is that of a varve binary or of a device, or an NBD URI.
 	name, path string
 	// openStorage may keep files in directory. A storage that it returns with an error must be closed too.
 	openStorage func(ctx context.Context, path, directory string, sizeMiB int) (storage, error)
