@@ -42,8 +42,8 @@ func (c *testCluster) waitUntilRedundant() {
 	})
 }
 
-// startClone starts a copy of a running node's directory under a new index. It listens at an unused address.
-func (c *testCluster) startClone(source int, advertisesOwnAddress bool) (index int) {
+// addClone copies a running node's directory and settings to a new index. The clone listens at an unused address.
+func (c *testCluster) addClone(source int, advertisesOwnAddress bool) (index int) {
 	clone := c.settings[source]
 	clone.Directory, clone.ListenAddress = c.t.TempDir(), testenv.AllocateAddresses(c.t, 1)[0]
 	if advertisesOwnAddress {
@@ -56,7 +56,6 @@ func (c *testCluster) startClone(source int, advertisesOwnAddress bool) (index i
 	c.signalNodes(syscall.SIGCONT, source)
 	index = len(c.settings) - 1
 	c.settings = slices.Insert(c.settings, index, clone)
-	c.startNodes(index)
 	return index
 }
 
@@ -175,7 +174,9 @@ func TestCloneOfRunningVoterExitsAndLeavesOriginalUndisturbed(t *testing.T) {
 	c := startCluster(t, 5, 5, time.Hour)
 	c.waitUntilRedundant()
 	expected := c.service.pollVoters(c.ctx, false).newest.Members
-	for _, clone := range []int{c.startClone(0, false), c.startClone(1, true)} {
+	clones := []int{c.addClone(0, false), c.addClone(1, true)}
+	c.startNodes(clones...)
+	for _, clone := range clones {
 		require.Equal(t, 1, c.waitForExit(clone))
 	}
 	require.Equal(t, expected, c.service.pollVoters(c.ctx, false).newest.Members)
@@ -190,7 +191,7 @@ func TestOnlyOneProcessRunsAMember(t *testing.T) {
 	current := c.service.pollVoters(c.ctx, false).newest
 	sender, recipient := current.Members[0], current.Members[1]
 	postAs := func(identity peerIdentity, path string) int { return c.postAs(identity, recipient.Address, path) }
-	original := peerIdentity{CatalogID: c.service.GetCatalogID(), Process: sender.Process, MemberID: sender.ID, ConfirmedIndex: 1}
+	original := peerIdentity{CatalogID: c.service.GetCatalogID(), Process: sender.Process, MemberID: sender.ID}
 	other, foreign := original, original
 	other.Process.Boot++
 	foreign.CatalogID = "another"
@@ -201,7 +202,7 @@ func TestOnlyOneProcessRunsAMember(t *testing.T) {
 }
 
 func TestColdStartCountsEachReportForItsOwnMemberOnly(t *testing.T) {
-	state := storedState{Configuration: configuration{Index: 1}}
+	state := storedState{Configuration: configuration{Index: 1}, Registrations: buildRegistrations()}
 	for index := range 5 {
 		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
 	}

@@ -61,6 +61,9 @@ func runNodeProcess(encoded string) error {
 	if err != nil {
 		return err
 	}
+	if settings.SkipsAgent {
+		return node.service.Run(ctx, node.catalog, node.agent)
+	}
 	return node.run(ctx)
 }
 
@@ -74,6 +77,12 @@ type nodeSettings struct {
 	QuotaBytes         int64
 	// BreakpointPath names a file. While that contains a changeKind, the leader plans nothing after such a change.
 	BreakpointPath string
+	// PartitionPath names the file of a partition, or is empty.
+	PartitionPath string
+	// Boot defaults to a random ID.
+	Boot id.Boot
+	// SkipsAgent keeps the process from claiming its node's name.
+	SkipsAgent bool
 }
 
 func (s nodeSettings) waitAtBreakpoint(_ []string, logged slog.Attr) slog.Attr {
@@ -95,12 +104,16 @@ type testNode struct {
 }
 
 func connectClient(credential pki.Credential, config catalog.ClientConfig) (*catalog.Client, error) {
+	return connectPartitionedClient(credential, config, partitionFilter{})
+}
+
+func connectPartitionedClient(credential pki.Credential, config catalog.ClientConfig, filter partitionFilter) (*catalog.Client, error) {
 	tlsConfig, err := credential.NewClientConfig(pki.ServiceCatalogClient)
 	if err != nil {
 		return nil, err
 	}
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		return transport.DialTLS(ctx, address, tlsConfig)
+		return filter.wrapConnection(transport.DialTLS(ctx, address, tlsConfig))
 	}
 	return catalog.Connect(config), nil
 }
@@ -113,18 +126,19 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 		return nil, err
 	}
 	node = &testNode{mux: transport.NewMux(listener, serverConfig, logger)}
-	self := membership.Node{Name: settings.Name, Address: settings.Address, Boot: id.NewRandom[id.Boot]()}
+	self := membership.Node{Name: settings.Name, Address: settings.Address, Boot: cmp.Or(settings.Boot, id.NewRandom[id.Boot]())}
+	filter := partitionFilter{boot: self.Boot, path: settings.PartitionPath}
 	node.service, err = Open(Config{
 		Self: self, InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential,
-		PeerListener: node.mux.Listen(pki.ServiceCatalogPeer), ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
+		PeerListener: partitionedListener{node.mux.Listen(pki.ServiceCatalogPeer), filter}, ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
 		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, Logger: logger,
 	})
 	if err != nil {
 		return nil, err
 	}
-	node.client, err = connectClient(settings.Credential, catalog.ClientConfig{
+	node.client, err = connectPartitionedClient(settings.Credential, catalog.ClientConfig{
 		ListVoters: node.service.ListAddresses, GetCatalogID: node.service.GetCatalogID, OnUnreachable: node.service.RequestDiscovery,
-	})
+	}, filter)
 	if err != nil {
 		return nil, err
 	}
@@ -196,11 +210,16 @@ func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.D
 
 func startCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.Duration) *testCluster {
 	c := newCluster(t, voterCount, nodeCount, replacementDelay)
+	c.formCatalog()
+	return c
+}
+
+func (c *testCluster) formCatalog() {
+	voterCount, nodeCount := len(c.settings[0].InitialVoters), len(c.settings)-1
 	c.startNodes(c.listIndexes()...)
 	c.waitUntilUp(append(c.listIndexes(), nodeCount)...)
-	require.NoError(t, c.agent.SetState(c.ctx, c.settings[nodeCount].Name, membership.Draining))
+	require.NoError(c.t, c.agent.SetState(c.ctx, c.settings[nodeCount].Name, membership.Draining))
 	c.waitForVoters(c.listIndexes()[:voterCount]...)
-	return c
 }
 
 func (c *testCluster) startObserver() {

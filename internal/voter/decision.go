@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 )
@@ -22,6 +23,8 @@ type coldStart struct {
 	seedSource string
 	// runningLearner is a member that must stop before the plan can compare its log, or zero.
 	runningLearner types.ID
+	// dueRegistrations maps a process to the members for which it must replace a silent one.
+	dueRegistrations map[catalog.Member][]types.ID
 	// waitingFor names the nodes that block the start, and message explains why.
 	waitingFor []string
 	message    string
@@ -50,6 +53,9 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 			return coldStart{runningLearner: learner.ID, message: "the catalog has no quorum and waits to compare logs with " + learner.getLabel()}
 		}
 		s.addLearnerReplica(&replicas, r)
+	}
+	if plan, isComplete := s.planRegistrations(); !isComplete {
+		return plan
 	}
 	if len(replicas.candidates) < replicas.missingCount {
 		return s.planReseeding(replicas)
@@ -124,10 +130,14 @@ func rankCandidates(candidates []report, startedLogs []*logPosition) {
 	}
 }
 
-// findUnusedTerm returns a term after those of all waiting voters. Two older disks may have
-// forgotten an election whose third voter does not start, and no term may have two leaders.
+// findUnusedTerm returns a term after those of all voters. Two older disks may have
+// forgotten an election whose third voter does not start, and no term may have two leaders. A running
+// voter may still send a vote for the starter's predecessor, which had another log.
 func (s *survey) findUnusedTerm() (term uint64) {
 	for _, r := range s.reports {
+		if r.isRunning() && r.State.Configuration.ClusterID == s.newest.ClusterID {
+			term = max(term, r.Term+1)
+		}
 		if s.hasLog(r) {
 			term = max(term, r.Log.CurrentTerm+1)
 		}

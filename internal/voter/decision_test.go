@@ -18,11 +18,21 @@ func newMember(index int) member {
 	return member{ID: types.ID(index + 1), Address: fmt.Sprint(index), Process: catalog.Member{Node: id.Node(fmt.Sprint("n-", index))}}
 }
 
+// buildRegistrations registers the processes of five voters, and that of the first for a learner too.
+func buildRegistrations() registrationMap {
+	registrations := registrationMap{}
+	for index := range 6 {
+		registrations[newMember(index).ID] = registration{Epoch: 1, Process: newMember(index % 5).Process}
+	}
+	return registrations
+}
+
 func newSurvey(reports ...report) *survey {
 	result := &survey{reports: map[string]report{}}
 	for index, r := range reports {
 		r.Address, r.Process.Node = fmt.Sprint(index), id.Node(fmt.Sprint("n-", index))
 		r.endpoint, r.StatesIdentity = r.Address, true
+		r.State.Registrations = buildRegistrations()
 		if r.Phase != PhaseUnreachable {
 			result.addReport(r)
 		}

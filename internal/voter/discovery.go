@@ -72,6 +72,9 @@ func (s *Service) adoptSurvey(result *survey) {
 	if result.isNewestVerified && result.catalogID == s.GetCatalogID() {
 		s.adoptConfiguration(result.newest)
 	}
+	if result.catalogID == s.GetCatalogID() {
+		s.adoptRegistrations(result.registrations)
+	}
 	s.recordFirstVoters(result.firstVoters)
 	_ = s.recordDestroyed(result.destroyed) // updateState logs the error and retries.
 }
@@ -146,8 +149,8 @@ func (s *Service) announceCatalog(ctx context.Context) {
 	}
 }
 
-// followPeers keeps a running member's routes current. It returns when ctx ends, another process has taken
-// over the member, a restore has replaced its group, or a cold start needs the log of this learner.
+// followPeers keeps a running member's routes current, and does its part in a cold start. It returns
+// when ctx ends, a restore has replaced its group, or a cold start needs the log of this learner.
 func (s *Service) followPeers(ctx context.Context, running *server) {
 	for retry.SleepAligned(ctx, electionTimeout) == nil {
 		hasFailedRequest := running.hasFailedRequest.Swap(false)
@@ -155,15 +158,18 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 		// A learner never campaigns, so it does not notice the loss of its leader.
 		if hasFailedRequest || running.etcd.Lead() == 0 || learner.ID == running.etcd.MemberID() || s.addresses.hasRoutes() {
 			result := s.pollVoters(ctx, false)
-			if _, hasLeader := result.findLeader(); !hasLeader && result.planColdStart(s.config.InitialVoters).runningLearner == running.etcd.MemberID() {
+			var plan coldStart
+			if _, hasLeader := result.findLeader(); !hasLeader {
+				plan = result.planColdStart(s.config.InitialVoters)
+			}
+			if plan.runningLearner == running.etcd.MemberID() {
 				s.config.Logger.Info("stopping the catalog learner for a cold start")
 				return
 			}
+			s.registerForColdStart(plan)
 		}
-		newest := s.getState().Configuration
-		s.isSuperseded.Store(running.isDisplaced.Load() || s.getIdentity().isSupersededIn(newest))
-		if s.isSuperseded.Load() || newest.Incarnation > running.incarnation {
-			s.config.Logger.Warn("stopping the catalog member, because another process of this node or a restore has replaced it")
+		if s.getState().Configuration.Incarnation > running.incarnation {
+			s.config.Logger.Warn("stopping the catalog member, because a restore has replaced its catalog")
 			return
 		}
 	}

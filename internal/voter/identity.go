@@ -35,20 +35,15 @@ type peerIdentity struct {
 	IsMember bool
 	// MemberID is the member that the process runs or is about to start, or zero.
 	MemberID types.ID
-	// ConfirmedIndex is a log index at which the configuration names this process for MemberID, or zero.
-	ConfirmedIndex uint64
-	// IsSuperseded means that another process has taken over the member since this one last ran it.
-	IsSuperseded bool `json:",omitempty"`
+	// Registrations is all that the process knows. The receiver adopts it before it reads the body.
+	Registrations registrationMap `json:",omitzero"`
 }
 
 func (s *Service) getIdentity() peerIdentity {
-	identity := peerIdentity{CatalogID: s.GetCatalogID(), Process: s.getProcess(), Address: s.config.Self.Address, IsSuperseded: s.isSuperseded.Load()}
-	if running := s.running.Load(); running != nil {
-		identity.ConfirmedIndex = running.confirmedIndex.Load()
-	}
+	identity := peerIdentity{CatalogID: s.GetCatalogID(), Process: s.getProcess(), Address: s.config.Self.Address}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	identity.IsMember, identity.MemberID = s.state.Configuration.hasNode(s.config.Self.Name), s.memberID
+	identity.IsMember, identity.MemberID, identity.Registrations = s.state.Configuration.hasNode(s.config.Self.Name), s.memberID, s.state.Registrations
 	return identity
 }
 
@@ -62,12 +57,6 @@ func parseIdentity(header http.Header) (identity peerIdentity, isPresent bool) {
 		return peerIdentity{}, false
 	}
 	return identity, true
-}
-
-// isSupersededIn reports whether another process has taken over the member since ConfirmedIndex.
-func (i peerIdentity) isSupersededIn(current configuration) bool {
-	m, exists := current.findMember(func(m member) bool { return m.ID == i.MemberID })
-	return exists && i.ConfirmedIndex != 0 && current.Index > i.ConfirmedIndex && m.Process != i.Process
 }
 
 func areDifferentCatalogs(a, b id.Catalog) bool { return a != "" && b != "" && a != b }

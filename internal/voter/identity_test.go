@@ -122,7 +122,7 @@ func TestReplicaIdentifiesItsCatalogWithoutStateFile(t *testing.T) {
 }
 
 func FuzzIdentityHeaderRoundTrip(f *testing.F) {
-	f.Add(`{"CatalogID":"A","Process":{"Node":"n-0","Boot":7},"Address":"host:7400","MemberID":3,"ConfirmedIndex":9}`)
+	f.Add(`{"CatalogID":"A","Process":{"Node":"n-0","Boot":7},"Address":"host:7400","MemberID":3,"Registrations":{"3":{"Epoch":9,"Process":{"Node":"n-0","Boot":7}}}}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		header := http.Header{identityHeader: {text}}
 		expected, _ := parseIdentity(header)
@@ -130,31 +130,6 @@ func FuzzIdentityHeaderRoundTrip(f *testing.F) {
 		actual, isPresent := parseIdentity(header)
 		require.True(t, isPresent)
 		require.Equal(t, expected, actual)
-	})
-}
-
-// A clone can take over the member of a paused original in a cold start, before it has registered under the node's name.
-func TestLeaderRefusesACopyToASupersededProcessWhileItsSuccessorRuns(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 3, time.Hour)
-	c.waitUntil("the leader refuses the copy", func() bool {
-		leader := c.findLeader()
-		follower := c.fetchNodeReport((leader + 1) % 3)
-		if node, _ := c.agent.GetSnapshot().GetNode(follower.Process.Node); !node.Up {
-			return false
-		}
-		requestCopy := func(isSuperseded bool) (statusCode int) {
-			request, err := http.NewRequestWithContext(c.ctx, http.MethodPost, "https://"+c.settings[leader].Address+databasePath, nil)
-			require.NoError(t, err)
-			peerIdentity{Process: follower.Process, MemberID: follower.MemberID, IsSuperseded: isSuperseded}.writeHeader(request.Header)
-			response, err := c.service.peerClient.Load().Do(request)
-			if err != nil {
-				return 0
-			}
-			_ = response.Body.Close()
-			return response.StatusCode
-		}
-		return requestCopy(false) == http.StatusOK && requestCopy(true) == http.StatusConflict
 	})
 }
 
@@ -191,8 +166,8 @@ func TestLeaderDisconnectsAProcessOnceAnotherHasCopiedItsMember(t *testing.T) {
 		if stream.StatusCode != http.StatusOK || c.postAs(second, leader.Address, databasePath) != http.StatusOK {
 			return false
 		}
-		_, err = io.Copy(io.Discard, stream.Body)
-		return err == nil && c.postAs(first, leader.Address, "/raft") == http.StatusConflict &&
+		_, _ = io.Copy(io.Discard, stream.Body) // It returns when the leader closes the connection, or ctx ends.
+		return ctx.Err() == nil && c.postAs(first, leader.Address, "/raft") == http.StatusMisdirectedRequest &&
 			c.postAs(second, leader.Address, "/raft") == http.StatusPreconditionFailed
 	})
 	c.startNodes(original)

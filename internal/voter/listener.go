@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -26,6 +27,9 @@ func (s *Service) serveListeners() (stop func()) {
 		Handler:           s.newPeerHandler(),
 		ReadHeaderTimeout: peerSilenceTimeout,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, conn)
+		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateNew {
 				limitRetransmission(conn)

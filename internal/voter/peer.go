@@ -89,7 +89,7 @@ func (s *Service) newPeerHandler() http.Handler {
 		case request.URL.Path == databasePath:
 			s.serveDatabase(running, writer, request)
 		case request.URL.Path == appliedDatabasePath:
-			running.sendDatabase(writer)
+			s.sendDatabase(running, writer)
 		case request.URL.Path == heartbeatsPath:
 			running.serveHeartbeats(writer, request)
 		default:
@@ -97,9 +97,11 @@ func (s *Service) newPeerHandler() http.Handler {
 		}
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, _ := parseIdentity(request.Header)
+		s.adoptPeerRegistrations(caller)
 		own := s.getIdentity()
 		own.writeHeader(writer.Header())
-		if caller, _ := parseIdentity(request.Header); request.URL.Path != reportPath && areDifferentCatalogs(caller.CatalogID, own.CatalogID) {
+		if request.URL.Path != reportPath && areDifferentCatalogs(caller.CatalogID, own.CatalogID) {
 			http.Error(writer, fmt.Sprintf("node %s belongs to catalog %s", own.Process.Node, own.CatalogID), http.StatusMisdirectedRequest)
 			return
 		}
@@ -120,48 +122,45 @@ func (s *server) limitToOwnLeadership(ctx context.Context) (context.Context, con
 	return ctx, cancel
 }
 
-// serveDatabase commits a barrier and sends a database that includes it. The requester
-// runs no member, so the barrier follows everything that it ever acknowledged.
+// serveDatabase registers the requester, commits a barrier and sends a database that includes it. The requester
+// runs no member and any other process is fenced, so the barrier follows everything that the member ever acknowledged.
 func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, request *http.Request) {
 	caller, isPresent := parseIdentity(request.Header)
 	if !isPresent && !s.acceptsLegacyPeers() {
 		http.Error(writer, errLegacyPeer.Error(), http.StatusUpgradeRequired)
 		return
 	}
-	// A process that has registered under the node's name replaces a predecessor that is only paused.
-	// A superseded one can still be registered, but its successor runs and acknowledges entries after the barrier.
-	node, _ := s.getNodes().GetNode(caller.Process.Node)
+	// Fencing a connected process is safe, but only a successor that has claimed its node's name may do so.
+	node, _ := s.getNodes().GetNode(cmp.Or(s.getState().Registrations[caller.MemberID].Process.Node, caller.Process.Node))
 	isConnected := slices.Contains(running.streams.listConnectedMembers(), caller.MemberID)
-	if caller.MemberID == running.etcd.MemberID() || isConnected && (node.Boot != caller.Process.Boot || caller.IsSuperseded) {
+	if caller.MemberID == running.etcd.MemberID() || isConnected && node.Boot != caller.Process.Boot {
 		http.Error(writer, fmt.Sprintf("another process still runs the member of node %s", caller.Process.Node), http.StatusConflict)
 		return
 	}
+	if isPresent {
+		s.registerProcess(caller.MemberID, caller.Process)
+	}
 	ctx, cancel := running.limitToOwnLeadership(request.Context())
 	defer cancel()
-	if err := s.checkSubstitutes(ctx, running); err != nil {
-		http.Error(writer, err.Error(), http.StatusConflict)
-		return
-	}
-	running.recordGrant(caller)
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	running.sendDatabase(writer)
+	s.sendDatabase(running, writer)
 }
 
-func (s *server) sendDatabase(writer http.ResponseWriter) {
-	defer s.escalatePanic() // Snapshot commits the database.
-	snapshot := s.etcd.Backend().Snapshot()
+func (s *Service) sendDatabase(running *server, writer http.ResponseWriter) {
+	defer running.escalatePanic() // Snapshot commits the database.
+	snapshot := running.etcd.Backend().Snapshot()
 	defer func() { _ = snapshot.Close() }()
+	s.getIdentity().writeHeader(writer.Header()) // The header must have the registration for each barrier in snapshot.
 	writer.Header().Set("Content-Length", strconv.FormatInt(snapshot.Size(), 10))
 	_, _ = snapshot.WriteTo(writer) // The requester detects a truncated reply.
 }
 
 func (s *Service) buildReport() report {
-	running := s.running.Load()
-	if running != nil {
+	if running := s.running.Load(); running != nil {
 		s.adoptMemberState(running)
 	}
 	catalogID, hints := s.GetCatalogID(), s.addresses.collectHints()
@@ -173,7 +172,9 @@ func (s *Service) buildReport() report {
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints,
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
-	if running != nil {
+	if running := s.running.Load(); running != nil {
+		status := running.raftNode.Status()
+		result.Term = status.GetTerm()
 		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && !running.isStalled.Load() && running.getLeader() != 0
 		if running.isLeader() {
 			result.Phase = PhaseLeader
@@ -196,6 +197,9 @@ func (s *Service) callPeer(ctx context.Context, method, address, path string, bo
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
 		return fmt.Errorf("voter %s answered %s: %s", address, response.Status, bytes.TrimSpace(message))
+	}
+	if peer, _ := parseIdentity(response.Header); path != reportPath { // A report can arrive after Run, so adoptSurvey does this.
+		s.adoptPeerRegistrations(peer)
 	}
 	return readReply(response.Body)
 }

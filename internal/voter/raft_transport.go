@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"reflect"
-	"slices"
 	"strings"
-	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -94,9 +91,12 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	request = request.Clone(request.Context())
 	if recipient, err := types.IDFromString(request.URL.User.Username()); err == nil {
 		request.URL.Host = t.service.addresses.resolveMember(recipient, request.URL.Host, t.running.etcd.AppliedIndex(), t.service.getState().Configuration)
-		if grantee, exists := t.running.findOtherGrantee(recipient, 0); exists {
-			request.Header.Set(recipientHeader, grantee.String())
+	}
+	if err := t.service.checkRegistered(t.running.etcd.MemberID(), t.service.getProcess()); err != nil {
+		if request.Body != nil {
+			err = errors.Join(err, request.Body.Close())
 		}
+		return nil, err
 	}
 	t.service.getIdentity().writeHeader(request.Header)
 	response, err := t.next.RoundTrip(request)
@@ -106,12 +106,11 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	if err != nil {
 		return nil, err
 	}
+	peer, _ := parseIdentity(response.Header)
+	t.service.adoptPeerRegistrations(peer)
 	switch response.StatusCode {
 	case http.StatusServiceUnavailable: // No member runs there.
-	case http.StatusConflict:
-		t.running.isDisplaced.Store(true)
-		err = errDisplaced
-	case http.StatusForbidden: // See misdirectionWriter.
+	case http.StatusForbidden: // See raftResponseWriter.WriteHeader.
 		err = fmt.Errorf("the member at %s refused the message", request.URL.Host)
 	default:
 		err = t.service.checkRaftPeer(request.Context(), t.running, response.Header, request.URL.Host)
@@ -119,12 +118,11 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	if err != nil {
 		return nil, errors.Join(err, response.Body.Close())
 	}
-	peer, _ := parseIdentity(response.Header)
-	response.Body = grantedReader{response.Body, t.running, peer}
+	response.Body = checkedReader{response.Body, func() error { return t.service.checkBothRegistered(t.running, peer) }}
 	return response, nil
 }
 
-// checkRaftPeer refuses a process of another catalog, and one whose member another process has taken over.
+// checkRaftPeer refuses a process of another catalog, and any exchange in which one end is fenced.
 func (s *Service) checkRaftPeer(ctx context.Context, running *server, header http.Header, address string) (err error) {
 	peer, isPresent := parseIdentity(header)
 	if !isPresent {
@@ -135,23 +133,17 @@ func (s *Service) checkRaftPeer(ctx context.Context, running *server, header htt
 	if ownID := s.GetCatalogID(); areDifferentCatalogs(peer.CatalogID, ownID) {
 		return fmt.Errorf("the voter at %s belongs to catalog %s, expected %s", address, peer.CatalogID, ownID)
 	}
-	if peer.isSupersededIn(running.getConfiguration()) {
-		return fmt.Errorf("another process of node %s has taken over member %s", peer.Process.Node, peer.MemberID)
-	}
-	running.memberProcesses.Store(peer.MemberID, peer.Process)
-	return nil
+	return s.checkBothRegistered(running, peer)
+}
+
+// checkBothRegistered accepts any peer of release 0.1.0, which states no member.
+func (s *Service) checkBothRegistered(running *server, peer peerIdentity) error {
+	return errors.Join(s.checkRegistered(running.etcd.MemberID(), s.getProcess()), s.checkRegistered(peer.MemberID, peer.Process))
 }
 
 func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request *http.Request) {
-	peer, _ := parseIdentity(request.Header)
-	if running.isDisplacedPeer(peer) {
-		http.Error(writer, errDisplaced.Error(), http.StatusConflict)
-		return
-	}
-	if recipient := request.Header.Get(recipientHeader); recipient != "" && recipient != s.config.Self.Boot.String() {
-		http.Error(writer, errDisplaced.Error(), http.StatusMisdirectedRequest)
-		return
-	}
+	registrationsContext := s.getRegistrationsContext()
+	s.getIdentity().writeHeader(writer.Header()) // The header must not be older than registrationsContext.
 	// etcd names the sender of every request that carries or asks for Raft messages.
 	if sender, err := types.IDFromString(request.Header.Get("X-Server-From")); err == nil {
 		if err := s.checkRaftPeer(request.Context(), running, request.Header, parsePeerURL(request.Header.Get("X-PeerURLs"))); err != nil {
@@ -163,49 +155,8 @@ func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request
 			request.Header.Set("X-PeerURLs", formatMemberURL(sender, senderURL))
 		}
 		if strings.HasPrefix(request.URL.Path, rafthttp.RaftStreamPrefix) {
-			running.streams.trackStream(request.Context(), sender)
+			running.streams.trackStream(registrationsContext, request, sender)
 		}
 	}
-	running.peerHandler.ServeHTTP(misdirectionWriter{grantedWriter{writer, running, peer}, writer.(http.Flusher)}, request)
-}
-
-// misdirectionWriter replaces status 403. etcd sends it for a message to another member, and the sender
-// then stops as if it had been removed. A member that was removed learns so from its streams too.
-type misdirectionWriter struct {
-	http.ResponseWriter
-	http.Flusher
-}
-
-func (w misdirectionWriter) WriteHeader(statusCode int) {
-	if statusCode == http.StatusForbidden {
-		statusCode = http.StatusMisdirectedRequest
-	}
-	w.ResponseWriter.WriteHeader(statusCode)
-}
-
-// streamTracker counts the Raft streams that other members have open to this one.
-type streamTracker struct {
-	mutex  sync.Mutex
-	counts map[types.ID]int
-}
-
-// trackStream counts a stream until ctx ends.
-func (t *streamTracker) trackStream(ctx context.Context, receiver types.ID) {
-	t.addCount(receiver, 1)
-	context.AfterFunc(ctx, func() { t.addCount(receiver, -1) })
-}
-
-func (t *streamTracker) addCount(receiver types.ID, change int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.counts[receiver] += change
-	if t.counts[receiver] == 0 {
-		delete(t.counts, receiver)
-	}
-}
-
-func (t *streamTracker) listConnectedMembers() []types.ID {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return slices.Collect(maps.Keys(t.counts))
+	running.peerHandler.ServeHTTP(raftResponseWriter{writer, writer.(http.Flusher), registrationsContext}, request)
 }

@@ -172,9 +172,8 @@ func createLog(directory string, clusterID, memberID types.ID, summary databaseS
 	})
 }
 
-// prepareCreation configures etcdConfig for a new group. A log from an interrupted
-// creation is kept, because it may hold a vote.
-func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation clock.Timestamp, err error) {
+// configureCreation configures etcdConfig for a new group.
+func (s *Service) configureCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation clock.Timestamp) {
 	etcdConfig.InitialPeerURLsMap = types.URLsMap{}
 	for _, address := range s.config.InitialVoters {
 		voter := result.reports[address]
@@ -182,11 +181,15 @@ func (s *Service) prepareCreation(result *survey, etcdConfig *config.ServerConfi
 		incarnation = max(incarnation, voter.State.Configuration.Incarnation)
 	}
 	etcdConfig.NewCluster, etcdConfig.InitialClusterToken = true, fmt.Sprintf("varve-%d", incarnation)
-	own := result.reports[s.config.Self.Address]
+	return incarnation
+}
+
+// createFirstReplica keeps the log of an interrupted creation, because that may hold a vote.
+func (s *Service) createFirstReplica(own report, incarnation clock.Timestamp) error {
 	if own.Log != nil {
-		return incarnation, nil
+		return nil
 	}
-	return incarnation, replaceReplica(s.config.Directory, incarnation, func(directory string) error {
+	return replaceReplica(s.config.Directory, incarnation, func(directory string) error {
 		return s.createDatabase(datadir.ToBackendFileName(directory), own.State.SeedDigest, incarnation)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -206,12 +207,17 @@ func TestColdStartSkipsTermsThatOnlyAStoppedVoterKnows(t *testing.T) {
 	directory := datadir.ToWALDir(filepath.Join(c.settings[4].Directory, replicaDirectoryName))
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
 	require.NoError(t, err)
+	// A child that a parallel test forks would keep the log locked until its exec.
+	syscall.ForkLock.RLock()
+	unlockForks := sync.OnceFunc(syscall.ForkLock.RUnlock)
+	defer unlockForks()
 	log, err := wal.Open(zap.NewNop(), directory, snapshots[len(snapshots)-1])
 	require.NoError(t, err)
 	_, hardState, _, err := log.ReadAll()
 	require.NoError(t, err)
 	hardState.Term = &usedTerm
 	require.NoError(t, errors.Join(log.Save(hardState, nil), log.Close()))
+	unlockForks()
 
 	c.startNodes(c.listIndexes()...)
 	c.createVolume("after")

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 	"runtime/debug"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,16 +67,8 @@ type server struct {
 	clients     *handoffListener
 	heartbeats  heartbeatRelay
 	streams     streamTracker
-	// memberProcesses maps a types.ID to the catalog.Member that has last exchanged Raft messages as that member.
-	memberProcesses sync.Map
-	// grants maps a types.ID to a grant.
-	grants sync.Map
-	// isDisplaced means that the leader has refused this process with errDisplaced.
-	isDisplaced atomic.Bool
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
-	firstSnapshotIndex uint64
-	// confirmedIndex is peerIdentity.ConfirmedIndex.
-	confirmedIndex         atomic.Uint64
+	firstSnapshotIndex     uint64
 	hasCaughtUp, isStalled atomic.Bool
 	// hasFailedRequest means that a request to another member has failed since followPeers last polled.
 	hasFailedRequest atomic.Bool
@@ -135,7 +126,6 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
 	}
-	running.memberProcesses.Store(etcd.MemberID(), s.getProcess())
 	s.setPhase(PhaseJoining, etcd.MemberID())
 	if err := errors.Join(raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
 		running.raftNode.Stop()

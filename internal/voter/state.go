@@ -15,7 +15,7 @@ const (
 	maxFirstVoterCount = 64
 )
 
-// storedState is the content of the state file. Release 0.1.0 ignores and drops CatalogID and FirstVoters.
+// storedState is the content of the state file. Release 0.1.0 ignores and drops CatalogID, FirstVoters and Registrations.
 type storedState struct {
 	// CatalogID is the catalog of the other fields and of the replica. It is empty until that has an ID.
 	CatalogID     id.Catalog
@@ -25,7 +25,8 @@ type storedState struct {
 	// SeedDigest identifies the staged backup until the restored catalog is established.
 	SeedDigest string
 	// FirstVoters lists the voter addresses of all join files that nodes of the catalog have used.
-	FirstVoters []string
+	FirstVoters   []string
+	Registrations registrationMap
 }
 
 func (s *Service) getState() storedState {
@@ -114,9 +115,6 @@ func (s *Service) adoptMemberState(running *server) configuration {
 	current := running.getConfiguration()
 	status := running.raftNode.Status() // Read after the index, which was then committed in this term or before.
 	current.Term = status.GetTerm()
-	if slices.ContainsFunc(current.Members, func(m member) bool { return m.ID == running.etcd.MemberID() && m.Process == s.getProcess() }) {
-		running.confirmedIndex.Store(current.Index)
-	}
 	s.adoptConfiguration(current)
 	return current
 }

@@ -1,13 +1,10 @@
 package voter
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-
-	"github.com/varve-storage/varve/internal/catalog"
 )
 
 // inventory assigns the replicas of a survey to the voters. Each replica counts for at most one.
@@ -124,21 +121,4 @@ func (s *survey) planReseeding(replicas inventory) coldStart {
 		}
 	}
 	return plan
-}
-
-// checkSubstitutes fails while a node may run a member that the configuration still assigns to another node. No voter may
-// join until then: the other node could start that member too, with a copy from a leader that has never met the substitute.
-func (s *Service) checkSubstitutes(ctx context.Context, running *server) error {
-	for _, m := range running.getConfiguration().Members {
-		process, isKnown := running.memberProcesses.Load(m.ID)
-		if !isKnown || process.(catalog.Member).Node == m.Process.Node {
-			continue
-		}
-		substitute, result := member{ID: m.ID, Process: process.(catalog.Member)}, s.pollVoters(ctx, false)
-		if r, _ := result.findReport(substitute); r.hasStarted(substitute) || result.getPhase(substitute) == PhaseUnreachable {
-			return fmt.Errorf("node %s is taking over the member of node %s", substitute.getLabel(), m.getLabel())
-		}
-		running.memberProcesses.CompareAndDelete(m.ID, process)
-	}
-	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -211,26 +212,34 @@ func TestColdStartDoesNotWaitForAVoterWhoseNodeRunsTheLearner(t *testing.T) {
 	require.Equal(t, newMember(0).ID, plan.memberIDs["0"])
 }
 
-func TestLeaderGivesNoCopyUntilASubstituteHasCommittedItsName(t *testing.T) {
+func TestCopyForTheOwnerOfAMemberFencesItsSubstituteOnEveryVoter(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, time.Hour)
-	vacant, _ := c.service.getState().Configuration.findMemberAt(c.settings[0].Address)
+	result := c.service.pollVoters(c.ctx, false)
+	vacant, _ := result.newest.findMemberAt(c.settings[0].Address)
 	c.killNodes(0)
 	owner := peerIdentity{Process: vacant.Process, MemberID: vacant.ID}
-	substitute := peerIdentity{Process: catalog.Member{Node: "substitute", Boot: 1}, MemberID: vacant.ID}
-	waitForCopyStatus := func(expected int) {
-		c.waitUntil(fmt.Sprint("the copy has status ", expected), func() bool {
-			return c.postAs(owner, c.settings[c.findLeader()].Address, databasePath) == expected
-		})
+	substitute := peerIdentity{CatalogID: result.catalogID, Process: catalog.Member{Node: "substitute", Boot: 1}, MemberID: vacant.ID}
+	substitute.Registrations = registrationMap{vacant.ID: {Epoch: time.Now().Add(time.Hour).UnixMicro(), Process: substitute.Process}}
+	requireOnlyAccepted := func(accepted, refused peerIdentity) {
+		for _, index := range c.listIndexes(0) {
+			require.Equal(t, http.StatusPreconditionFailed, c.postAs(accepted, c.settings[index].Address, "/raft"))
+			require.Equal(t, http.StatusMisdirectedRequest, c.postAs(refused, c.settings[index].Address, "/raft"))
+		}
 	}
-	for _, index := range c.listIndexes(0) {
-		c.postAs(substitute, c.settings[index].Address, "/raft")
-	}
-	waitForCopyStatus(http.StatusConflict)
+	requireOnlyAccepted(substitute, owner)
+	c.waitUntil("the owner gets a copy", func() bool {
+		return c.postAs(owner, c.settings[c.findLeader()].Address, databasePath) == http.StatusOK
+	})
+	requireOnlyAccepted(owner, substitute)
 
-	owner.Process.Boot++
-	for _, index := range c.listIndexes(0) {
-		c.postAs(owner, c.settings[index].Address, "/raft")
-	}
-	waitForCopyStatus(http.StatusOK)
+	// The substitute's clock was ahead, so only the state files order the next registration after its own.
+	c.stopObserver()
+	c.signalNodes(syscall.SIGTERM, 1, 2)
+	require.Zero(t, c.waitForExit(1)+c.waitForExit(2))
+	c.startNodes(0, 1, 2)
+	c.eraseDisks(3)
+	c.startObserver()
+	c.waitUntilUp(0, 1, 2)
+	require.Equal(t, http.StatusMisdirectedRequest, c.postAs(substitute, c.settings[c.findLeader()].Address, "/raft"))
 }

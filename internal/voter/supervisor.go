@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/membership"
@@ -72,7 +73,7 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
 	tasks.Go(func() { running.detectStalls(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
-	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve} {
+	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.waitUntilFenced} {
 		tasks.Go(func() {
 			defer cancel()
 			task(ctx, running)
@@ -152,7 +153,7 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 		case !hasLeader:
 			running, err = s.startWithoutLeader(ctx, result)
 		case isMember:
-			running, err = s.startFromLeader(ctx, leader.endpoint, result.newest, self)
+			running, err = s.startFromLeader(ctx, leader, result.newest, self)
 			failedCopyCount++
 		case isNamed: // The leader replaces the member once the node has registered its new address.
 			s.markReady()
@@ -215,17 +216,23 @@ func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error
 		return errors.New(s.buildReport().StartFailure)
 	}
 	err := s.checkOwnAddress(ctx)
+	if err == nil && s.isInFencedBackoff() {
+		err = errFenced
+	}
 	if err == nil && usesOwnReplica {
 		err = prepareForWrites(s.getPath(replicaDirectoryName), s.databaseBytes)
 	}
 	return err
 }
 
-func (s *Service) startFromLeader(ctx context.Context, leaderAddress string, current configuration, self member) (*server, error) {
+func (s *Service) startFromLeader(ctx context.Context, leader report, current configuration, self member) (*server, error) {
 	err := s.checkStartable(ctx, false)
 	if err == nil {
+		if !leader.StatesIdentity { // A leader of release 0.1.0 registers no process.
+			s.registerProcess(self.ID, s.getProcess())
+		}
 		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
-		err = s.copyReplica(ctx, leaderAddress, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })
+		err = s.copyReplica(ctx, leader.endpoint, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })
 	}
 	if err != nil {
 		s.setPhase(PhaseStarting, 0)
@@ -250,6 +257,9 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	isStarter, isCreation := slices.Contains(plan.starters, own.endpoint), !result.newest.isEstablished()
 	err := s.checkStartable(ctx, own.Log != nil)
 	s.recordFailure(err)
+	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
+		s.registerForColdStart(plan)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -260,19 +270,25 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	if !isStarter || isCreation && own.State.SeedDigest == "" && time.Now().Before(*s.earliestCreation.Load()) {
 		return nil, errors.New(plan.message)
 	}
-	etcdConfig := s.buildEtcdConfig()
-	s.setPhase(PhaseJoining, cmp.Or(memberID, cmp.Or(own.Log, &logPosition{}).MemberID))
+	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
+	startedID := cmp.Or(memberID, cmp.Or(own.Log, &logPosition{}).MemberID)
 	if isCreation {
-		incarnation, err := s.prepareCreation(result, &etcdConfig)
-		if err != nil {
+		incarnation = s.configureCreation(result, &etcdConfig)
+		startedID = cmp.Or(startedID, etcdmembership.NewMember("", etcdConfig.PeerURLs, etcdConfig.InitialClusterToken, nil).ID)
+	}
+	s.setPhase(PhaseJoining, startedID)
+	s.registerProcess(startedID, s.getProcess())
+	result, isConfirmed := s.confirmColdStart(ctx, own, memberID)
+	if !isConfirmed {
+		s.setPhase(PhaseWaiting, 0)
+		return nil, errors.New("another voter has changed its phase during the cold start")
+	}
+	if isCreation {
+		if err := s.createFirstReplica(own, incarnation); err != nil {
 			s.setPhase(PhaseStarting, 0)
 			return nil, fmt.Errorf("prepare the catalog replica: %w", err)
 		}
 		return s.startMember(etcdConfig, incarnation, minHardState{})
-	}
-	if !s.confirmColdStart(ctx, own, memberID) {
-		s.setPhase(PhaseWaiting, 0)
-		return nil, errors.New("another voter has changed its phase during the cold start")
 	}
 	if isAssigned && memberID != own.Log.MemberID {
 		s.config.Logger.Info("starting the catalog replica as another member", "previous", own.Log.MemberID, "member", memberID)
@@ -295,13 +311,15 @@ func (s *Service) reseedReplica(ctx context.Context, sourceAddress string, curre
 	return nil
 }
 
-// confirmColdStart repeats the survey once this node reports PhaseJoining. Of any members that
-// start, the last to do so then counts all the others, however the first surveys interleaved.
-func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report, memberID types.ID) bool {
-	result := s.pollVoters(ctx, true)
+// confirmColdStart repeats the survey once this process is registered and reports PhaseJoining. Of any members
+// that start, the last to do so then counts all the others, however the first surveys interleaved.
+func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report, memberID types.ID) (result *survey, isConfirmed bool) {
+	ownWaiting.State.Registrations = s.getState().Registrations
+	result = s.pollVoters(ctx, true)
 	result.addReport(ownWaiting)
+	_, hasLeader := result.findLeader() // A leader remembers what an earlier process has acknowledged.
 	plan := result.planColdStart(s.config.InitialVoters)
-	return slices.Contains(plan.starters, ownWaiting.endpoint) && plan.memberIDs[ownWaiting.endpoint] == memberID
+	return result, !hasLeader && slices.Contains(plan.starters, ownWaiting.endpoint) && plan.memberIDs[ownWaiting.endpoint] == memberID
 }
 
 func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {

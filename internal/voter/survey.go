@@ -51,6 +51,8 @@ type report struct {
 	MemberID types.ID
 	// ReplicaMembers lists the members in the database that belongs to Log. The replica can start as any of them.
 	ReplicaMembers []types.ID
+	// Term is the Raft term of the running member, or zero.
+	Term uint64
 	// IsFollowing means that the member has a leader and applies its commits.
 	IsFollowing bool
 	// Hints lists addresses from which members have polled this node.
@@ -91,6 +93,7 @@ type survey struct {
 	isNewestVerified bool
 	destroyed        []catalog.Member
 	firstVoters      []string
+	registrations    registrationMap
 }
 
 // buildSurvey evaluates reports for the catalog of the first one, which is the polling node's own.
@@ -126,8 +129,9 @@ func (s *survey) addReport(r report) {
 	if r.State.Configuration.isNewerThan(s.newest) {
 		s.newest, s.isNewestVerified = r.State.Configuration, false
 	}
-	if r.State.CatalogID == s.catalogID && !s.newest.isNewerThan(r.State.Configuration) {
-		s.isNewestVerified = true
+	if r.State.CatalogID == s.catalogID {
+		s.isNewestVerified = s.isNewestVerified || !s.newest.isNewerThan(r.State.Configuration)
+		s.registrations = mergeRegistrations(s.registrations, r.State.Registrations)
 	}
 }
 

@@ -13,7 +13,10 @@
 //     then runs the learner's replica as a voter, or gives a lost voter a copy of a survivor's database.
 //   - The group never differs from its initial size by more than one voter.
 //   - A member is a catalog ID and a node name. An address is a hint: a report, a log or a Raft
-//     message counts only for the identity that sent it, and one process runs a member at a time.
+//     message counts only for the identity that sent it.
+//   - Raft messages pass only between the registered processes of their members, and each arrives after
+//     every registration that its sender knew. A process is registered before the barrier or the survey
+//     that lets it start, so no later quorum counts an earlier process. See models/voter.pml.
 //   - A replica or state file is replaced only by one of the same catalog. A replica counts as
 //     lost only if it is absent, or its content was read and is damaged.
 package voter
@@ -85,9 +88,7 @@ type Service struct {
 
 	addresses addressBook
 	// isSearching means that the last poll found no leader and missed members.
-	isSearching atomic.Bool
-	// isSuperseded is peerIdentity.IsSuperseded.
-	isSuperseded     atomic.Bool
+	isSearching      atomic.Bool
 	earliestCreation atomic.Pointer[time.Time]
 	supervisorState
 
@@ -103,6 +104,7 @@ type Service struct {
 	replica replicaSummary
 	// startFailure is the error that keeps the member from starting, or empty.
 	startFailure string
+	fencingState
 }
 
 // Open loads the last known voters. It does not use the network.
@@ -120,6 +122,7 @@ func Open(config Config) (*Service, error) {
 		config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), discoveryRequests: make(chan struct{}, 1), phase: PhaseStarting,
 		addresses: addressBook{hints: map[string]time.Time{}},
 	}
+	s.registrationsContext, s.cancelRegistrationsContext = context.WithCancel(context.Background())
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := fileio.CreateDirectory(vfs.Default, config.Directory); err != nil {
 		return nil, err
