@@ -78,14 +78,15 @@ func (s *survey) findVoterForReplica(r report) (voterID types.ID) {
 }
 
 // addLearnerReplica makes the stopped learner r the candidate for a voter of another node, if the quorum needs its replica.
-// It does so too if the learner may have been promoted, and may thus be the last holder of a commit.
+// It does so too if the learner may have been promoted or has run as a voter before, and may thus be the last holder of a commit.
 func (s *survey) addLearnerReplica(replicas *inventory, r report) {
 	if r.Phase != PhaseWaiting || !s.hasLog(r) || s.findVoterForReplica(r) != 0 {
 		return
 	}
 	voterCount := len(s.newest.listVoters())
-	mayHoldLastCopy := r.Log.HasPendingPromotion && computeQuorum(voterCount+1) == computeQuorum(voterCount) &&
-		!isLogCovered(r.Log, s.listLogs(slices.Concat(replicas.started, replicas.candidates)))
+	previous, isMember := s.newest.findMember(func(m member) bool { return m.ID == r.Log.MemberID })
+	mayHaveVoted := isMember && !previous.IsLearner || r.Log.HasPendingPromotion && computeQuorum(voterCount+1) == computeQuorum(voterCount)
+	mayHoldLastCopy := mayHaveVoted && !isLogCovered(r.Log, s.listLogs(slices.Concat(replicas.started, replicas.candidates)))
 	if len(replicas.candidates) >= replicas.missingCount && !mayHoldLastCopy {
 		return
 	}

@@ -212,6 +212,22 @@ func TestColdStartDoesNotWaitForAVoterWhoseNodeRunsTheLearner(t *testing.T) {
 	require.Equal(t, newMember(0).ID, plan.memberIDs["0"])
 }
 
+// The learner ran as a lost voter, and no disk records its name as committed. Two voters that committed with it have older disks.
+func TestColdStartIncludesALearnerThatHasRunAsAVoter(t *testing.T) {
+	state := storedState{Configuration: configuration{Index: 1}}
+	var reports []report
+	for index := range 5 {
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
+		reports = append(reports, report{Phase: PhaseWaiting, Log: &logPosition{MemberID: newMember(index).ID, Index: 1}})
+	}
+	state.Configuration.Members[4].IsLearner = true
+	reports[4].State, reports[4].ReplicaMembers = state, listMemberIDs(state.Configuration.Members)
+	reports[0].Log, reports[4].Log = nil, &logPosition{MemberID: newMember(0).ID, Index: 2}
+	plan := newSurvey(reports...).planColdStart(listAddresses(state.Configuration.Members))
+	require.Len(t, plan.starters, 3)
+	require.Equal(t, newMember(0).ID, plan.memberIDs["4"])
+}
+
 func TestCopyForTheOwnerOfAMemberFencesItsSubstituteOnEveryVoter(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 3, time.Hour)
