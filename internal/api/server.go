@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -61,6 +62,8 @@ type Config struct {
 	Clock       clock.Cluster
 	Revocations *revocation.List
 	Audit       *audit.Log
+	// GetCatalogID returns the empty ID until the node has joined a catalog.
+	GetCatalogID func() id.Catalog
 	// ExpiringCredentials receives the callers.
 	ExpiringCredentials *ExpiringCredentials
 	Registerer          prometheus.Registerer
@@ -140,6 +143,11 @@ func (s *Server) serveRequest(ctx context.Context, method string, request any, h
 	}
 	if !rule.worksWhileStarting && !s.config.Node.IsStarted() {
 		return status.Errorf(codes.Unavailable, "node %s is starting", s.config.Endpoint.GetSelf())
+	}
+	for _, expected := range metadata.ValueFromIncomingContext(ctx, varvev1.CatalogKey) {
+		if actual := s.config.GetCatalogID(); actual != "" && string(actual) != expected {
+			return status.Errorf(codes.Unavailable, "node %s belongs to another catalog (%s, expected %s)", s.config.Endpoint.GetSelf(), actual, expected)
+		}
 	}
 	return convertError(ctx, handle())
 }

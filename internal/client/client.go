@@ -151,7 +151,7 @@ func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, me
 	if err != nil {
 		return nil, err
 	}
-	return selected.endpoint.NewStream(ctx, description, method, options...)
+	return selected.endpoint.NewStream(c.members.addCatalogID(ctx), description, method, options...)
 }
 
 func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method string, request, response any, options []grpc.CallOption) error {
@@ -168,7 +168,7 @@ func (c *Client) invokeOnce(ctx context.Context, state *attemptState, method str
 	state.lastPing.Store(selected)
 	go func() { cancel(c.waitForFailover(callCtx, selected, state)) }()
 
-	err = selected.endpoint.Invoke(callCtx, method, request, response, options...)
+	err = selected.endpoint.Invoke(c.members.addCatalogID(callCtx), method, request, response, options...)
 	if cause := context.Cause(callCtx); err != nil && status.Code(cause) == codes.Unavailable {
 		return cause
 	}

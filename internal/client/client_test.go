@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -36,6 +37,8 @@ type fakeCluster struct {
 	// beforeAttach, if set, runs once, when the first attach request arrives.
 	beforeAttach atomic.Pointer[func(*fakeNode)]
 	attachErrors chan error
+	// lastCatalogIDs is the metadata of the last GetVolume request.
+	lastCatalogIDs atomic.Pointer[[]string]
 }
 
 func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.PingResponse, error) {
@@ -46,7 +49,8 @@ func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.P
 	return &varvev1.PingResponse{Node: n.address, Ready: !n.isUnready.Load()}, nil
 }
 
-func (n *fakeNode) GetVolume(context.Context, *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
+func (n *fakeNode) GetVolume(ctx context.Context, _ *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
+	n.cluster.lastCatalogIDs.Store(new(metadata.ValueFromIncomingContext(ctx, varvev1.CatalogKey)))
 	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load()}, nil
 }
 
@@ -115,6 +119,14 @@ func TestClientSelectsTheOnlyReadyNode(t *testing.T) {
 	}
 	cluster.nodes[4].server.Stop()
 	cluster.requireServedBy(t, cluster.nodes[3])
+}
+
+func TestRequestNamesTheKnownCatalogToANodeWhosePingNamedNone(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.members.learned.CatalogID = "first"
+	_, err := cluster.GetVolume(cluster.ctx, &varvev1.GetVolumeRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"first"}, *cluster.lastCatalogIDs.Load())
 }
 
 func TestRequestOnPausedNodeMovesAndItsDuplicateChangesNothing(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -109,6 +110,16 @@ func (m *memberTracker) recordPing(ping *pingResult) error {
 			"run `varve cluster refresh FILE...` on the join file and all client configurations", ping.response.RemainingEndpointCount, len(m.configured))
 	}
 	return nil
+}
+
+// addCatalogID lets the node check a request too, because it may have joined another catalog since its last ping.
+func (m *memberTracker) addCatalogID(ctx context.Context) context.Context {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.learned.CatalogID == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, varvev1.CatalogKey, string(m.learned.CatalogID))
 }
 
 func (m *memberTracker) saveCache() {

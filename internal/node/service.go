@@ -23,7 +23,7 @@ func (p *process) startAPI() (stop func()) {
 	server := api.NewServer(api.Config{
 		Node: service, Volumes: p.volumes, Moves: p.moves, Findings: p.findings, Pool: p.moves.Gateway.OpenClusterReader(), Members: p.members, Endpoint: p.endpoint,
 		Catalog: p.catalog, Clock: p.clock, Revocations: p.revocations, Audit: auditLog, Registerer: p.registry,
-		ExpiringCredentials: &p.expiringCredentials,
+		ExpiringCredentials: &p.expiringCredentials, GetCatalogID: p.directories.GetCatalogID,
 	})
 	p.serveReports()
 	listener := p.mux.Listen(pki.ServiceAPI)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,9 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/testenv"
@@ -161,6 +164,26 @@ func TestClientSkipsEndpointsOfAnotherCatalog(t *testing.T) {
 	require.Contains(t, status.Problems[0], "delete "+cachePaths[0])
 	require.NoError(t, os.Remove(cachePaths[0]))
 	cluster.CreateVolume(t, "db", 1<<20)
+}
+
+func TestNodeRefusesARequestForAnotherCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	configuration, err := config.LoadClient(cluster.ConfigPath)
+	require.NoError(t, err)
+	api, err := client.New(configuration.Clusters[0])
+	require.NoError(t, err)
+	defer func() { require.NoError(t, api.Close()) }()
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), varvev1.CatalogKey, "another"), harness.Timeout)
+	defer cancel()
+	api.OnRetry = func(cause error) {
+		if strings.Contains(cause.Error(), "another catalog") {
+			cancel()
+		}
+	}
+	_, err = api.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "db", SizeBytes: 1 << 20})
+	require.ErrorIs(t, ctx.Err(), context.Canceled, "the request has returned %v", err)
+	require.JSONEq(t, "[]", cluster.Run(t, "volume", "list", "--json"))
 }
 
 func TestOneCommandEndsAllWaitsAfterAPowerLoss(t *testing.T) {
