@@ -9,7 +9,7 @@ import (
 
 // A small batch waits longer in a larger cluster, so that the rate of messages does not grow with the peers.
 const (
-	maxSendDelayPerNode = 100 * time.Millisecond
+	maxSendDelayPerNode = 250 * time.Millisecond
 	// minDestageDelayPerNode also applies to a backlog, whose concurrent puts then share their messages.
 	minDestageDelayPerNode = time.Millisecond
 )

@@ -101,7 +101,7 @@ func TestPacedPutCompletesDespiteFaults(t *testing.T) {
 		"partition":    func(f *pacingFixture) { f.Network.Isolate("n7") },
 		"table change": func(f *pacingFixture) { f.Members.SetState("n7", membership.Draining) },
 		"empty disk": func(f *pacingFixture) {
-			time.Sleep(1400 * time.Millisecond)
+			time.Sleep(3 * time.Second)
 			f.CrashNode("n7")
 			f.StartNode("n7", nil)
 		},

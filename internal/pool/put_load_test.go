@@ -124,3 +124,17 @@ func TestPutFailsFastOnlyWithoutThreeTargets(t *testing.T) {
 	_, err = client.Put(f.ctx, pooltest.GenerateBlocks(2, 4), options)
 	require.ErrorIs(t, err, pool.ErrUnavailable)
 }
+
+func TestPutPassesHungOwnersWhenSparesAreReportedAsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		const delay = testTimeout / 2
+		f.delayPuts(func(name id.Node) time.Duration {
+			return map[id.Node]time.Duration{holders[0]: delay, holders[1]: delay}[name]
+		})
+		f.Members.SetUp(holders[3], false)
+		f.Members.SetUp(holders[4], false)
+		require.ElementsMatch(t, holders[2:], f.ListCopies(f.putBlocks(holders[2], 1, 1)[0].Hash))
+		time.Sleep(delay)
+	})
+}

@@ -26,7 +26,8 @@ type targetRank uint8
 
 const (
 	rankPreferred targetRank = iota
-	rankAvoided
+	rankSlow
+	rankStalled
 	rankDown
 )
 
@@ -76,11 +77,9 @@ func (a *putAttempt) planCopies() error {
 
 func (a *putAttempt) rankTarget(lane *putLane, target placement.NodeIndex, now time.Time) *targetPlan {
 	failure, hasFailed := a.failures[target]
-	plan := &targetPlan{hasFailed: hasFailed, isInBackoff: now.Before(failure.retryTime)}
-	if !a.isTargetUp(target) {
-		plan.rank = rankDown
-	} else if a.client.getPutQueue(lane, a.routing.routes[target].name).isAvoided(now) {
-		plan.rank = rankAvoided
+	plan := &targetPlan{rank: rankDown, hasFailed: hasFailed, isInBackoff: now.Before(failure.retryTime)}
+	if a.isTargetUp(target) {
+		plan.rank = a.client.getPutQueue(lane, a.routing.routes[target].name).getRank(now)
 	}
 	return plan
 }
@@ -107,17 +106,16 @@ func (a *putAttempt) cutBatches(plans map[placement.NodeIndex]*targetPlan, batch
 // selectSlots returns the targets to which the block should be sent now, so that three copies
 // are synced or expected. Targets are ordered by rank, and among equals the owners come first.
 func (s copyState) selectSlots(targets []*targetPlan) (selected slotMask) {
-	used, overdue := s.pending|s.synced, s.overdue
+	used := s.pending | s.synced
 	for rank := rankPreferred; rank <= rankDown; rank++ {
 		for slot, target := range targets {
-			if (used&^overdue | selected).countSlots() >= placement.OwnerCount {
+			if (used&^s.overdue | selected).countSlots() >= placement.OwnerCount {
 				return selected
 			}
 			if target.rank == rank && !target.isInBackoff && !(used | s.refusedAsFull).hasSlot(slot) {
 				selected |= 1 << slot
 			}
 		}
-		overdue = 0 // The remaining targets are no better than an overdue one.
 	}
 	return selected
 }
