@@ -214,12 +214,10 @@ func (e *engine) applyChanges(changes []indexChange) {
 			state.live.AddEntry(after.Entry)
 			state.referencedSize = max(state.referencedSize, after.getRecordEnd())
 		}
-		encoded[i] = changes[i].encode()
-	}
-	for i := range changes { // In a short loop, the cache misses overlap.
-		if after := &changes[i].after; e.isPresent(after) {
+		if e.isPresent(after) {
 			e.summaries.addEntry(after.Entry)
 		}
+		encoded[i] = changes[i].encode()
 	}
 	if e.index.Apply(encoded); e.isCheckpointDue() {
 		notify.Send(e.checkpointSignal)
