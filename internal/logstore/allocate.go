@@ -30,7 +30,7 @@ const (
 	// The headroom is headroomFactor times the use above half of the preallocation, up to a size of maxHeadroomSizeFactor preallocations.
 	headroomFactor, maxHeadroomSizeFactor = 4, 3
 	// After a file for the headroom, the allocator pauses headroomPauseRatio times as long as that took.
-	headroomPauseRatio  = 10
+	headroomPauseRatio  = 5
 	maxHeadroomFileSize = 4 << 20
 )
 

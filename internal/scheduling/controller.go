@@ -81,7 +81,7 @@ func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Dur
 		seconds = min(seconds, observed.reference.value+maxExcess*c.getMeanLatency())
 	}
 	if stage == StageLogMember && !c.burst.isActive() {
-		c.pause.observeSync(now, latency, c.getMeanLatency())
+		c.pause.observeSync(now, latency, c.getMeanLatency(), c.burst.usualRate.value)
 	}
 	observed.sum += seconds
 	observed.count++

@@ -164,7 +164,7 @@ func TestStalledSyncsPauseWorkForALimitedTime(t *testing.T) {
 			}
 			return pausedCount
 		}
-		require.Equal(t, 30, countPausedSeconds(30))
+		require.Equal(t, 60, countPausedSeconds(60))
 		require.Less(t, countPausedSeconds(200), 40)
 	})
 }
