@@ -9,7 +9,7 @@ const (
 	burstMarginRate  = 640
 	burstWindow      = 60 * time.Millisecond
 	maxBurstDuration = 90 * time.Second
-	// After loadEndTimeout without requests, the next loadStartDuration sets the usual rate.
+	// After loadEndTimeout without commits, the next loadStartDuration sets the usual rate.
 	loadEndTimeout, loadStartDuration = time.Second, 2 * time.Second
 )
 

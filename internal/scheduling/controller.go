@@ -29,7 +29,7 @@ const (
 
 	// An excess is the share by which the mean commit latency exceeds its reference.
 	deferrableTolerance  = 0.15
-	bulkTolerance        = 0.5
+	bulkTolerance        = 0.4
 	congestedExcess      = 1.0
 	minReferenceDuration = 400 * time.Millisecond
 	// maxExcess limits the effect of one slow commit.
@@ -68,14 +68,14 @@ func newController() controller { return controller{bytesPerSecond: defaultRate}
 
 func (c *controller) noteRequests(now time.Time, count int) {
 	c.advanceInterval(now)
-	if now.Sub(c.lastRequestTime) >= loadEndTimeout {
-		c.burst = burstDetector{}
-	}
 	c.lastRequestTime = now
 	c.burst.intervalCount += float64(count)
 }
 
 func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Duration) {
+	if now.Sub(c.lastCommitTime) >= loadEndTimeout {
+		c.burst = burstDetector{}
+	}
 	observed, seconds := &c.stages[stage], latency.Seconds()
 	if observed.reference.value > 0 {
 		seconds = min(seconds, observed.reference.value+maxExcess*c.getMeanLatency())

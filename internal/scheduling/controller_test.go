@@ -127,7 +127,7 @@ func TestLatencyOfOtherCauseBecomesTheReference(t *testing.T) {
 	runWithModelNode(t, ClassRepair, func(t *testing.T, n *modelNode) {
 		n.roundTrip *= 3
 		n.runSteps(5 * time.Second)
-		require.InEpsilon(t, classPolicies[ClassRepair].classFloor/(1<<20), n.runSteps(10*time.Second).mibPerSecond, 0.1)
+		require.InEpsilon(t, classFloors[ClassRepair]/(1<<20), n.runSteps(10*time.Second).mibPerSecond, 0.1)
 		n.runSteps(3 * baselineRiseTime)
 		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
 	})

@@ -23,6 +23,7 @@ type Flow struct {
 	backlog       Backlog
 	floorRate     float64
 	floor         tokenBucket
+	lastGrantTime time.Time
 	// virtualTime is the flow's position in the fair order of its class, in bytes.
 	virtualTime int64
 	// maxDelay, unless it is zero, bounds the wait of each quantum.
@@ -52,11 +53,10 @@ func (f *Flow) GetClass() Class {
 
 // Acquire waits until the caller may do byteCount of work. Nothing is released afterwards.
 func (f *Flow) Acquire(ctx context.Context, byteCount int) error {
-	isGranted := f.TryAcquire(byteCount)
-	if isGranted {
+	grant := f.StartAcquire(byteCount)
+	if grant.IsGranted() {
 		return nil
 	}
-	grant := f.StartAcquire(byteCount)
 	select {
 	case <-grant.granted:
 		return nil
@@ -80,9 +80,14 @@ func (f *Flow) TryAcquire(byteCount int) bool {
 	return len(f.waiting) == 0 && s.tryCharge(f, byteCount, now, now)
 }
 
-// StartAcquire queues a grant, which may be granted at once. The grants of a flow keep their order. f must not be nil.
+// StartAcquire queues a grant, which may be granted at once. The grants of a flow keep their order.
 func (f *Flow) StartAcquire(byteCount int) *Grant {
 	added := &Grant{flow: f, byteCount: byteCount, startTime: time.Now(), granted: make(chan struct{})}
+	isGranted := f.TryAcquire(byteCount)
+	if isGranted {
+		close(added.granted)
+		return added
+	}
 	f.updateState(func() {
 		if f.waiting = append(f.waiting, added); len(f.waiting) == 1 {
 			f.scheduler.addWaitingFlow(f)
@@ -138,7 +143,7 @@ func (f *Flow) updateState(change func()) {
 
 func (f *Flow) refillFloor(now time.Time) {
 	floor := max(f.floorRate, f.backlog.computeFloor(now, f.scheduler.controller.isCongested(now)))
-	f.floor.refillTokens(now, floor, classPolicies[f.class].flowBurstDuration)
+	f.floor.refillTokens(now, floor, tokenLifetime)
 }
 
 // Granted returns a channel that is closed once the work may start.

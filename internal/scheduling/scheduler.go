@@ -14,27 +14,14 @@ import (
 // MaxPeerDelay is the longest wait in AdmitPeerRequest. A sender adds it to the time after which such a request is overdue.
 const MaxPeerDelay = 100 * time.Millisecond
 
-// minDispatchDelay is the resolution of Go's timers. A bucket keeps the tokens of sharedBurstDuration, so that a late timer loses none.
+// minDispatchDelay is the resolution of Go's timers. A bucket keeps the tokens of tokenLifetime, so that a late timer loses none.
 const (
-	minDispatchDelay    = time.Millisecond
-	sharedBurstDuration = 4 * time.Millisecond
+	minDispatchDelay = time.Millisecond
+	tokenLifetime    = 4 * time.Millisecond
 )
 
-// classPolicy has the rates, in bytes per second, that apply whatever the commit latency.
-type classPolicy struct {
-	// classFloor is shared by the flows of the class. flowFloor is the default of Flow.SetFloor.
-	classFloor, flowFloor float64
-	// flowBurstDuration is how much of its unused floor a flow keeps.
-	flowBurstDuration time.Duration
-}
-
-var classPolicies = [classCount]classPolicy{
-	// An occasional large write never waits.
-	ClassBulk:        {classFloor: 4 << 20, flowFloor: 256 << 10, flowBurstDuration: 8 * time.Second},
-	ClassDestage:     {flowBurstDuration: sharedBurstDuration},
-	ClassRepair:      {classFloor: 16 << 20, flowBurstDuration: sharedBurstDuration},
-	ClassMaintenance: {classFloor: TaskBytesPerSecond / 16, flowBurstDuration: sharedBurstDuration},
-}
+// classFloors has the bytes per second that the flows of a class share, whatever the commit latency.
+var classFloors = [classCount]float64{ClassBulk: 16 << 20, ClassRepair: 16 << 20, ClassMaintenance: TaskBytesPerSecond / 16}
 
 // Scheduler decides when the work of one node runs that can wait for its commits. It is safe for concurrent use.
 //
@@ -89,7 +76,7 @@ func (s *Scheduler) NewFlow(class Class) *Flow {
 	if s == nil {
 		s = NewScheduler(nil)
 	}
-	return &Flow{scheduler: s, class: class, floorRate: classPolicies[class].flowFloor, expedited: make(chan struct{})}
+	return &Flow{scheduler: s, class: class, expedited: make(chan struct{})}
 }
 
 // AdmitPeerRequest is Flow.Acquire for work that another node requests. It waits at most MaxPeerDelay,
@@ -148,9 +135,9 @@ func (s *Scheduler) addWaitingFlow(f *Flow) {
 // dispatchGrants refills the buckets, grants what they permit, and sets the timer for the rest.
 func (s *Scheduler) dispatchGrants(now time.Time) {
 	s.controller.advanceInterval(now)
-	s.shared.refillTokens(now, s.controller.getRate(now), sharedBurstDuration)
+	s.shared.refillTokens(now, s.controller.getRate(now), tokenLifetime)
 	for class := range s.classes {
-		s.classes[class].floor.refillTokens(now, classPolicies[class].classFloor, sharedBurstDuration)
+		s.classes[class].floor.refillTokens(now, classFloors[class], tokenLifetime)
 	}
 	if len(s.waitingFlows) == 0 {
 		return
@@ -191,6 +178,8 @@ func (s *Scheduler) mustYield(f *Flow, now time.Time) bool {
 	switch {
 	case f.expediteCount > 0 || f.class == ClassForeground || f.class == ClassUrgent:
 		return false
+	case f.class == ClassBulk && len(f.waiting) == 0 && now.Sub(f.lastGrantTime) >= idleTimeout: // An occasional large write.
+		return false
 	case f.class == ClassDestage && f.maxDelay > 0: // The sender has paced it.
 		return s.controller.isCongested(now)
 	case f.class == ClassBulk || f.class == ClassDestage: // Without commits, a node's throughput matters most.
@@ -213,7 +202,7 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 		}
 	}
 	if f.class == ClassBulk {
-		s.controller.lastBulkGrantTime = now
+		f.lastGrantTime, s.controller.lastBulkGrantTime = now, now
 	}
 	state := &s.classes[f.class]
 	state.grantedBytes.Add(float64(byteCount))

@@ -69,7 +69,7 @@ func TestFlowsOfOneClassReceiveEqualBytes(t *testing.T) {
 		lower := startWork(t, s.NewFlow(ClassMaintenance), QuantumBytes)
 		time.Sleep(2 * time.Second)
 		require.InEpsilon(t, small.Load(), large.Load(), 0.2)
-		require.InEpsilon(t, 2*classPolicies[ClassMaintenance].classFloor, lower.Load(), 0.1, "a lower class receives its floor")
+		require.InEpsilon(t, 2*classFloors[ClassMaintenance], lower.Load(), 0.1, "a lower class receives its floor")
 	})
 }
 
@@ -118,5 +118,18 @@ func TestPeerRequestWaitsAtMostMaxPeerDelay(t *testing.T) {
 		require.Zero(t, time.Since(start))
 		require.NoError(t, s.AdmitPeerRequest(t.Context(), ClassDestage, QuantumBytes))
 		require.Equal(t, MaxPeerDelay, time.Since(start))
+	})
+}
+
+func TestOnlyConsecutiveBulkWritesWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newBusyScheduler(t)
+		consecutive, occasional := startWaitingGrant(s.NewFlow(ClassBulk)), s.NewFlow(ClassBulk)
+		defer consecutive.Cancel()
+		for range 3 {
+			require.True(t, occasional.StartAcquire(1<<20).IsGranted())
+			require.False(t, occasional.TryAcquire(1<<20) || consecutive.IsGranted())
+			time.Sleep(idleTimeout)
+		}
 	})
 }
