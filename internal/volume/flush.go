@@ -36,6 +36,8 @@ type flushRequest struct {
 	VolumeName string `cbor:",omitempty"`
 	// IsDeferrable means that no command waits, so a log without a writer is published by deadline.
 	IsDeferrable bool `cbor:",omitempty"`
+	// IsOptional lets a writer keep a tail whose destage would delay commits, as TrimBefore does.
+	IsOptional bool `cbor:",omitempty"`
 }
 
 // Flusher publishes the log of a volume on request, through its writer or without one.
@@ -88,8 +90,8 @@ func (f *Flusher) flushWriter(ctx context.Context, request flushRequest) error {
 		return err
 	}
 	flush := writer.Flush
-	if request.TrimBefore != 0 {
-		flush = writer.FlushIfShort
+	if request.TrimBefore != 0 || request.IsOptional {
+		flush = writer.FlushInBackground
 	}
 	err = flush(ctx, f.newChange(request))
 	if isFenced(err) || errors.Is(err, datapath.ErrClosed) {

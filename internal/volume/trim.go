@@ -71,7 +71,7 @@ func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
 		err = t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
 	case hasLog(volume):
-		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true}))
+		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: horizon != 0}))
 	}
 	translateError(&err)
 	// A volume that a command changed in the meantime is left to the next pass.

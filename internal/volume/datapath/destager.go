@@ -34,6 +34,8 @@ const (
 	flushUrgently flushMode = iota
 	// flushIfShort is flushUrgently for a short tail. It leaves a long one, and publishes its change before it.
 	flushIfShort
+	// flushInBackground is flushIfShort that yields to commits: it is urgent only after maxBackgroundFlushDelay, and leaves any tail of a congested node.
+	flushInBackground
 	// flushWhenScheduled waits for their destage.
 	flushWhenScheduled
 )
@@ -63,6 +65,8 @@ type destager struct {
 	batchStored, mergeReady, flushNeeded signal
 }
 
+const maxBackgroundFlushDelay = 3 * time.Second
+
 // maxPublisherDelay is far above the time of a publish that repeats no put.
 const maxPublisherDelay = 500 * time.Millisecond
 
@@ -85,10 +89,10 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode 
 		return err
 	}
 	d.mutex.Lock()
-	skipsTail := mode == flushIfShort && !d.tail.isShort()
+	skipsTail := (mode == flushIfShort || mode == flushInBackground) && !d.tail.isShort() || mode == flushInBackground && d.config.Scheduler.IsCongested()
 	d.mutex.Unlock()
 	if !skipsTail {
-		err = d.waitUntilPublished(ctx, position.sequence, mode != flushWhenScheduled)
+		err = d.waitUntilPublished(ctx, position.sequence, mode)
 		// The change may free the space that the tail waits for.
 		skipsTail = errors.Is(err, pool.ErrFull) && change.DropsHistory()
 	}
@@ -112,23 +116,30 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode 
 }
 
 // waitUntilPublished returns pool.ErrFull if the pool refuses a batch during the wait.
-func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence, isUrgent bool) error {
+func (d *destager) waitUntilPublished(ctx context.Context, sequence id.Sequence, mode flushMode) error {
 	d.mutex.Lock()
 	refusedCount, byteCount, start := d.refusedBatchCount, d.tail.cost.Bytes, time.Now()
 	d.mutex.Unlock()
-	if isUrgent {
+	isPublished := false
+	hasEnded := func() bool {
+		isPublished = d.tail.published >= sequence
+		return isPublished || d.refusedBatchCount > refusedCount
+	}
+	isUrgent, isDelayed := mode != flushWhenScheduled, mode == flushInBackground && d.config.Scheduler.HasCommits()
+	if isDelayed {
+		delayCtx, cancel := context.WithTimeout(ctx, maxBackgroundFlushDelay)
+		_ = d.waitUntil(delayCtx, hasEnded) // The next wait reports any error but the timeout.
+		cancel()
+	}
+	if isUrgent && !isPublished {
 		endExpedition := d.tail.urgency.flow.Expedite()
 		defer endExpedition()
 	}
-	isPublished := false
-	err := d.waitUntil(ctx, func() bool {
-		isPublished = d.tail.published >= sequence
-		return isPublished || d.refusedBatchCount > refusedCount
-	})
+	err := d.waitUntil(ctx, hasEnded)
 	if err == nil && !isPublished {
 		return pool.ErrFull
 	}
-	if err == nil && isUrgent {
+	if err == nil && isUrgent && !isDelayed {
 		d.config.Budget.recordUrgentDestage(byteCount, time.Since(start))
 	}
 	return err

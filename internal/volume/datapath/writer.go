@@ -167,9 +167,14 @@ func (w *Writer) Flush(ctx context.Context, change destage.Change) error {
 	return w.destager.flushWrites(ctx, change, flushUrgently)
 }
 
-// FlushIfShort is Flush for a change that needs no order with the writes, such as an event or a trim. It does not wait for a long tail.
+// FlushIfShort is Flush for a change that needs no order with the writes, such as an event. It does not wait for a long tail.
 func (w *Writer) FlushIfShort(ctx context.Context, change destage.Change) error {
 	return w.destager.flushWrites(ctx, change, flushIfShort)
+}
+
+// FlushInBackground is FlushIfShort for a change that no request waits for.
+func (w *Writer) FlushInBackground(ctx context.Context, change destage.Change) error {
+	return w.destager.flushWrites(ctx, change, flushInBackground)
 }
 
 // DrainTail returns once the tail is short, and keeps it so for duration after each publish until then. It slows the writes if that needs it.
@@ -186,7 +191,7 @@ func (w *Writer) DrainTail(ctx context.Context, duration time.Duration) error {
 		if isShort {
 			return nil
 		}
-		if err := w.destager.waitUntilPublished(ctx, published+1, false); err != nil {
+		if err := w.destager.waitUntilPublished(ctx, published+1, flushWhenScheduled); err != nil {
 			return err
 		}
 	}
