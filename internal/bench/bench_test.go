@@ -144,8 +144,8 @@ func TestRunEndsWithItsContext(t *testing.T) {
 
 func TestCPUMeasurementOmitsUnavailableNodes(t *testing.T) {
 	samples := []map[string]Metrics{
-		{"up": {metricCPUSeconds: 1}, "restarted": {metricCPUSeconds: 5}, "late": nil},
-		{"up": {metricCPUSeconds: 2}, "restarted": {metricCPUSeconds: 1}, "late": {metricCPUSeconds: 3}},
+		{"up": {MetricCPUSeconds: 1}, "restarted": {MetricCPUSeconds: 5}, "late": nil},
+		{"up": {MetricCPUSeconds: 2}, "restarted": {MetricCPUSeconds: 1}, "late": {MetricCPUSeconds: 3}},
 	}
 	var sampleCount atomic.Int32
 	startTime := time.Now()
@@ -164,7 +164,7 @@ func TestMetricsSamplerReadsProcessCPU(t *testing.T) {
 	defer server.Close()
 	samples, err := NewMetricsSampler(map[string]string{"a-0": server.URL})(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, 1.5, samples["a-0"][metricCPUSeconds])
+	require.Equal(t, 1.5, samples["a-0"][MetricCPUSeconds])
 }
 
 func encodeResult(t testing.TB, volume, startTime string, latency time.Duration) []byte {

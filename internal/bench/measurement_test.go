@@ -86,7 +86,7 @@ func newDrainingSampler(backlogSampleCount float64) Sampler {
 	return func(context.Context) (map[string]Metrics, error) {
 		count++
 		return map[string]Metrics{"down": nil, "up": {
-			metricCPUSeconds: 100 + count, MetricDiskBytes: count * block.Size, metricBacklogBytes: max(backlogSampleCount+1-count, 0), metricPoolBytes: 0,
+			MetricCPUSeconds: 100 + count, MetricDiskBytes: count * block.Size, MetricBacklogBytes: max(backlogSampleCount+1-count, 0), MetricPoolBytes: 0,
 		}}, nil
 	}
 }
@@ -103,10 +103,10 @@ func TestCostCountsUntilDrained(t *testing.T) {
 		require.False(t, measureCost(5*time.Second).IsDrained)
 
 		sampleOnlyCPU := func(context.Context) (map[string]Metrics, error) {
-			return map[string]Metrics{"up": {metricCPUSeconds: 1}}, nil
+			return map[string]Metrics{"up": {MetricCPUSeconds: 1}}, nil
 		}
 		_, err := monitorUsage(t.Context(), sampleOnlyCPU, time.Now(), time.Minute, func() bool { return true })
-		require.ErrorContains(t, err, metricBacklogBytes)
+		require.ErrorContains(t, err, MetricBacklogBytes)
 	})
 }
 

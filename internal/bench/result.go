@@ -188,7 +188,7 @@ func MergeResults(results []Result) (Result, error) {
 			merged.NodeCPUCores[node] = max(merged.NodeCPUCores[node], cores)
 		}
 		for node, usage := range part.NodeUsage {
-			if usage.Counters[metricCPUSeconds] >= merged.NodeUsage[node].Counters[metricCPUSeconds] {
+			if usage.Counters[MetricCPUSeconds] >= merged.NodeUsage[node].Counters[MetricCPUSeconds] {
 				merged.NodeUsage[node] = usage
 			}
 		}

@@ -19,9 +19,9 @@ const sampleTimeout = 15 * time.Second
 
 // Metrics that every release exports.
 const (
-	metricCPUSeconds   = "process_cpu_seconds_total"
-	metricBacklogBytes = "varve_volume_unpublished_bytes"
-	metricPoolBytes    = "varve_blockstore_file_bytes"
+	MetricCPUSeconds   = "process_cpu_seconds_total"
+	MetricBacklogBytes = "varve_volume_unpublished_bytes"
+	MetricPoolBytes    = "varve_blockstore_file_bytes"
 	metricLogWrites    = "varve_logstore_written_bytes_total"
 	metricPoolWrites   = "varve_blockstore_written_bytes_total"
 )
@@ -42,7 +42,7 @@ func NewStatusSampler(cluster varvev1.ClusterServiceClient) Sampler {
 		status, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		samples := map[string]Metrics{}
 		for _, node := range status.GetNodes() {
-			samples[node.Name] = Metrics{metricCPUSeconds: node.CpuSeconds}
+			samples[node.Name] = Metrics{MetricCPUSeconds: node.CpuSeconds}
 		}
 		return samples, err
 	}
@@ -91,8 +91,8 @@ func fetchMetrics(ctx context.Context, url string) (Metrics, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse %s: %w", url, err)
 	}
-	if families[metricCPUSeconds] == nil {
-		return nil, fmt.Errorf("%s has no metric %s", url, metricCPUSeconds)
+	if families[MetricCPUSeconds] == nil {
+		return nil, fmt.Errorf("%s has no metric %s", url, MetricCPUSeconds)
 	}
 	metrics := Metrics{}
 	for name, family := range families {
@@ -123,7 +123,7 @@ func measureCPU(ctx context.Context, sample Sampler, start time.Time, duration t
 	}
 	cores = map[string]float64{}
 	for node := range samples[1] {
-		if before, after := samples[0][node][metricCPUSeconds], samples[1][node][metricCPUSeconds]; before > 0 && after >= before {
+		if before, after := samples[0][node][MetricCPUSeconds], samples[1][node][MetricCPUSeconds]; before > 0 && after >= before {
 			cores[node] = (after - before) / sampleTimes[1].Sub(sampleTimes[0]).Seconds()
 		} else {
 			warnings = append(warnings, "CPU use excludes node "+node+", which was down or restarted")

@@ -53,8 +53,8 @@ func (u *NodeUsage) addSample(metrics Metrics, hasLoadEnded bool) {
 	if len(metrics) > 0 {
 		u.latest = metrics
 	}
-	u.BacklogBytes = append(u.BacklogBytes, u.latest[metricBacklogBytes])
-	u.PoolBytes = append(u.PoolBytes, u.latest[metricPoolBytes])
+	u.BacklogBytes = append(u.BacklogBytes, u.latest[MetricBacklogBytes])
+	u.PoolBytes = append(u.PoolBytes, u.latest[MetricPoolBytes])
 	u.DiskBytes = append(u.DiskBytes, u.Counters[MetricDiskBytes])
 	if hasLoadEnded && u.hasBacklog() {
 		u.DrainSeconds++
@@ -103,7 +103,7 @@ func monitorUsage(ctx context.Context, sample Sampler, startTime time.Time, drai
 
 // requireGauges keeps a missing gauge from being read as an empty backlog or pool.
 func requireGauges(node string, metrics Metrics) error {
-	for _, name := range []string{metricBacklogBytes, metricPoolBytes} {
+	for _, name := range []string{MetricBacklogBytes, MetricPoolBytes} {
 		if _, exists := metrics[name]; !exists && len(metrics) > 0 {
 			return fmt.Errorf("node %s has no metric %s", node, name)
 		}
@@ -128,7 +128,7 @@ func computeCost(usages map[string]NodeUsage, writes WriteTotals) Cost {
 	for _, usage := range usages {
 		cost.IsDrained = cost.IsDrained && !usage.hasBacklog()
 		cost.DrainSeconds = max(cost.DrainSeconds, usage.DrainSeconds)
-		cost.CPUMicrosecondsPerWrite += 1e6 * usage.Counters[metricCPUSeconds] / float64(writes.RequestCount)
+		cost.CPUMicrosecondsPerWrite += 1e6 * usage.Counters[MetricCPUSeconds] / float64(writes.RequestCount)
 		cost.DiskBytesPerWrite += usage.Counters[MetricDiskBytes] / float64(writes.RequestCount)
 		cost.DiskBytesPerByte += usage.Counters[MetricDiskBytes] / float64(writes.BlockCount) / block.Size
 	}
