@@ -43,7 +43,7 @@ Alternating runs on tmpfs, on a shared machine.
 | --- | --- | --- |
 | Idle read workers instead of a goroutine per read (load average 140) | Depth 32: 16,700–17,800 to 25,600–31,600 reads/s, node CPU 93–96 to 71–77 µs per read. Depth 1: within noise. The device had been 27% behind the socket and is now level. | Yes |
 | `read_ahead_kb` 128 to 512, 1,024 or 4,096 | Buffered scans: no consistent gain. Random `mmap` faults: 1,150/s down to 510, 350 and 270. | No |
-| `wbt_lat_usec` 2,000 to 0 | Buffered random writes: 8,300–8,900 to 11,300–13,500/s. Reads beside them: 540–590 down to 350–470/s. | No: it trades reads for writeback. |
+| `wbt_lat_usec` 2,000 to 0 | Buffered random writes: 8,300–8,900 to 11,300–13,500/s. Reads beside them: 540–590 down to 350–470/s. | [Later](device-queue.md#queue-settings) |
 
 Buffered scans looked like the worst gap, and the guess was too little readahead. It was wrong: at any setting they ran at
 either about 300 or over 1,000 MiB/s. In a slow run fio spent 97% of its time in the kernel, against 17% in the next one,

@@ -73,6 +73,9 @@ func (q *Queue) Start(r *Request, data []byte) {
 	}
 }
 
+// CountActiveRequests returns the number of started requests without a result. Any goroutine may call it.
+func (q *Queue) CountActiveRequests() int { return int(q.activeCount.Load()) }
+
 // NeedsDispatch reports whether a change was started since the last Dispatch.
 func (q *Queue) NeedsDispatch() bool { return q.needsDispatch }
 

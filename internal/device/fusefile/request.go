@@ -3,7 +3,6 @@ package fusefile
 import (
 	"errors"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -44,7 +43,7 @@ func (r *request) SendResult(payload []byte, err error) {
 		r.server.config.Metrics.CountErrorReply()
 		r.server.sendReply(r.id, nil, errno)
 	case r.Operation == blockio.OperationWrite:
-		r.server.sendReply(r.id, encodeMessage(&fuse.WriteOut{Size: uint32(r.Length)}), 0)
+		r.server.confirmations.addWrite(r)
 	default:
 		r.server.sendReply(r.id, payload, 0)
 		r.ReleasePayload(true)

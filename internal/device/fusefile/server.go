@@ -35,6 +35,8 @@ type Server struct {
 	cancel     context.CancelFunc
 	memory     *blockio.Memory
 	queue      *blockio.Queue // set by Serve
+
+	confirmations confirmationQueue
 }
 
 // deviceConnection is /dev/fuse as a net.Conn.
