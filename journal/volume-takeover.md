@@ -16,6 +16,7 @@ instead of failing. It is now always sent.
 
 The tail is loaded before the first write. Loading it lazily would need a separate read for the last stamp, and would gain only when
 loading takes longer than the lease wait. The tail is at most 128 MiB plus one request; that worst case is not measured.
+[Longer tails](log-tails.md) later replaced this with a load of the headers.
 
 ## Validation
 

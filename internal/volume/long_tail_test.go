@@ -136,9 +136,10 @@ func TestWriterReadsEvictedWritesThatAnotherNodeHasPublished(t *testing.T) {
 
 func TestWriterStopsOnceAnEvictedWriteHasNoCopy(t *testing.T) {
 	l := newLongTail(t)
-	segment := l.getRecord("data").Segments[0]
-	for _, node := range l.Nodes {
-		node.Store.DropSegment(logstore.SegmentInfo{ID: segment.ID, IsUsed: true})
+	for _, segment := range l.getRecord("data").Segments {
+		for _, node := range l.Nodes {
+			node.Store.DropSegment(logstore.SegmentInfo{ID: segment.ID, IsUsed: true})
+		}
 	}
 	require.ErrorIs(t, l.writer.Read(l.ctx, longTailBytes/2, make([]byte, 1)), volume.ErrDataLost)
 	require.ErrorIs(t, l.writer.tryWrite(0, generateBlock(1)), volume.ErrDataLost)
@@ -157,6 +158,8 @@ func TestDrainShortensATailWhileWritesContinue(t *testing.T) {
 	draining.Go(func() { l.manager.DrainForMove(l.ctx, volumeID) })
 	l.waitUntil("the destage is urgent", func() bool { return l.flow.Load().GetClass() == scheduling.ClassUrgent })
 	close(l.puts.resumed)
+	l.waitUntil("the writer publishes", func() bool { return l.getRecord("data").PublishedSequence > 0 })
+	l.manager.DrainForMove(l.ctx, volumeID) // The first call may have timed out while the puts were blocked.
 	draining.Wait()
 	stopWrites()
 	writing.Wait()

@@ -24,9 +24,9 @@ const (
 )
 
 // visitGeneratedData calls visit concurrently with every stride-th index from 1 to count, and with unique data that depends only on it.
-func visitGeneratedData(t *testing.T, count, stride, length int, visit func(index int, content []byte) error) {
+func visitGeneratedData(t *testing.T, count, stride, length, concurrency int, visit func(index int, content []byte) error) {
 	group, ctx := errgroup.WithContext(t.Context())
-	group.SetLimit(32)
+	group.SetLimit(concurrency)
 	for index := 1; index <= count && ctx.Err() == nil; index += stride {
 		group.Go(func() error {
 			var seed [32]byte
@@ -42,7 +42,7 @@ func visitGeneratedData(t *testing.T, count, stride, length int, visit func(inde
 // visitExtents calls visit with every stride-th of the extents of unique data that are spread over a large volume.
 func visitExtents(t *testing.T, stride int, visit func(offset block.Offset, content []byte) error) {
 	extentCount := selectSize(1<<10, 1<<17)
-	visitGeneratedData(t, extentCount, stride, extentSize, func(index int, content []byte) error {
+	visitGeneratedData(t, extentCount, stride, extentSize, 32, func(index int, content []byte) error {
 		return visit(block.Offset(index*(largeVolumeSize/extentCount)-extentSize), content)
 	})
 }

@@ -14,14 +14,18 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-// tailWriteBytes is about the mean of `varve bench`.
-const tailWriteBytes = 2 * block.Size
+const (
+	// tailWriteBytes is about the mean of `varve bench`.
+	tailWriteBytes = 2 * block.Size
+	// tailQueueDepth makes all writes commits. A stream gets no long tail.
+	tailQueueDepth = 8
+)
 
 // visitTail calls visit with every stride-th write of a tail that exceeds its node's memory for tails.
-// At full size, it is the longest tail with which a volume's writes are not yet slowed.
+// At full size, it is the longest tail with which a new node does not yet slow a volume's writes.
 func visitTail(t *testing.T, stride int, visit func(offset block.Offset, content []byte) error) {
 	tailBytes := selectSize(80<<20, 896<<20)
-	visitGeneratedData(t, tailBytes/tailWriteBytes, stride, tailWriteBytes, func(index int, content []byte) error {
+	visitGeneratedData(t, tailBytes/tailWriteBytes, stride, tailWriteBytes, tailQueueDepth, func(index int, content []byte) error {
 		return visit(block.Offset(index*tailWriteBytes), content)
 	})
 }

@@ -15,8 +15,9 @@ import (
 
 const (
 	// guaranteedBytes is the share of a volume however much the others use.
-	guaranteedBytes = 2 << 20
-	minBatchBytes   = guaranteedBytes / 4
+	guaranteedBytes     = 2 << 20
+	minBatchBytes       = guaranteedBytes / 4
+	minCachedShareBytes = 16 << 20
 	// The indexes of the tails may use 1/indexMemoryDivisor of their memory, and the active batches 1/activeMemoryDivisor.
 	indexMemoryDivisor  = 4
 	activeMemoryDivisor = 3
@@ -103,6 +104,11 @@ func (b *Budget) getNodeLimit() int64 {
 func (b *Budget) getShare() int64 {
 	volumeLimit := min(b.limits.VolumeBytes, b.urgentRate.Load()*int64(maxUrgentDestageTime/time.Second))
 	return min(max(2*(b.getNodeLimit()-b.usedBytes.Load()), guaranteedBytes), volumeLimit)
+}
+
+// getCachedShare returns a share with which a tail keeps its payloads, unless longer ones fill the cache.
+func (b *Budget) getCachedShare() int64 {
+	return max(b.memoryBytes-b.usedBytes.Load(), minCachedShareBytes)
 }
 
 func (b *Budget) getBatchLimit() int64 {

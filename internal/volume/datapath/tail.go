@@ -22,6 +22,7 @@ type logTail struct {
 	// account holds the indexes and the cached payloads, and the reservations of the writes that are not yet acknowledged.
 	account *scheduling.MemoryAccount
 	share   logShare
+	stream  streamDetector
 	urgency destageUrgency
 
 	// image holds the published view and the batches of frozen. active holds the later writes.
@@ -193,7 +194,13 @@ func (t *logTail) endPutDelays() {
 	}
 }
 
-func (t *logTail) updateShare() { t.share.updateLimit(t.config.Budget.getShare(), t.cost.BudgetBytes) }
+func (t *logTail) updateShare() {
+	targetBytes := t.config.Budget.getShare()
+	if t.stream.isStreaming(time.Now()) {
+		targetBytes = min(targetBytes, t.config.Budget.getCachedShare())
+	}
+	t.share.updateLimit(targetBytes, t.cost.BudgetBytes)
+}
 
 // reportBacklog updates the share, and tells the scheduler how much longer destage can be deferred.
 func (t *logTail) reportBacklog() {
@@ -204,7 +211,8 @@ func (t *logTail) reportBacklog() {
 			Bytes: t.cost.BudgetBytes, MaxBytes: t.share.getPacingThreshold(),
 			OldestTime: t.frozen[0].firstWriteTime, MaxAge: maxDeferralFactor * t.config.Budget.limits.BatchAge,
 		}
-		if t.share.isDraining() {
+		// The client of a stream would wait for any deferral within a second.
+		if t.share.isDraining() || t.stream.isStreaming(time.Now()) {
 			t.urgency.expediteThrough(t.frozen[len(t.frozen)-1].GetLastSequence())
 		}
 	}

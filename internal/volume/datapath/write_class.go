@@ -14,6 +14,11 @@ const (
 	// commitPriorityDuration is how long after a commit the bulk writes of its volume are not delayed.
 	// Acknowledgements are in order, so the volume's next commit would wait behind them.
 	commitPriorityDuration = 100 * time.Millisecond
+	// A volume streams while it writes streamWindowBytes per streamWindowDuration, and less than one in writesPerStreamCommit looks like a commit.
+	// Both conditions are needed: an overloaded database has a deep queue too, and the first writes of a deep queue find it empty.
+	streamWindowBytes     = 32 << 20
+	streamWindowDuration  = time.Second
+	writesPerStreamCommit = 3
 )
 
 // bulkGate separates the commits of a volume, whose latency drives the node's scheduler,
@@ -50,3 +55,30 @@ func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	t.bulkGrant = nil
 	return 0
 }
+
+// streamDetector recognizes a client that writes as fast as it can. Destage bounds its rate
+// however long its tail may be, and evicted payloads would only lower that bound.
+type streamDetector struct {
+	windowStart                        time.Time
+	byteCount, writeCount, commitCount int
+	streamingUntil                     time.Time
+}
+
+func (d *streamDetector) noteWrite(now time.Time, dataBytes int, isCommit bool) {
+	if d.writeCount == 0 {
+		d.windowStart = now
+	}
+	if isCommit {
+		d.commitCount++
+	}
+	d.byteCount, d.writeCount = d.byteCount+dataBytes, d.writeCount+1
+	if d.byteCount < streamWindowBytes {
+		return
+	}
+	if now.Sub(d.windowStart) < streamWindowDuration && d.commitCount*writesPerStreamCommit < d.writeCount {
+		d.streamingUntil = now.Add(streamWindowDuration)
+	}
+	*d = streamDetector{streamingUntil: d.streamingUntil}
+}
+
+func (d *streamDetector) isStreaming(now time.Time) bool { return now.Before(d.streamingUntil) }
