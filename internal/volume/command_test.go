@@ -122,7 +122,11 @@ func TestCommandsAreSafeToRepeat(t *testing.T) {
 		return info.SizeBytes, err
 	})
 	f.openDisk(attachment, nil).writeData(volumeBytes-1, []byte{1})
-	callTwice(t, func() (volume.Info, error) { return m.Clone(ctx, volume.CloneRequest{Source: "data", Name: "copy"}) })
+	callTwice(t, func() (volume.Info, error) {
+		info, err := m.Clone(ctx, volume.CloneRequest{Source: "data", Name: "copy"})
+		info.Usage = volume.Usage{} // Maintenance measures it in the background.
+		return info, err
+	})
 	callTwice(t, func() (volume.Snapshot, error) { return m.CreateSnapshot(ctx, "data", "first", volume.Instant{}) })
 	require.ErrorIs(t, getError(m.CreateSnapshot(ctx, "data", "first", f.readInstant())), volume.ErrExists)
 	view := callTwice(t, func() (volume.Attachment, error) {
