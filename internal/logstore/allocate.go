@@ -27,8 +27,8 @@ const (
 	freeBytesPerPreallocatedByte = 100
 	// minFilesPerTarget keeps the files small on a small disk, because the active and the spare ones are never deleted.
 	minFilesPerTarget = 32
-	// The headroom is headroomFactor times the use above half of the preallocation, up to a size of maxHeadroomSizeFactor preallocations.
-	headroomFactor, maxHeadroomSizeFactor = 4, 3
+	// The headroom is headroomFactor times the use above 7/8 of the preallocation, up to a size of maxHeadroomSizeFactor preallocations.
+	headroomFactor, maxHeadroomSizeFactor = 16, 3
 	// After a file for the headroom, the allocator pauses headroomPauseRatio times as long as that took.
 	headroomPauseRatio  = 5
 	maxHeadroomFileSize = 4 << 20
@@ -42,7 +42,7 @@ func (s *Store) limitPreallocation() int64 {
 	return int64(min(s.config.PreallocatedBytes, usage.AvailBytes/freeBytesPerPreallocatedByte))
 }
 
-// computeSizeWithHeadroom returns the size to which a log grows in advance once it uses over half of its preallocation. A log
+// computeSizeWithHeadroom returns the size to which a log grows in advance once it uses most of its preallocation. A log
 // that grows on demand writes each byte twice, and does so exactly when destage yields to a burst or a slow disk.
 func (s *Store) computeSizeWithHeadroom() int64 {
 	s.mutex.Lock()
@@ -51,7 +51,7 @@ func (s *Store) computeSizeWithHeadroom() int64 {
 	for _, spare := range s.spareFiles {
 		usedBytes -= spare.size
 	}
-	return min(usedBytes+headroomFactor*(usedBytes-s.minFileBytes/2), maxHeadroomSizeFactor*s.minFileBytes)
+	return min(usedBytes+headroomFactor*(usedBytes-s.minFileBytes/8*7), maxHeadroomSizeFactor*s.minFileBytes)
 }
 
 // addHeadroom adds a spare file unless that would delay commits, and returns the earliest time of the next call.
