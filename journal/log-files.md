@@ -53,3 +53,24 @@ io_uring probably loses because it passes a write that updates the file's time t
 thread. Its polling mode, which needs a core, was not tried. Containers also usually forbid it.
 
 Not measured: the gain of the second committer goroutine, which lets replies overlap the next blocking write.
+
+## Padding
+
+A lone 4 KiB commit has 4,182 bytes with its headers, and wrote two pages.
+
+| Option | Result |
+| --- | --- |
+| Continue the next group in the same page | It rewrites a page with acknowledged records, and still writes two pages. |
+| Start the next group at the next sector | A disk with 4 KiB internal sectors rewrites acknowledged ones, and may not report its true size. |
+| Headers in a separate area | A second write for each commit |
+| **End the write at a sector, and start the next group on a new page** | 4,608 bytes. Release 0.1.0 reads such files, because its scan searches for the salt. |
+
+With four copies at the mean load, the log went from 5.2 to 3.8 bytes per written byte. That is what reaches the disk; one with larger internal sectors
+still writes both pages, and may have to read one first. No such slow disk was available, so each store times its first 256 small commits and chooses.
+The space in the file is not saved.
+
+## Growth under load
+
+Once destage could be deferred, a steady 10x on one slow disk wrote 13 GB of zeros into new files, beside 13.5 GB of records. Files that a commit is about to need now come from
+`fallocate`. Five machines at 10x that never trimmed their logs changed the method every 2 s: p50 was 8.3 ms against 7.8 with zeros, and p99 26 against 25.
+So it costs half a millisecond where the disk has room, once per file, and halves the bytes where it has none. Preallocated files are still written in full.

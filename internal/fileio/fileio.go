@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,6 +83,11 @@ func EnableDirectIO(file vfs.File) error {
 	}
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return err
+}
+
+// AllocateSpace extends an empty file to size without writing it. The first write to each block then also syncs metadata.
+func AllocateSpace(file vfs.File, size int64) error {
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), 0, 0, size))
 }
 
 // AllocateAligned returns size zero bytes at an address that suits direct I/O.

@@ -60,7 +60,7 @@ func (s *Store) addHeadroom() time.Time {
 	if s.config.Scheduler.IsCongested() {
 		return start.Add(allocationRetryInterval)
 	}
-	if err := s.addFile(min(s.config.MaxFileSize, maxHeadroomFileSize)); err != nil { // No commit needs the file yet.
+	if err := s.addFile(min(s.config.MaxFileSize, maxHeadroomFileSize), prewriteFile); err != nil { // No commit needs the file yet.
 		return start.Add(failureLogInterval)
 	}
 	return start.Add((1 + headroomPauseRatio) * time.Since(start))
@@ -113,7 +113,11 @@ func (s *Store) runAllocator() {
 			s.recycleFile(empty)
 			notify.Send(s.wakeAllocator)
 		case spareCount < minSpareFiles || fileBytes < min(s.minFileBytes, targetBytes/2):
-			if err := s.addFile(s.config.MaxFileSize); err != nil {
+			initialize := prewriteFile
+			if s.minFileBytes > 0 && fileBytes >= s.minFileBytes {
+				initialize = allocateFile
+			}
+			if err := s.addFile(s.config.MaxFileSize, initialize); err != nil {
 				s.reportAllocationFailure(err)
 				failureLog.Do(func() { s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err) })
 				timeout = time.After(allocationRetryInterval)
@@ -188,7 +192,7 @@ func (s *Store) reportAllocationFailure(err error) {
 }
 
 // addFile creates a spare file of about a quarter of the store's present size.
-func (s *Store) addFile(maxSize int64) error {
+func (s *Store) addFile(maxSize int64, initialize func(*logFile) error) error {
 	fileSystem, fileBytes := s.config.FS, s.GetUsage().FileBytes
 	size := max(1, min(fileBytes/4, s.getTargetSize()/minFilesPerTarget, maxSize)/MinFileSize) * MinFileSize
 	if s.config.ReserveSpace != nil {
@@ -206,7 +210,7 @@ func (s *Store) addFile(maxSize int64) error {
 	if file.handle, err = s.openHandle(temporaryPath); err != nil {
 		return err
 	}
-	if err = prewriteFile(file); err == nil {
+	if err = initialize(file); err == nil {
 		err = fileSystem.Rename(temporaryPath, file.path)
 	}
 	if err != nil {
@@ -219,7 +223,21 @@ func (s *Store) addFile(maxSize int64) error {
 	return nil
 }
 
-// prewriteFile writes every block. After fallocate alone, each commit would have to convert an extent.
+// allocateFile is prewriteFile for a log that grows under load, where zeros would double the bytes on a disk that is
+// already behind. Each commit of the file's first use converts an extent instead. See journal/log-files.md.
+func allocateFile(file *logFile) error {
+	if !fileio.SupportsSyncedWrites(file.handle) {
+		return prewriteFile(file)
+	}
+	if err := fileio.AllocateSpace(file.handle, file.size); err != nil {
+		return prewriteFile(file)
+	}
+	err := file.resetHeader()
+	file.sectorSize = pageSize // A write that ends within an unwritten block waits for the disk in its submission.
+	return err
+}
+
+// prewriteFile writes every block, so that commits change no extent.
 func prewriteFile(file *logFile) error {
 	zeros := fileio.GetDirectBuffer(zeroChunkSize)
 	defer zeros.Release()

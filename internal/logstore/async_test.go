@@ -169,3 +169,18 @@ func TestFailedAsyncCommitFailsOnlyItsGroup(t *testing.T) {
 	require.NoError(t, store.Close())
 	openRealStore(t, disk, firstBoot+1).requireRecords(testSegment, 3)
 }
+
+func TestRecordsSurviveInFilesThatWereAddedUnderLoad(t *testing.T) {
+	const lastSequence = 40
+	disk := fileiotest.NewFS(t)
+	config := Config{FS: disk, Directory: disk.Directory, Boot: firstBoot, MaxFileSize: MinFileSize, PreallocatedBytes: MinFileSize}
+	store := openWithConfig(t, config, testSegment)
+	for sequence := id.Sequence(1); sequence <= lastSequence; sequence++ {
+		store.appendRange(testSegment, sequence, sequence+1, []int{4126, MaxBodySize}[sequence%2])
+	}
+	require.Equal(t, pageSize, store.activeFile.sectorSize)
+	require.NoError(t, store.Close())
+	store = openRealStore(t, disk, firstBoot+1)
+	store.requireRecords(testSegment, lastSequence)
+	require.Equal(t, IntegrityUnknown, store.sealAndVerify(testSegment).Integrity)
+}

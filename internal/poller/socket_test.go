@@ -206,3 +206,20 @@ func TestBlockedDetachedTasksDelayNeitherReadsNorServe(t *testing.T) {
 		}
 	})
 }
+
+func TestEndOfInputIsReadAfterAShortReadOfTheSameEvent(t *testing.T) {
+	runInEachMode(t, func(t *testing.T) {
+		for range 100 {
+			socket, peer := createSocketPair(t)
+			var content []byte
+			served := startServing(t, socket, func() (err error) {
+				content, err = io.ReadAll(socket)
+				return err
+			})
+			require.NoError(t, writeBytes(peer, []byte("end")))
+			require.NoError(t, peer.CloseWrite())
+			require.NoError(t, receiveValue(t, served))
+			require.Equal(t, "end", string(content))
+		}
+	})
+}
