@@ -31,13 +31,17 @@ type policy struct {
 	onMiss, onWrite func(*diskcache.Cache, block.Hash, []byte)
 }
 
+func offerBlock(cache *diskcache.Cache, hash block.Hash, content []byte) {
+	cache.OfferBlock(hash, content, 2)
+}
+
 func ignoreBlock(*diskcache.Cache, block.Hash, []byte) {}
 
 var policies = []policy{
-	{"second miss", (*diskcache.Cache).OfferBlock, ignoreBlock},
+	{"second miss", offerBlock, ignoreBlock},
 	{"first miss", (*diskcache.Cache).AddBlock, ignoreBlock},
 	{"written blocks", ignoreBlock, (*diskcache.Cache).AddBlock},
-	{"second miss and written blocks", (*diskcache.Cache).OfferBlock, (*diskcache.Cache).AddBlock},
+	{"second miss and written blocks", offerBlock, (*diskcache.Cache).AddBlock},
 }
 
 type page struct {

@@ -34,8 +34,8 @@ type Backend interface {
 	StartZero(client *scheduling.Client, offset block.Offset, length uint64, done func(error))
 	// Dispatch submits the writes that were started. The server calls it before it waits.
 	Dispatch()
-	// StartRead fills all of buffer, and never blocks. Calls are concurrent. done runs once, possibly
-	// during the call, and does not block.
+	// StartRead fills all of buffer, and waits for nothing, except for a stalled disk while poller.IsParallel.
+	// Calls are concurrent. done runs once, possibly during the call, and does not block.
 	StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error))
 	// ListExtents visits consecutive extents from offset until visit returns false.
 	// An extent that is not allocated reads as zeros.

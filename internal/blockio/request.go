@@ -5,6 +5,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 // MaxExtentReplyLength is the capacity of the buffer that ExtentEncoder receives.
@@ -118,6 +119,8 @@ func (r *Request) startQuery() {
 		go func() { r.complete(r.replier.(ExtentEncoder).AppendExtents(r.allocatePayload()[:0])) }()
 	case r.Length > maxInlineReadLength:
 		go r.startRead()
+	case poller.IsParallel():
+		poller.StartParallel(r.startRead)
 	default:
 		r.startRead()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/hashindex"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
 const (
@@ -45,9 +46,12 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 				buffer.Release()
 				scratch.Release()
 			}
-			if len(entries) > MaxInlineBlockCount {
+			switch {
+			case len(entries) > MaxInlineBlockCount:
 				go e.finishGet(reads, scratch.Bytes, finish)
-			} else {
+			case poller.IsParallel():
+				poller.StartParallel(func() { e.finishGet(reads, scratch.Bytes, finish) })
+			default:
 				e.finishGet(reads, scratch.Bytes, finish)
 			}
 		})

@@ -140,16 +140,16 @@ func (c *Cache) recordResults(hashes []block.Hash, reads []fileio.Read, contents
 	}
 }
 
-// OfferBlock reports a block that a read had to fetch from another node. Beside commits, and in a full cache, only a
-// block's second miss adds it: one that is read once costs no write and evicts nothing. A full queue drops the block.
-func (c *Cache) OfferBlock(hash block.Hash, content []byte) {
+// OfferBlock reports a block that a read had to fetch from another node, and adds it from its miss number minMissCount on,
+// which is 1 to 3. A first miss adds nothing beside commits or to a full cache: a block that is read once costs them nothing.
+func (c *Cache) OfferBlock(hash block.Hash, content []byte, minMissCount int) {
 	c.metrics.misses.Inc()
 	k := computeKey(hash)
 	c.mutex.Lock()
 	_, file := c.findBlock(k)
-	isRepeated, isFull := c.history.recordKey(k), c.isFull
+	missCount, isFull := c.history.recordKey(k), c.isFull
 	c.mutex.Unlock()
-	if file == nil && (isRepeated || !isFull && !c.config.Scheduler.HasCommits()) {
+	if file == nil && missCount >= minMissCount && (missCount > 1 || !isFull && !c.config.Scheduler.HasCommits()) {
 		c.AddBlock(hash, content)
 	}
 }

@@ -85,6 +85,8 @@ func (f *fixture) passContents(add func(block.Hash, []byte), contents [][]byte) 
 	time.Sleep(3 * chunkDelay)
 }
 
+func (f *fixture) offerBlock(hash block.Hash, content []byte) { f.OfferBlock(hash, content, 1) }
+
 // countHits also requires each hit to be correct.
 func (f *fixture) countHits(expected [][]byte) (hitCount int) {
 	var hashes []block.Hash
@@ -130,9 +132,9 @@ func TestBlocksOfAnySizeSurviveARestart(t *testing.T) {
 		for _, length := range []int{1, pageSize - lengthPrefixSize, pageSize - 1, pageSize, pageSize + 1, block.MaxPageSize} {
 			contents = append(contents, f.generateContents(10, length)...)
 		}
-		f.passContents(f.OfferBlock, contents[1:])
+		f.passContents(f.offerBlock, contents[1:])
 		require.Equal(t, len(contents)-1, f.countHits(contents))
-		f.OfferBlock(block.ComputeHash(contents[0]), contents[0])
+		f.offerBlock(block.ComputeHash(contents[0]), contents[0])
 		f.stop()
 		f.startCache()
 		require.Equal(t, len(contents), f.countHits(contents))
@@ -149,7 +151,7 @@ func TestFullCacheEvictsItsOldestBlocksButNotForAScan(t *testing.T) {
 		const capacity = capacityBytes / block.Size
 		contents := f.generateContents(3*capacity, block.Size)
 		f.passContents(f.AddBlock, contents)
-		f.passContents(f.OfferBlock, f.generateContents(capacity, block.Size))
+		f.passContents(f.offerBlock, f.generateContents(capacity, block.Size))
 		require.LessOrEqual(t, f.sumFileBytes(), capacityBytes)
 		require.Zero(t, f.countHits(contents[:2*capacity]))
 		require.Greater(t, f.countHits(contents[2*capacity:]), capacity*9/10)
@@ -162,7 +164,7 @@ func TestFirstMissBesideCommitsWritesNothing(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		offerBesideCommit := func(hash block.Hash, content []byte) {
 			f.config.Scheduler.ObserveLatency(scheduling.StageLogMember, time.Millisecond)
-			f.OfferBlock(hash, content)
+			f.offerBlock(hash, content)
 		}
 		contents := f.generateContents(100, block.Size)
 		f.passContents(offerBesideCommit, contents)
@@ -172,10 +174,23 @@ func TestFirstMissBesideCommitsWritesNothing(t *testing.T) {
 	})
 }
 
+func TestBlocksAreAddedAtTheRequestedMiss(t *testing.T) {
+	runWithCache(t, func(t *testing.T, f *fixture) {
+		for minMissCount := 1; minMissCount <= 3; minMissCount++ {
+			contents := f.generateContents(1, block.Size)
+			for range minMissCount {
+				require.Zero(t, f.countHits(contents))
+				f.passContents(func(hash block.Hash, content []byte) { f.OfferBlock(hash, content, minMissCount) }, contents)
+			}
+			require.Equal(t, 1, f.countHits(contents))
+		}
+	})
+}
+
 func TestCacheReturnsSpaceThatOthersNeed(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		contents := f.generateContents(1000, block.Size)
-		f.passContents(f.OfferBlock, contents)
+		f.passContents(f.offerBlock, contents)
 		for _, unusedBytes := range []int{6 << 20, 2 << 20, 0, -1 << 20} {
 			f.unusedBytes.Store(int64(unusedBytes))
 			f.ReleaseSpace()
@@ -193,14 +208,14 @@ func TestCacheReturnsSpaceThatOthersNeed(t *testing.T) {
 func TestFailedWriteEmptiesTheCacheForAWhile(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		contents := f.generateContents(200, block.Size)
-		f.passContents(f.OfferBlock, contents[:100])
+		f.passContents(f.offerBlock, contents[:100])
 		f.isDiskFull.Store(true)
-		f.passContents(f.OfferBlock, contents[100:])
+		f.passContents(f.offerBlock, contents[100:])
 		require.Empty(t, f.readFiles())
 		require.Zero(t, f.countHits(contents))
 		f.isDiskFull.Store(false)
 		time.Sleep(failureDelay)
-		f.passContents(f.OfferBlock, contents)
+		f.passContents(f.offerBlock, contents)
 		require.Equal(t, len(contents), f.countHits(contents))
 	})
 }
@@ -208,7 +223,7 @@ func TestFailedWriteEmptiesTheCacheForAWhile(t *testing.T) {
 func TestDamagedFilesCauseOnlyMisses(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		contents, random := append(f.generateContents(300, block.Size), f.generateContents(50, 5000)...), rand.New(f.random)
-		f.passContents(f.OfferBlock, contents)
+		f.passContents(f.offerBlock, contents)
 		f.stop()
 		files := f.readFiles()
 		for index, path := range slices.Sorted(maps.Keys(files)) {
@@ -223,7 +238,7 @@ func TestDamagedFilesCauseOnlyMisses(t *testing.T) {
 		}
 		f.startCache()
 		require.InDelta(t, len(contents)/2, f.countHits(contents), float64(len(contents)/2-1))
-		f.passContents(f.OfferBlock, contents)
+		f.passContents(f.offerBlock, contents)
 		require.Equal(t, len(contents), f.countHits(contents))
 	})
 }
@@ -231,11 +246,11 @@ func TestDamagedFilesCauseOnlyMisses(t *testing.T) {
 func TestClearRemovesWrittenAndQueuedBlocks(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		contents := f.generateContents(101, block.Size)
-		f.passContents(f.OfferBlock, contents[1:])
-		f.OfferBlock(block.ComputeHash(contents[0]), contents[0])
+		f.passContents(f.offerBlock, contents[1:])
+		f.offerBlock(block.ComputeHash(contents[0]), contents[0])
 		require.NoError(t, f.Clear())
 		later := f.generateContents(100, 10)
-		f.passContents(f.OfferBlock, later)
+		f.passContents(f.offerBlock, later)
 		require.Zero(t, f.countHits(contents))
 		require.Equal(t, len(later), f.countHits(later))
 		for _, file := range f.readFiles() {

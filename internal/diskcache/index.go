@@ -75,17 +75,22 @@ func (x *index) removeKey(k key) {
 	}
 }
 
-// missHistory is a direct-mapped table of the keys that were used recently.
+// missHistory is a direct-mapped table of the keys that were used recently. A slot has a fingerprint above a count of two bits.
 type missHistory struct {
 	slotCount    uint64
 	fingerprints []uint16 // Allocated on first use.
 }
 
-func (h *missHistory) recordKey(k key) (isRepeated bool) {
+// recordKey returns the number of recent uses of k, this one included, up to 3.
+func (h *missHistory) recordKey(k key) (useCount int) {
+	const countMask = 3
 	if h.fingerprints == nil {
 		h.fingerprints = make([]uint16, h.slotCount)
 	}
-	slot, fingerprint := &h.fingerprints[uint64(k)%h.slotCount], max(uint16(k>>48), 1)
-	isRepeated, *slot = *slot == fingerprint, fingerprint
-	return isRepeated
+	slot, fingerprint := &h.fingerprints[uint64(k)%h.slotCount], uint16(k>>48)&^countMask
+	if *slot&^countMask != fingerprint {
+		*slot = fingerprint
+	}
+	*slot = fingerprint | min(*slot&countMask+1, countMask)
+	return int(*slot & countMask)
 }

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+var errNotCached = errors.New("range is not known to be in the page cache")
+
 // CachePolicy selects how StartReads uses the page cache. Before Linux 6.5, all policies but BypassCache read through it.
 type CachePolicy uint8
 
@@ -92,13 +94,22 @@ func IsUncached(file vfs.File, offset, length int64) bool {
 	return err == nil && !isCached
 }
 
-// readWithoutWait sets the result of s only on success. It requires acquireFiles.
-func (s *span) readWithoutWait() {
-	buffer := s.getBytes(s.start, s.end)
-	length, err := unix.Preadv2(int(s.reader.buffered.Fd()), [][]byte{buffer}, s.start, unix.RWF_NOWAIT)
-	if err == nil && length == len(buffer) {
-		s.setResult(nil)
+// ReadCached fills a non-empty buffer if the page cache has the range. It neither starts nor waits for a disk read.
+func (r *AsyncReader) ReadCached(buffer []byte, offset int64) error {
+	return r.useBufferedFile(func(file vfs.File) error {
+		if isCached, err := queryPageCache(file, offset, int64(len(buffer))); err != nil || !isCached {
+			return errNotCached
+		}
+		return readWithoutWait(file, buffer, offset)
+	})
+}
+
+func readWithoutWait(file vfs.File, buffer []byte, offset int64) error {
+	length, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
+	if err != nil || length < len(buffer) {
+		return errNotCached
 	}
+	return nil
 }
 
 func queryPageCache(file vfs.File, offset, length int64) (isCached bool, err error) {

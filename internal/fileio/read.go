@@ -78,7 +78,9 @@ func StartReads(reads []Read, policy CachePolicy, done func(DirectBuffer)) {
 		}
 		method := policy.selectMethod(s)
 		if method == readFromCache {
-			s.readWithoutWait()
+			if err := readWithoutWait(s.reader.buffered, s.getBytes(s.start, s.end), s.start); err == nil {
+				s.setResult(nil)
+			}
 		}
 		var direct vfs.File
 		if !s.isDone && method != readBuffered {

@@ -66,12 +66,14 @@ func (l *asyncLookup) findEntries() {
 
 // copyPage is a readFunc.
 func (l *asyncLookup) copyPage(s *segment, buffer []byte, offset int64) error {
-	content, isLoaded := l.pages[pageAddress{s, offset}]
-	if !isLoaded {
+	if content, isLoaded := l.pages[pageAddress{s, offset}]; isLoaded {
+		copy(buffer, content)
+		return nil
+	}
+	if err := s.reader.ReadCached(buffer, offset); err != nil {
 		l.missing = append(l.missing, pageAddress{s, offset})
 		return errPagePending
 	}
-	copy(buffer, content)
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockio"
+	"github.com/varve-storage/varve/internal/poller"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -87,11 +88,12 @@ func (r *request) completeChange(err error) {
 }
 
 func (r *request) sendData(buffer []byte) {
+	isInline := r.connection.queue.CountActive() < maxInlineDepth || len(buffer) > poller.MaxSerialLength || poller.IsParallel()
 	if r.connection.features.structuredReplies {
 		header := appendFinalChunkHeader(r.replyHeader[:0], r.cookie, chunkOffsetData, 8+len(buffer))
-		r.sendSuccess(wire.AppendUint64(header, r.offset), buffer, true)
+		r.sendSuccess(wire.AppendUint64(header, r.offset), buffer, isInline)
 	} else {
-		r.sendSuccess(appendSimpleReply(r.replyHeader[:0], r.cookie, 0), buffer, true)
+		r.sendSuccess(appendSimpleReply(r.replyHeader[:0], r.cookie, 0), buffer, isInline)
 	}
 }
 

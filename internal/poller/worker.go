@@ -47,7 +47,11 @@ func (p *poller) runWorker() {
 			p.removeLeaderLocked()
 			return
 		}
-		w.runIterationLocked()
+		if w.hasTaskLocked() && IsParallel() {
+			w.runParallelIterationLocked()
+		} else {
+			w.runIterationLocked()
+		}
 	}
 }
 

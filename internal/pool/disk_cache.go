@@ -3,11 +3,15 @@ package pool
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/diskcache"
 	"github.com/varve-storage/varve/internal/placement"
 )
+
+// distantHolderLatency is about ten reads of a local disk.
+const distantHolderLatency = 1500 * time.Microsecond
 
 // DiskCacheFiller is a Reader with a cache on the node's disk. Client documents the methods.
 type DiskCacheFiller interface {
@@ -53,11 +57,18 @@ func (r *routing) isOwnedLocally(hash block.Hash) bool {
 	})
 }
 
-// offerToDiskCache follows the delivery of a block from another node.
+// offerToDiskCache follows the delivery of a block from a holder. The more a hit would save, the fewer misses admit it.
 func (c *Client) offerToDiskCache(finished *fetch, content []byte) {
-	if c.config.DiskCache != nil && finished.isShared && !finished.routing.isOwnedLocally(finished.hash) {
-		c.config.DiskCache.OfferBlock(finished.hash, content)
+	if c.config.DiskCache == nil || !finished.isShared || finished.routing.isOwnedLocally(finished.hash) {
+		return
 	}
+	minMissCount := 2
+	if finished.isScan {
+		minMissCount = 3
+	} else if c.router.getTrackers[smallGet].GetTypicalLatency() >= distantHolderLatency {
+		minMissCount = 1
+	}
+	c.config.DiskCache.OfferBlock(finished.hash, content, minMissCount)
 }
 
 // handleCachedContents is the reply to a request to the disk cache. A miss says nothing about any holder.

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -44,10 +45,12 @@ func TestDiskCacheServesReadsButIsNoCopy(t *testing.T) {
 		hashes := pooltest.ListHashes(f.putBlocks("n0", 1, 100))
 		owner, ownerCache := f.newCachingClient(holders[0], nil)
 		client, _ := f.newCachingClient(holders[4], nil)
-		require.NoError(t, pooltest.CheckReadable(f.ctx, owner, hashes))
+		for range 2 {
+			require.NoError(t, pooltest.CheckReadable(f.ctx, owner, hashes[:10]))
+			require.NoError(t, pooltest.CheckReadable(f.ctx, client, hashes[:10]))
+		}
 		require.NoError(t, owner.FillDiskCache(f.ctx, hashes))
-		require.NoError(t, pooltest.CheckReadable(f.ctx, client, hashes[:50]))
-		require.NoError(t, client.FillDiskCache(f.ctx, hashes[50:]))
+		require.NoError(t, client.FillDiskCache(f.ctx, hashes[10:]))
 		time.Sleep(fillDelay)
 		require.Zero(t, ownerCache.GetUsedBytes())
 
@@ -81,5 +84,25 @@ func TestFailedOrStalledDiskCacheLeavesReadsToTheHolders(t *testing.T) {
 		}
 		require.Less(t, time.Since(start), 20*time.Millisecond)
 		require.EqualValues(t, 2, readCount.Load(), "a stalled disk gets no further read")
+	})
+}
+
+func TestOnlySmallReadsOfDistantHoldersFillTheDiskCacheAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		hashes := pooltest.ListHashes(f.putBlocks("n0", 1, 100))
+		for _, latency := range []time.Duration{0, 2 * time.Millisecond} {
+			f.hooks.Store(&storeHooks{beforeGet: func(id.Node) error {
+				time.Sleep(latency)
+				return nil
+			}})
+			client, cache := f.newCachingClient(holders[4], nil)
+			for _, read := range [][]block.Hash{hashes[:1], hashes[1:], hashes[1:]} {
+				require.NoError(t, pooltest.CheckReadable(f.ctx, client, read))
+			}
+			time.Sleep(fillDelay)
+			require.Equal(t, latency > 0, cache.HasBlock(hashes[0]))
+			require.False(t, slices.ContainsFunc(hashes[1:], cache.HasBlock))
+		}
 	})
 }

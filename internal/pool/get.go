@@ -104,7 +104,7 @@ func (c *Client) startFetches(ctx context.Context, routing *routing, call *getCa
 			}
 		}
 		if created := c.joinFetch(routing, hashes[index], isShared, waiter{call, index}); created != nil {
-			created.isProbe = call.isProbe
+			created.isProbe, created.isScan = call.isProbe, selectGetKind(len(hashes), false) == largeGet
 			started = append(started, created)
 		}
 	}

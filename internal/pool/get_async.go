@@ -5,9 +5,10 @@ import (
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/poller"
 )
 
-// StartGetMany is reader.GetMany with a callback in place of the wait, and never blocks. done runs once, after the last
+// StartGetMany is reader.GetMany with a callback in place of the wait, and blocks only on a stalled disk while poller.IsParallel. done runs once, after the last
 // deliver, and must not block. hashes is retained until then.
 //
 // A Client delivers cached blocks during the call, and needs a goroutine only for a search.
@@ -39,6 +40,11 @@ func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, deliv
 func (c *Client) queueFetches(fetches []*fetch) {
 	if kind := selectGetKind(len(fetches), false); len(fetches) == 0 || kind != smallGet {
 		c.advanceFetches(fetches, kind, false)
+		return
+	}
+	poller.NoteMisses(1)
+	if poller.IsParallel() {
+		c.advanceFetches(fetches, smallGet, true)
 		return
 	}
 	wasEmpty := c.undispatched.addFetches(fetches)

@@ -51,6 +51,7 @@ func (c *Client) Prefetch(hashes []block.Hash) {
 			break
 		}
 		if created := c.joinFetch(routing, hash, true, waiter{}); created != nil {
+			created.isScan = true
 			started = append(started, created)
 		}
 	}

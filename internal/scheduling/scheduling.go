@@ -42,6 +42,7 @@ func ConfigureProcess(busyPollDuration time.Duration) {
 		runtime.GOMAXPROCS(coreCount + spareProcessorCount)
 		shortenTimeSlices()
 		poller.EnableTimers()
+		poller.EnableParallelMode(coreCount)
 		poller.EnableBusyPolling(busyPollDuration, coreCount)
 	})
 }

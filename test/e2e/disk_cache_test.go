@@ -53,7 +53,7 @@ func TestDiskCacheSurvivesRestartsAndFollowsTheVolumeUntilItsPurge(t *testing.T)
 
 	cluster.AttachVolume(t, "data", "--node", "a-3").RequireContent(t, 0, content)
 	cluster.Run(t, "volume", "detach", "data")
-	cluster.AttachVolume(t, "data", "--node", "a-3") // The heat map supplies the blocks that a full queue has dropped.
+	cluster.AttachVolume(t, "data", "--node", "a-3") // One scan fills the heat map, but not the cache.
 	waitForFill("a-3")
 	cluster.KillNodes(t, "a-3")
 	restartAndRead("a-3")

@@ -1,0 +1,100 @@
+package poller
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A read that misses the caches takes about 40 µs of the loop, so this rate fills a third of it. See journal/one-read-path.md.
+	parallelWindow       = 20 * time.Millisecond
+	minParallelMissCount = 160
+	// Parallel mode doubles the CPU time of a miss. With fewer cores than this it is no faster.
+	minParallelCoreCount = 16
+	maxExecutorCount     = 64
+)
+
+// missRate detects a rate of misses that one thread would limit.
+type missRate struct {
+	// highUntil is a value of readMonotonic.
+	highUntil atomic.Int64
+
+	mutex     sync.Mutex
+	windowEnd time.Duration
+	count     int
+}
+
+var (
+	// misses is nil unless parallel mode is enabled.
+	misses        atomic.Pointer[missRate]
+	executorTasks = make(chan func())
+	executorCount atomic.Int64
+)
+
+// EnableParallelMode lets IsParallel become true, if coreCount suffices.
+func EnableParallelMode(coreCount int) {
+	if coreCount >= minParallelCoreCount {
+		misses.Store(new(missRate))
+	}
+}
+
+// NoteMisses reports small reads that need a disk or another node, or as much work.
+func NoteMisses(count int) {
+	if rate := misses.Load(); rate != nil {
+		rate.addMisses(count, readMonotonic())
+	}
+}
+
+// IsParallel reports whether handlers should pass their work to other goroutines. The leader then also gives
+// up its role before it runs any, and Defer fails.
+func IsParallel() bool {
+	rate := misses.Load()
+	return rate != nil && rate.isHigh(readMonotonic())
+}
+
+// StartParallel is `go function()` on a goroutine that stays, because a new one would grow its stack in each read.
+func StartParallel(function func()) {
+	select {
+	case executorTasks <- function:
+	default:
+		go runExecutor(function)
+	}
+}
+
+func runExecutor(function func()) {
+	function()
+	count := executorCount.Add(1)
+	if count > maxExecutorCount {
+		return
+	}
+	for function := range executorTasks {
+		function()
+	}
+}
+
+func (r *missRate) addMisses(count int, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now >= r.windowEnd {
+		r.windowEnd, r.count = now+parallelWindow, 0
+	}
+	r.count += count
+	if r.count >= minParallelMissCount {
+		r.highUntil.Store(int64(r.windowEnd + parallelWindow))
+	}
+}
+
+func (r *missRate) isHigh(now time.Duration) bool { return int64(now) < r.highUntil.Load() }
+
+// runParallelIterationLocked is runIterationLocked while IsParallel.
+func (w *worker) runParallelIterationLocked() {
+	w.removeLeaderLocked()
+	if len(w.tasks)-w.nextTask > 1 {
+		go w.runWorkerFunc()
+	}
+	w.runTasksLocked()
+	w.mutex.Unlock()
+	yieldProcessor()
+	w.mutex.Lock()
+}
