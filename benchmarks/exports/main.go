@@ -85,6 +85,7 @@ func printFigures(output io.Writer, result bench.Result) {
 		printFigure("pool bytes per byte", growth/writtenBytes)
 		printFigure("drain seconds", float64(result.Cost.DrainSeconds))
 	}
+	printFigure("seconds of steal time", usage.Counters[metricStealSeconds])
 	printFigure("failed requests", float64(result.ErrorCount))
 	// The check expects overlapping writes in flight to take effect in order. Varve promises that, but NBD does not.
 	printFigure("unexpected blocks", float64(result.MismatchCount))

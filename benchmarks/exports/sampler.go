@@ -18,8 +18,9 @@ const (
 	machineName          = "machine"
 	metricGatewaySeconds = "gateway_cpu_seconds_total"
 	// metricDeviceBytes includes the journal of the file system, and the writes of other programs.
-	metricDeviceBytes = "device_written_bytes_total"
-	diskstatsUnit     = 512
+	metricDeviceBytes  = "device_written_bytes_total"
+	metricStealSeconds = "steal_seconds_total"
+	diskstatsUnit      = 512
 	// scrapeInterval is long because a scrape counts as the servers' CPU time.
 	scrapeInterval = 2500 * time.Millisecond
 )
@@ -38,13 +39,14 @@ func (m *machineSampler) sampleMetrics(ctx context.Context) (map[string]bench.Me
 	serverSeconds, diskBytes, serverErr := sumProcessUsage(m.serverPIDs)
 	gatewaySeconds, _, gatewayErr := sumProcessUsage(m.gatewayPIDs)
 	deviceBytes, deviceErr := readDeviceBytes(m.directory)
+	stealSeconds, stealErr := readStealSeconds()
 	backlogBytes, poolBytes, gaugeErr := m.sampleGauges(ctx)
-	if err := errors.Join(serverErr, gatewayErr, deviceErr, gaugeErr); err != nil {
+	if err := errors.Join(serverErr, gatewayErr, deviceErr, gaugeErr, stealErr); err != nil {
 		return nil, err
 	}
 	return map[string]bench.Metrics{machineName: {
 		bench.MetricCPUSeconds: serverSeconds, bench.MetricDiskBytes: diskBytes, bench.MetricBacklogBytes: backlogBytes, bench.MetricPoolBytes: poolBytes,
-		metricGatewaySeconds: gatewaySeconds, metricDeviceBytes: deviceBytes,
+		metricGatewaySeconds: gatewaySeconds, metricDeviceBytes: deviceBytes, metricStealSeconds: stealSeconds,
 	}}, nil
 }
 
@@ -91,6 +93,16 @@ func sumProcessUsage(pids []string) (cpuSeconds, diskBytes float64, err error) {
 		diskBytes += float64(counters.WriteBytes)
 	}
 	return cpuSeconds, diskBytes, nil
+}
+
+// readStealSeconds returns the time that the cores of a virtual machine have waited for their host.
+func readStealSeconds() (float64, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	stat, err := files.Stat()
+	return stat.CPUTotal.Steal, err
 }
 
 // readDeviceBytes returns 0 if directory is not on a block device.

@@ -5,7 +5,7 @@ keeps_history=true
 
 run_varve() { VARVE_CONFIG=$data_directory/config.yaml "${varve_binaries[$system]}" "$@"; }
 
-# create_attached_volume NAME SIZE NODE_INDEX prints the NBD URI.
+# create_attached_volume NAME SIZE NODE_NUMBER prints the NBD URI.
 create_attached_volume() {
   run_varve volume create "$1" --size "$2" --retention "${RETENTION_SECONDS:-604800}s" >/dev/null
   run_varve volume attach "$1" --node "a-$3" --json | jq -r .nbd_uri

@@ -81,7 +81,7 @@ func (t *segmentTable) removeSegment(segment segmentID) {
 }
 
 // collectGarbage recycles this node's segments that are at least half dead. It marks only from this node's volumes,
-// which is why a cluster with a retention refuses to announce a block that another node has written too.
+// which suffices while volumes neither move nor share copies.
 func (n *node) collectGarbage(ctx context.Context) error {
 	n.publishMutex.Lock()
 	defer n.publishMutex.Unlock()

@@ -48,7 +48,7 @@ func decodeLocations(buffer []byte) (locations []hashindex.Entry) {
 }
 
 // blockDirectory maps hashes to locations in segments. It has the entries that its node owns, which are durable,
-// and those of the blocks that its node wrote, which only save a hop. A later copy of a block replaces the entry.
+// and those of the blocks that its node wrote, which only save a hop. Their keys are from computeDirectoryKey.
 type blockDirectory struct {
 	index *hashindex.Index
 	fs    vfs.FS
@@ -68,11 +68,11 @@ func openBlockDirectory(fileSystem vfs.FS, path string) (*blockDirectory, error)
 		return nil, err
 	}
 	d := &blockDirectory{index: index, fs: fileSystem, path: path, journal: journal, journalOffset: int64(roundUp(len(content), locationSize))}
-	d.cacheLocations(decodeLocations(content))
+	d.applyEntries(decodeLocations(content))
 	return d, nil
 }
 
-func (d *blockDirectory) cacheLocations(locations []hashindex.Entry) {
+func (d *blockDirectory) applyEntries(locations []hashindex.Entry) {
 	changes := make([]hashindex.Change, len(locations))
 	for position, location := range locations {
 		changes[position] = hashindex.Change{Entry: location, Replaces: !location.Exists()}
@@ -80,42 +80,38 @@ func (d *blockDirectory) cacheLocations(locations []hashindex.Entry) {
 	d.index.Apply(changes)
 }
 
-func (d *blockDirectory) getCurrentLocations(locations []hashindex.Entry) ([]hashindex.Entry, error) {
-	hashes := make([]block.Hash, len(locations))
-	for position, location := range locations {
-		hashes[position] = location.Hash
-	}
-	return d.index.GetMany(hashes)
+// computeDirectoryKey gives each writer's copy of a block an entry of its own, in the partition of hash.
+// A writer can therefore collect its copies without the roots of other nodes.
+func computeDirectoryKey(hash block.Hash, writer nodeIndex) block.Hash {
+	hash[block.HashSize-1] ^= byte(writer)
+	return hash
 }
 
-// storeLocations returns after the sync. duplicateCount is the number of blocks of which another writer has a copy.
-func (d *blockDirectory) storeLocations(encoded []byte, refusesDuplicates bool) (duplicateCount int, err error) {
+// startLookup is hashindex.Index.StartGetMany for keys. Its results have the hashes of the blocks.
+func (d *blockDirectory) startLookup(keys []block.Hash, done func([]hashindex.Entry, error)) {
+	d.index.StartGetMany(keys, func(found []hashindex.Entry, err error) {
+		for position, entry := range found {
+			found[position].Hash = computeDirectoryKey(entry.Hash, segmentID(entry.Pack).getWriter())
+		}
+		done(found, err)
+	})
+}
+
+// storeEntries returns after the sync.
+func (d *blockDirectory) storeEntries(encoded []byte) error {
 	locations := decodeLocations(encoded)
 	if len(locations)*locationSize != len(encoded) {
-		return 0, fmt.Errorf("%d bytes contain only %d valid directory entries", len(encoded), len(locations))
-	}
-	added := slices.DeleteFunc(slices.Clone(locations), func(location hashindex.Entry) bool { return !location.Exists() })
-	previous, err := d.getCurrentLocations(added)
-	if err != nil {
-		return 0, err
-	}
-	for position, location := range previous {
-		if location.Exists() && segmentID(location.Pack).getWriter() != segmentID(added[position].Pack).getWriter() {
-			duplicateCount++
-		}
-	}
-	if refusesDuplicates && duplicateCount > 0 {
-		return duplicateCount, fmt.Errorf("%w: two nodes have written the same block, and history expires", errors.ErrUnsupported)
+		return fmt.Errorf("%d bytes contain only %d valid directory entries", len(encoded), len(locations))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	_, err = d.journal.WriteAt(encoded, d.journalOffset)
+	_, err := d.journal.WriteAt(encoded, d.journalOffset)
 	if err := errors.Join(err, d.journal.SyncData()); err != nil {
-		return 0, err
+		return err
 	}
 	d.journalOffset += int64(len(encoded))
-	d.cacheLocations(locations)
-	return duplicateCount, nil
+	d.applyEntries(locations)
+	return nil
 }
 
 // flushIndex does nothing while fewer than minEntryCount entries are in memory.

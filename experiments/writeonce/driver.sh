@@ -6,7 +6,7 @@
 keeps_history=true
 writeonce_source=$(dirname "${BASH_SOURCE[0]}")
 
-# create_volume NODE_INDEX SIZE_BYTES prints the NBD URI.
+# create_volume NODE_NUMBER SIZE_BYTES prints the NBD URI.
 create_volume() {
   curl --fail --silent --show-error --noproxy '*' --retry 5 --retry-connrefused --request POST \
     "http://$(jq -r ".http_addresses[\"$1\"]" "$data_directory/cluster.json")/volumes/$2"

@@ -59,9 +59,7 @@ func (n *node) handleAppend(_ id.Node, body []byte, responder transport.Responde
 }
 
 func (n *node) handleAnnounce(_ context.Context, _ id.Node, body []byte) ([]byte, error) {
-	duplicateCount, err := n.directory.storeLocations(body, n.retention > 0)
-	n.duplicateCount.Add(int64(duplicateCount))
-	return nil, errors.Join(err, n.directory.flushIndex(flushEntryCount))
+	return nil, errors.Join(n.directory.storeEntries(body), n.directory.flushIndex(flushEntryCount))
 }
 
 func (n *node) handleLocate(_ id.Node, body []byte, responder transport.Responder) {
@@ -69,7 +67,11 @@ func (n *node) handleLocate(_ id.Node, body []byte, responder transport.Responde
 		responder.Fail(errMalformed)
 		return
 	}
-	n.directory.index.StartGetMany([]block.Hash{block.Hash(body)}, func(found []hashindex.Entry, err error) {
+	var keys []block.Hash
+	for writer := range n.nodeCount {
+		keys = append(keys, computeDirectoryKey(block.Hash(body), writer))
+	}
+	n.directory.startLookup(keys, func(found []hashindex.Entry, err error) {
 		sendResult(responder, encodeLocations(found...), err)
 	})
 }

@@ -20,9 +20,8 @@ func newHTTPHandler(n *node) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for name, getValue := range map[string]func() int64{
-		bench.MetricBacklogBytes:      func() int64 { return n.backlogBlocks.Load() * block.Size },
-		bench.MetricPoolBytes:         n.segments.usedBytes.Load,
-		"writeonce_duplicate_entries": n.duplicateCount.Load,
+		bench.MetricBacklogBytes: func() int64 { return n.backlogBlocks.Load() * block.Size },
+		bench.MetricPoolBytes:    n.segments.usedBytes.Load,
 	} {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name}, func() float64 { return float64(getValue()) }))
 	}

@@ -50,8 +50,8 @@ type node struct {
 	written                 segmentTable
 	lastSerial              atomic.Uint32
 
-	backlogBlocks, duplicateCount atomic.Int64
-	needsPublish                  chan struct{}
+	backlogBlocks atomic.Int64
+	needsPublish  chan struct{}
 
 	publishMutex sync.Mutex
 	volumes      []*volume

@@ -63,10 +63,17 @@ func (n *node) getBlock(ctx context.Context, hash block.Hash) ([]byte, error) {
 	failures := []error{fmt.Errorf("%w: %s", errNotFound, hash)}
 	for _, holder := range slices.Concat([]id.Node{n.self.getName()}, n.table.ListHolders(n.table.GetPartition(hash))) {
 		reply, err := n.callNode(ctx, holder, locateMethod, hash[:])
-		if locations := decodeLocations(reply); len(locations) == 1 && locations[0].Exists() && locations[0].Hash == hash {
-			return n.readBlock(ctx, locations[0])
-		}
 		failures = append(failures, err)
+		for _, location := range decodeLocations(reply) {
+			if !location.Exists() || location.Hash != hash {
+				continue
+			}
+			content, err := n.readBlock(ctx, location)
+			if err == nil {
+				return content, nil
+			}
+			failures = append(failures, err)
+		}
 	}
 	return nil, errors.Join(failures...)
 }
@@ -101,10 +108,14 @@ func (n *node) addLocations(locations []hashindex.Entry) {
 func (n *node) removeLocations(locations []hashindex.Entry) error {
 	n.entryMutex.Lock()
 	defer n.entryMutex.Unlock()
-	current, err := n.directory.getCurrentLocations(locations)
+	keys := make([]block.Hash, len(locations))
+	for position, location := range locations {
+		keys[position] = computeDirectoryKey(location.Hash, n.self)
+	}
+	current, err := n.directory.index.GetMany(keys)
 	var tombstones []hashindex.Entry
-	for position, location := range current {
-		if location == locations[position] {
+	for position, entry := range current {
+		if location := locations[position]; entry.Pack == location.Pack && entry.Offset == location.Offset {
 			tombstones = append(tombstones, hashindex.Entry{Hash: location.Hash})
 		}
 	}
@@ -113,8 +124,11 @@ func (n *node) removeLocations(locations []hashindex.Entry) error {
 }
 
 func (n *node) queueEntriesLocked(entries []hashindex.Entry) {
-	n.directory.cacheLocations(entries)
-	n.unannounced = append(n.unannounced, entries...)
+	for _, entry := range entries {
+		entry.Hash = computeDirectoryKey(entry.Hash, n.self)
+		n.unannounced = append(n.unannounced, entry)
+	}
+	n.directory.applyEntries(n.unannounced[len(n.unannounced)-len(entries):])
 }
 
 // announceLocations stores each entry on the three owners of its hash, or on a spare for each owner that fails.

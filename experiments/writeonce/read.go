@@ -61,13 +61,13 @@ func (r *volumeRead) startLocalRead(done func(isComplete bool)) {
 		return
 	}
 	var positions []int
-	var hashes []block.Hash
+	var keys []block.Hash
 	for position, hash := range r.hashes {
 		if !r.locations[position].Exists() && !hash.IsZero() {
-			positions, hashes = append(positions, position), append(hashes, hash)
+			positions, keys = append(positions, position), append(keys, computeDirectoryKey(hash, r.node.self))
 		}
 	}
-	r.node.directory.index.StartGetMany(hashes, func(found []hashindex.Entry, err error) {
+	r.node.directory.startLookup(keys, func(found []hashindex.Entry, err error) {
 		if err != nil || slices.ContainsFunc(found, func(location hashindex.Entry) bool { return !location.Exists() }) {
 			done(false)
 			return

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
 )
 
@@ -176,6 +178,12 @@ func TestExpiryRecyclesSegmentsAndKeepsLiveBlocks(t *testing.T) {
 	c := newTestCluster(t, time.Minute)
 	first := c.writeRandomBlocks(0, 100)
 	firstSegment := segmentID(c.volume.tail[0].Pack)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go c.nodes[2].bulkStream.maintainSegments(ctx)
+	duplicate := block.New(first[50*block.Size:][:block.Size])
+	_, err := c.nodes[2].Put(ctx, []block.Block{duplicate}, pool.PutOptions{})
+	require.NoError(t, errors.Join(err, c.nodes[2].announceQueuedLocations(ctx)))
 	var latest []byte
 	for range 8 {
 		latest = c.writeRandomBlocks(10, 90)
@@ -185,7 +193,9 @@ func TestExpiryRecyclesSegmentsAndKeepsLiveBlocks(t *testing.T) {
 		require.Nil(t, c.nodes[member].segments.findFile(firstSegment))
 	}
 	c.requireContent(slices.Concat(first[:10*block.Size], latest))
-	_, err := c.nodes[4].getBlock(t.Context(), block.ComputeHash(first[:block.Size]))
+	_, err = c.nodes[4].getBlock(t.Context(), duplicate.Hash)
+	require.NoError(t, err)
+	_, err = c.nodes[4].getBlock(t.Context(), block.ComputeHash(first[:block.Size]))
 	require.NoError(t, err)
 	_, err = c.nodes[4].getBlock(t.Context(), block.ComputeHash(first[99*block.Size:]))
 	require.ErrorIs(t, err, errNotFound)
