@@ -87,9 +87,6 @@ func (q *Queue) Dispatch() {
 	}
 }
 
-// CountActive returns the number of requests between their start and their result. Any goroutine may call it.
-func (q *Queue) CountActive() int { return int(q.activeCount.Load()) }
-
 // SetStalled stops or resumes the start of reads, for a client that takes no replies.
 func (q *Queue) SetStalled(isStalled bool) {
 	if isStalled {

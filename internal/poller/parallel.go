@@ -39,10 +39,10 @@ func EnableParallelMode(coreCount int) {
 	}
 }
 
-// NoteMisses reports small reads that need a disk or another node, or as much work.
-func NoteMisses(count int) {
+// NoteMiss reports a small read that needs a disk or another node.
+func NoteMiss() {
 	if rate := misses.Load(); rate != nil {
-		rate.addMisses(count, readMonotonic())
+		rate.addMiss(readMonotonic())
 	}
 }
 
@@ -73,13 +73,13 @@ func runExecutor(function func()) {
 	}
 }
 
-func (r *missRate) addMisses(count int, now time.Duration) {
+func (r *missRate) addMiss(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if now >= r.windowEnd {
 		r.windowEnd, r.count = now+parallelWindow, 0
 	}
-	r.count += count
+	r.count++
 	if r.count >= minParallelMissCount {
 		r.highUntil.Store(int64(r.windowEnd + parallelWindow))
 	}

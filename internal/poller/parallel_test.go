@@ -12,7 +12,7 @@ func TestMissRateIsHighOnlyWhileItLasts(t *testing.T) {
 	now := time.Second
 	for _, missesPerSecond := range []time.Duration{5_000, 20_000, 5_000} {
 		for start := now; now < start+time.Second; now += time.Second / missesPerSecond {
-			rate.addMisses(1, now)
+			rate.addMiss(now)
 			require.True(t, now < start+2*parallelWindow || rate.isHigh(now) == (missesPerSecond > 10_000), "at %v", now)
 		}
 	}

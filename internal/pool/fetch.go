@@ -10,11 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/peerlatency"
 	"github.com/varve-storage/varve/internal/placement"
-	"github.com/varve-storage/varve/internal/poller"
 )
-
-// scannedBlocksPerMiss blocks of a large read load the event loop as much as one small read.
-const scannedBlocksPerMiss = 16
 
 // fetch is the attempt to get one block by asking its holders one at a time. It
 // has no goroutine: replies and timers advance it. It ends with the block, or
@@ -83,7 +79,6 @@ func (c *Client) advanceFetches(fetches []*fetch, kind getKind, mayBlock bool) {
 	now, seed := time.Now(), binary.LittleEndian.Uint64(fetches[0].hash[8:])
 	var fanOuts [2]*fanOut
 	if kind == largeGet {
-		poller.NoteMisses(len(fetches) / scannedBlocksPerMiss)
 		current := new(fanOut)
 		fanOuts = [2]*fanOut{current, c.newestFanOut.Swap(current)}
 	}

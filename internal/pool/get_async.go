@@ -42,7 +42,7 @@ func (c *Client) queueFetches(fetches []*fetch) {
 		c.advanceFetches(fetches, kind, false)
 		return
 	}
-	poller.NoteMisses(1)
+	poller.NoteMiss()
 	if poller.IsParallel() {
 		c.advanceFetches(fetches, smallGet, true)
 		return
