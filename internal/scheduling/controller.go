@@ -80,7 +80,7 @@ func (c *controller) observeLatency(now time.Time, stage Stage, latency time.Dur
 	if observed.reference.value > 0 {
 		seconds = min(seconds, observed.reference.value+maxExcess*c.getMeanLatency())
 	}
-	if stage == StageLogMember && !c.burst.isActive() {
+	if stage == StageLogMember && !c.burst.isActive() && !c.burst.isLoadStarting() {
 		c.pause.observeSync(now, latency, c.getMeanLatency(), c.burst.usualRate.value)
 	}
 	observed.sum += seconds
@@ -144,6 +144,9 @@ func (c *controller) applyFeedback(now time.Time) {
 		}
 		if sinceGrant >= quantumEffectDuration {
 			stage.reference.addSample(latency, controlInterval)
+		}
+		if c.burst.isLoadStarting() { // The latency of an earlier load says little about this one.
+			stage.reference.average.duration = min(stage.reference.average.duration, minReferenceDuration/2)
 		}
 		stage.reference.advanceTime(elapsed, minReferenceDuration)
 		stage.sum, stage.count = 0, 0

@@ -80,12 +80,20 @@ func TestLongBurstBecomesTheUsualLoad(t *testing.T) {
 	})
 }
 
-func TestFirstLoadAfterIdleTimeIsNoBurst(t *testing.T) {
-	runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
-		time.Sleep(loadEndTimeout)
-		n.commitsPerStep, n.diskBytesPerSecond = 30, 200<<20
-		require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 45.0)
-	})
+func TestFirstLoadIsNeitherBurstNorCongestion(t *testing.T) {
+	for _, commitInterval := range []time.Duration{100 * time.Millisecond, 10 * time.Second} {
+		runWithModelNode(t, ClassDestage, func(t *testing.T, n *modelNode) {
+			time.Sleep(loadEndTimeout)
+			for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(commitInterval) {
+				n.scheduler.NoteRequests(1)
+				n.scheduler.ObserveLatency(StageWriter, n.roundTrip)
+			}
+			n.scheduler.ObserveLatency(StageLogMember, time.Millisecond) // The sync of a new segment has no request.
+			n.commitsPerStep, n.diskBytesPerSecond, n.roundTrip = 30, 200<<20, 3*n.roundTrip
+			require.Greater(t, n.runSteps(10*time.Second).mibPerSecond, 30.0)
+			require.False(t, n.scheduler.IsCongested())
+		})
+	}
 }
 
 func TestBacklogIsDeferredOnlyOnCongestedNode(t *testing.T) {

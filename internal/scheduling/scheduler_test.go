@@ -20,7 +20,7 @@ func startCommits(t *testing.T, s *Scheduler, getLatency func() time.Duration) {
 			s.ObserveLatency(StageWriter, getLatency())
 		}
 	}()
-	time.Sleep(time.Second)
+	time.Sleep(loadStartDuration + time.Second)
 }
 
 func newBusyScheduler(t *testing.T) *Scheduler {

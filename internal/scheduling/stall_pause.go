@@ -20,7 +20,7 @@ const (
 // its limit is reached, so feedback from the mean latency alone would reach it again every few seconds.
 type stallPause struct {
 	endTime time.Time
-	// credit counts seconds of pause.
+	// credit counts seconds of pause. One that maxPauseRequestCount shortens counts in full.
 	credit tokenBucket
 }
 
@@ -36,6 +36,6 @@ func (p *stallPause) observeSync(now time.Time, duration time.Duration, meanComm
 		limit := min(maxStallPause, time.Duration(maxPauseRequestCount/max(requestRate, 1)*float64(time.Second)))
 		added := max(min(pausePerStall*duration, limit-remaining), 0)
 		p.endTime = now.Add(remaining + added)
-		p.credit.balance -= added.Seconds()
+		p.credit.balance -= maxStallPause.Seconds() * added.Seconds() / limit.Seconds()
 	}
 }

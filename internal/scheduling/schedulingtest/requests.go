@@ -25,3 +25,19 @@ func NewBusyScheduler(ctx context.Context) *scheduling.Scheduler {
 	StartRequests(ctx, scheduler)
 	return scheduler
 }
+
+// StartBurst returns once scheduler is congested, which takes about 5 s. The burst lasts until ctx ends, but at most 90 s.
+func StartBurst(ctx context.Context, scheduler *scheduling.Scheduler) {
+	const burstDelay = 5 * time.Second
+	go func() {
+		for start := time.Now(); retry.Sleep(ctx, 10*time.Millisecond) == nil; {
+			requestCount := 10
+			if time.Since(start) >= burstDelay {
+				requestCount *= 10
+			}
+			scheduler.NoteRequests(requestCount)
+			scheduler.ObserveLatency(scheduling.StageWriter, time.Millisecond)
+		}
+	}()
+	time.Sleep(burstDelay + 100*time.Millisecond)
+}
