@@ -126,7 +126,7 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)
 		switch {
 		case hasOrphanedLog(volume, members):
-			t.startTask(ctx, t.recoveries, volume.ID, func() error { return t.trimmer.maintainVolume(ctx, volume, 0) })
+			t.startTask(ctx, t.recoveries, volume.ID, func() error { return t.trimmer.maintainVolume(ctx, volume, 0, false) })
 		case isExpired(volume, horizon) && !isPurged(volume), isTrimmable(volume) && horizon.Sub(volume.EarliestTime) >= trimDelay:
 			t.startTask(ctx, t.trims, volume.ID, func() error { return t.trimmer.applyVolumeRetention(ctx, volume, horizon) })
 		}

@@ -3,10 +3,15 @@ package volume_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/require"
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/scheduling/schedulingtest"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
@@ -33,4 +38,23 @@ func TestNoRequestWaitsForAPacedPut(t *testing.T) {
 	}
 	f.detachVolume("data")
 	f.attachVolume("data", 1).requireData(0, generateData(2, volumeBytes))
+}
+
+func TestBurstDefersDestageAndRetentionButNoCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, scheduler := smallLimits, scheduling.NewScheduler(nil)
+		limits.DirectQueueBytes = 0
+		f := newSerialFixture(t, volumetest.Options{Limits: limits, Scheduler: scheduler})
+		for _, node := range f.Nodes[1:] { // Simulated time then passes each stamp before its acknowledgement.
+			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
+		}
+		target, data := f.createDisk("data"), generateData(1, int(limits.BatchBytes))
+		f.publishVolume("data")
+		schedulingtest.StartBurst(t.Context(), scheduler)
+		target.writeData(0, data)
+		require.NoError(t, f.manager.ApplyRetention(f.ctx))
+		require.False(t, f.hasBlock(data[:block.Size]))
+		f.publishVolume("data")
+		require.True(t, f.hasBlock(data[:block.Size]))
+	})
 }

@@ -53,17 +53,17 @@ func (t *Trimmer) PublishDirectWrites(ctx context.Context) error {
 		return err
 	}
 	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return volume.GCHold == nil })
-	return runForEach(volumes, func(volume catalog.Volume) error { return t.maintainVolume(ctx, volume, 0) })
+	return runForEach(volumes, func(volume catalog.Volume) error { return t.maintainVolume(ctx, volume, 0, false) })
 }
 
 // applyVolumeRetention is maintainVolume, staggered with the calls for other volumes.
 func (t *Trimmer) applyVolumeRetention(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
 	nodeCount := t.config.Members.GetSnapshot().CountNodes()
-	return t.trimSlot.RunOperation(ctx, nodeCount, func() error { return t.maintainVolume(ctx, volume, horizon) })
+	return t.trimSlot.RunOperation(ctx, nodeCount, func() error { return t.maintainVolume(ctx, volume, horizon, true) })
 }
 
 // maintainVolume publishes the log of a volume and expires what is before horizon.
-func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp) error {
+func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp, isPublishOptional bool) error {
 	var err error
 	switch {
 	case isExpired(volume, horizon):
@@ -71,7 +71,7 @@ func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
 		err = t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, TrimBefore: horizon, Retention: volume.Retention})
 	case hasLog(volume):
-		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: horizon != 0}))
+		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: isPublishOptional}))
 	}
 	translateError(&err)
 	// A volume that a command changed in the meantime is left to the next pass.

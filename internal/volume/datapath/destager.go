@@ -57,8 +57,9 @@ type destager struct {
 	publisher     *destage.Publisher
 	publisherJobs chan publisherJob
 	// payloads reads the evicted batches.
-	payloads   tail.Log
-	storeCount int
+	payloads      tail.Log
+	storeCount    int
+	publishedTime clock.Timestamp
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
 
@@ -89,7 +90,7 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode 
 		return err
 	}
 	d.mutex.Lock()
-	skipsTail := (mode == flushIfShort || mode == flushInBackground) && !d.tail.isShort() || mode == flushInBackground && d.config.Scheduler.IsCongested()
+	skipsTail := d.canSkipTail(change, mode)
 	d.mutex.Unlock()
 	if !skipsTail {
 		err = d.waitUntilPublished(ctx, position.sequence, mode)
@@ -113,6 +114,18 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode 
 		_ = d.hold.updateHold() // A GC cycle may follow at once. runHoldUpdater retries a failure.
 		return d.publisher.Publish(d.ctx, nil, change)
 	})
+}
+
+// canSkipTail requires the mutex.
+func (d *destager) canSkipTail(change destage.Change, mode flushMode) bool {
+	switch mode {
+	case flushIfShort:
+		return !d.tail.isShort()
+	case flushInBackground:
+		trimsOnlyPublished := change.Index.TrimBefore != 0 && change.Index.TrimBefore <= d.publishedTime
+		return !d.tail.isShort() || d.config.Scheduler.IsCongested() || trimsOnlyPublished && d.config.Scheduler.HasCommits()
+	}
+	return false
 }
 
 // waitUntilPublished returns pool.ErrFull if the pool refuses a batch during the wait.
@@ -329,6 +342,7 @@ func (d *destager) installPublishedState() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.tail.installView(image, volume.PublishedSequence)
+	d.publishedTime = volume.PublishedTime
 	d.space.releaseThrough(volume.PublishedSequence)
 	d.startStores()
 	if frozen := d.tail.frozen; len(frozen) > 0 && frozen[0].stored != nil {

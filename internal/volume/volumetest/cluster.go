@@ -37,6 +37,8 @@ type Options struct {
 	Limits    datapath.Limits
 	// Memory is shared by all nodes. By default, each has its own.
 	Memory *scheduling.MemoryBudget
+	// Scheduler, if set, is shared likewise.
+	Scheduler *scheduling.Scheduler
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
 	// off. The node's error bound is just wide enough to cover that.
 	ClockErrors []time.Duration
@@ -93,7 +95,7 @@ func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
 	node.Manager = volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
-		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, MaintenanceInterval: maintenanceInterval,
+		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, Scheduler: c.options.Scheduler, MaintenanceInterval: maintenanceInterval,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
