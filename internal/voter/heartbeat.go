@@ -15,7 +15,10 @@ import (
 	"github.com/varve-storage/varve/internal/notify"
 )
 
-var errNoLeader = errors.New("the voter knows of no leader")
+var (
+	errNoLeader  = errors.New("the voter knows of no leader")
+	errNotLeader = errors.New("the voter is not the leader")
+)
 
 // heartbeatRelay passes the heartbeats of this voter's clients to the leader's monitor. One request is
 // in flight at a time and carries all that have accumulated, so a slow leader receives fewer requests.
@@ -91,7 +94,7 @@ func (s *server) serveHeartbeats(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	if !s.isLeader() {
-		http.Error(writer, "the voter is not the leader", http.StatusServiceUnavailable)
+		http.Error(writer, errNotLeader.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	for _, boot := range boots {

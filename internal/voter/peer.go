@@ -137,11 +137,16 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 		http.Error(writer, fmt.Sprintf("another process still runs the member of node %s", caller.Process.Node), http.StatusConflict)
 		return
 	}
+	ctx, cancel := running.limitToOwnLeadership(request.Context())
+	defer cancel()
+	// A request that has waited at a paused leader must not fence the requester's successor.
+	if running.etcd.LinearizableReadNotify(ctx) != nil || !running.isLeader() {
+		http.Error(writer, errNotLeader.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	if isPresent {
 		s.registerProcess(caller.MemberID, caller.Process)
 	}
-	ctx, cancel := running.limitToOwnLeadership(request.Context())
-	defer cancel()
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

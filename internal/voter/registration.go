@@ -168,7 +168,10 @@ func (s *survey) planRegistrations() (plan coldStart, isComplete bool) {
 		hasAnswered[r.Process] = true
 	}
 	for _, m := range s.newest.Members {
-		registered := s.registrations[m.ID]
+		registered, isRegistered := s.registrations[m.ID]
+		if m.IsLearner && !isRegistered { // It has never started, and its node may not know of it.
+			continue
+		}
 		successor, exists := s.findReport(m)
 		if !exists { // The node of m is destroyed, and the learner of another may have started as m.
 			successor, _ = s.findReport(member{ID: m.ID, Process: registered.Process})

@@ -244,6 +244,9 @@ func TestCopyForTheOwnerOfAMemberFencesItsSubstituteOnEveryVoter(t *testing.T) {
 		}
 	}
 	requireOnlyAccepted(substitute, owner)
+	c.waitUntil("a follower registers no process", func() bool {
+		return c.postAs(owner, c.settings[c.listIndexes(0, c.findLeader())[0]].Address, databasePath) == http.StatusServiceUnavailable
+	})
 	c.waitUntil("the owner gets a copy", func() bool {
 		return c.postAs(owner, c.settings[c.findLeader()].Address, databasePath) == http.StatusOK
 	})
