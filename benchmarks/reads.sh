@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures cold reads on five nodes of one machine, alternating the binaries. Prints one JSON line per pass.
 # Usage: benchmarks/reads.sh PARENT_DIRECTORY BINARY...
-# Environment: ROUNDS (3), DURATION in seconds per load (60), SIZE_GIB of the volume (4), LOADS.
+# Environment: ROUNDS (3), DURATION in seconds per load (60), SIZE_GIB of the volume (4), and LOADS, which names keys of load_flags.
 # Needs fio with the nbd engine, jq, and four times SIZE_GIB of free space.
 set -euo pipefail
 

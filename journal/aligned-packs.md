@@ -28,3 +28,11 @@ bytes of the old layout. Garbage, reserves and spare packs needed no change. Com
 
 ## Results
 
+Five nodes, 256 MiB written in 1 MiB requests, then 10,000 cold reads. One run each.
+
+| Data | Pack bytes per copy: before, after | Disk bytes per read: before, after |
+| --- | --- | --- |
+| Incompressible | 4,221.7, 4,221.7 | 8,247, 4,097 |
+| 3:1 | 1,486.6, 1,486.7 | 5,482, 5,519 |
+
+Under 40 s of `varve bench` at its default rate, 99.4% of the copies were aligned. Alignment alone was not timed.

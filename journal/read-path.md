@@ -137,5 +137,5 @@ waits until the other replies of up to two batches have arrived.
 
 ## Open
 
-- A miss in the hash index is still a blocking buffered read. It matters on a node with few cores and an index far above its memory.
+- A miss in the hash index was still a blocking buffered read. [one-read-path.md](one-read-path.md) continues from here.
 - Depth-1 latency is bound by wake-ups. [poller.md](poller.md) removes those on the reader's node; an idle owner still has to wake.
