@@ -21,9 +21,10 @@ start_servers() {
 }
 
 repeat_collections() {
+  trap 'jobs -pr | xargs -r kill; exit' TERM
   while true; do
     sleep "$RETENTION_SECONDS" &
-    run_varve cluster gc || true # The growth of the pool shows whether a failure mattered.
+    "${varve_binaries[$system]}" --config "$data_directory/config.yaml" cluster gc & # The growth of the pool shows whether a failure mattered.
     wait
   done
 }

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	copyCount         = 3
-	maxRoundCount     = 3
+	copyCount = 3
+	// maxRoundCount limits the rounds in flight. More of them cost CPU and padding, and shorten no commit.
+	maxRoundCount     = 1
 	readySegmentCount = 2
 	maxRoundBytes     = 248 << 10
 	// avoidanceDuration is how long new segments avoid a member that has failed.
