@@ -79,14 +79,19 @@ func (r Request) TryHedge(now time.Time) (retryDelay time.Duration) {
 	if delay := r.ComputeOverdueDelay(now); delay > 0 {
 		return delay
 	}
+	isPaid := r.PayForHedge(now)
+	if isPaid {
+		return 0
+	}
+	return r.peer.tracker.GetHedgeDelay()
+}
+
+// PayForHedge takes one further request from the budget, for a caller that has found r overdue.
+func (r Request) PayForHedge(now time.Time) (isPaid bool) {
 	t := r.peer.tracker
-	current, delay := now.Sub(t.origin), t.GetHedgeDelay()
-	if r.peer.measureSilence(current) >= silenceFactor*delay {
-		return 0
+	current := now.Sub(t.origin)
+	if r.peer.measureSilence(current) >= silenceFactor*t.GetHedgeDelay() {
+		return true
 	}
-	isTaken := t.takeHedge(current)
-	if isTaken {
-		return 0
-	}
-	return delay
+	return t.takeHedge(current)
 }

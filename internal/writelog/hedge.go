@@ -54,7 +54,8 @@ func (w *Writer) hedgeLateBatches() {
 		switch {
 		case current.hasQuorum():
 		case age < delay:
-			w.scheduleHedgeLocked(now, delay-age)
+			calls = w.planHedgesLocked(calls, current, now)
+			w.scheduleHedgeLocked(now, min(delay-age, w.client.trackers[smallBatch].GetHedgeDelay()))
 		default:
 			share.addShare(current.takeShare())
 			calls = w.planHedgesLocked(w.planRetriesLocked(calls, current, now), current, now)
@@ -93,17 +94,26 @@ func (w *Writer) planRetriesLocked(calls []appendCall, failed *transmission, now
 	return calls
 }
 
+// isOverdueAt lets small batches reveal a stalled member, which they do much sooner than a bulk one.
+func (t *transmission) isOverdueAt(target *member, now time.Time) bool {
+	return t.pending&target.getBit() != 0 && (t.requests[target.index].ComputeOverdueDelay(now) == 0 ||
+		t.kind == bulkBatch && target.peers[smallBatch].GetCondition(now) == peerlatency.Stalled)
+}
+
 // planHedgesLocked replaces overdue calls, but only if the spare members can then complete a quorum.
 func (w *Writer) planHedgesLocked(calls []appendCall, late *transmission, now time.Time) []appendCall {
-	var overdue []peerlatency.Request
+	var overdue []*member
 	for _, target := range late.segment.members {
-		if request := late.requests[target.index]; late.pending&target.getBit() != 0 && request.ComputeOverdueDelay(now) == 0 {
-			overdue = append(overdue, request)
+		if late.isOverdueAt(target, now) {
+			overdue = append(overdue, target)
 		}
 	}
 	missingCount := min(len(overdue), quorumSize-(late.pending|late.acknowledged).countMembers()+len(overdue))
+	if missingCount <= 0 {
+		return calls
+	}
 	spares := late.listSpares(now)
-	if missingCount <= 0 || missingCount > len(spares) {
+	if missingCount > len(spares) {
 		return calls
 	}
 	if spares[missingCount-1].condition == peerlatency.Stalled {
@@ -113,8 +123,8 @@ func (w *Writer) planHedgesLocked(calls []appendCall, late *transmission, now ti
 		missingCount = len(spares) // Any of them may be the one that has returned.
 	}
 	for index, spare := range spares[:missingCount] {
-		retryDelay := overdue[index%len(overdue)].TryHedge(now)
-		if retryDelay > 0 {
+		isPaid := late.requests[overdue[index%len(overdue)].index].PayForHedge(now)
+		if !isPaid {
 			break
 		}
 		calls = append(calls, late.planCall(spare.member, now))

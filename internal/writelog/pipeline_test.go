@@ -131,7 +131,7 @@ func TestTwoMembersThatStopAtPeakCostOneHedge(t *testing.T) {
 					stopNode(f, node)
 				}
 				writers[0].startRequest(bulkPayload, bulkPayload)
-				require.Less(t, runCommits(writers, 3000, 500*time.Microsecond), 15*time.Millisecond)
+				require.Less(t, runCommits(writers, 3000, 500*time.Microsecond), 11*time.Millisecond)
 			})
 		})
 	}

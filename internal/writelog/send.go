@@ -109,7 +109,7 @@ func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission)
 		calls = append(calls, started.planCall(ranked[index].member, now))
 	}
 	w.checkMemberTimeoutsLocked(now)
-	w.scheduleHedgeLocked(now, w.client.trackers[started.kind].GetHedgeDelay())
+	w.scheduleHedgeLocked(now, w.client.trackers[smallBatch].GetHedgeDelay())
 	return calls
 }
 
