@@ -74,3 +74,6 @@ The space in the file is not saved.
 Once destage could be deferred, a steady 10x on one slow disk wrote 13 GB of zeros into new files, beside 13.5 GB of records. Files that a commit is about to need now come from
 `fallocate`. Five machines at 10x that never trimmed their logs changed the method every 2 s: p50 was 8.3 ms against 7.8 with zeros, and p99 26 against 25.
 So it costs half a millisecond where the disk has room, once per file, and halves the bytes where it has none. Preallocated files are still written in full.
+
+An earlier remedy prewrote 512 MiB more while commits were fast, once the preallocation was nearly used. Files that idle volumes retain count as used, so
+every node did that at the mean load too: 9.5 disk bytes per written byte over 108 s, of which the log and the pool were 6.5. It was removed.

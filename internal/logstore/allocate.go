@@ -27,11 +27,6 @@ const (
 	freeBytesPerPreallocatedByte = 100
 	// minFilesPerTarget keeps the files small on a small disk, because the active and the spare ones are never deleted.
 	minFilesPerTarget = 32
-	// The headroom is headroomFactor times the use above 7/8 of the preallocation, up to a size of maxHeadroomSizeFactor preallocations.
-	headroomFactor, maxHeadroomSizeFactor = 16, 3
-	// After a file for the headroom, the allocator pauses headroomPauseRatio times as long as that took.
-	headroomPauseRatio  = 5
-	maxHeadroomFileSize = 4 << 20
 )
 
 func (s *Store) limitPreallocation() int64 {
@@ -40,30 +35,6 @@ func (s *Store) limitPreallocation() int64 {
 		return 0
 	}
 	return int64(min(s.config.PreallocatedBytes, usage.AvailBytes/freeBytesPerPreallocatedByte))
-}
-
-// computeSizeWithHeadroom returns the size to which a log grows in advance once it uses most of its preallocation. A log
-// that grows on demand writes each byte twice, and does so exactly when destage yields to a burst or a slow disk.
-func (s *Store) computeSizeWithHeadroom() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	usedBytes := s.fileBytes
-	for _, spare := range s.spareFiles {
-		usedBytes -= spare.size
-	}
-	return min(usedBytes+headroomFactor*(usedBytes-s.minFileBytes/8*7), maxHeadroomSizeFactor*s.minFileBytes)
-}
-
-// addHeadroom adds a spare file unless that would delay commits, and returns the earliest time of the next call.
-func (s *Store) addHeadroom() time.Time {
-	start := time.Now()
-	if s.config.Scheduler.IsCongested() {
-		return start.Add(allocationRetryInterval)
-	}
-	if err := s.addFile(min(s.config.MaxFileSize, maxHeadroomFileSize), prewriteFile); err != nil { // No commit needs the file yet.
-		return start.Add(failureLogInterval)
-	}
-	return start.Add((1 + headroomPauseRatio) * time.Since(start))
 }
 
 // rotateFile retires the active file and activates a spare one, for which it may wait.
@@ -99,7 +70,6 @@ func (s *Store) retireActiveFileLocked() {
 func (s *Store) runAllocator() {
 	// Near its size limit, the log fails to grow once for every file that it recycles.
 	lastLow, failureLog := time.Now(), rate.Sometimes{Interval: failureLogInterval}
-	var headroomTime time.Time
 	for {
 		s.restoreHistory()
 		var timeout <-chan time.Time
@@ -108,27 +78,22 @@ func (s *Store) runAllocator() {
 			lastLow = time.Now()
 		}
 		fileBytes, targetBytes := s.GetUsage().FileBytes, s.getTargetSize()
-		switch excessBytes := fileBytes - min(max(s.minFileBytes, s.computeSizeWithHeadroom()), targetBytes/2); {
+		switch excessBytes := fileBytes - min(s.minFileBytes, targetBytes/2); {
 		case empty != nil:
 			s.recycleFile(empty)
 			notify.Send(s.wakeAllocator)
-		case spareCount < minSpareFiles || fileBytes < min(s.minFileBytes, targetBytes/2):
+		case spareCount < minSpareFiles || excessBytes < 0:
 			initialize := prewriteFile
 			if s.minFileBytes > 0 && fileBytes >= s.minFileBytes {
 				initialize = allocateFile
 			}
-			if err := s.addFile(s.config.MaxFileSize, initialize); err != nil {
+			if err := s.addFile(initialize); err != nil {
 				s.reportAllocationFailure(err)
 				failureLog.Do(func() { s.config.Logger.Error("cannot create log file", "directory", s.config.Directory, "error", err) })
 				timeout = time.After(allocationRetryInterval)
 			} else {
 				notify.Send(s.wakeAllocator)
 			}
-		case excessBytes < 0:
-			if !time.Now().Before(headroomTime) {
-				headroomTime = s.addHeadroom()
-			}
-			timeout = time.After(time.Until(headroomTime))
 		case spareCount > minSpareFiles && fileBytes > targetBytes:
 			s.deleteSpareFile(minSpareFiles)
 			notify.Send(s.wakeAllocator)
@@ -192,9 +157,9 @@ func (s *Store) reportAllocationFailure(err error) {
 }
 
 // addFile creates a spare file of about a quarter of the store's present size.
-func (s *Store) addFile(maxSize int64, initialize func(*logFile) error) error {
+func (s *Store) addFile(initialize func(*logFile) error) error {
 	fileSystem, fileBytes := s.config.FS, s.GetUsage().FileBytes
-	size := max(1, min(fileBytes/4, s.getTargetSize()/minFilesPerTarget, maxSize)/MinFileSize) * MinFileSize
+	size := max(1, min(fileBytes/4, s.getTargetSize()/minFilesPerTarget, s.config.MaxFileSize)/MinFileSize) * MinFileSize
 	if s.config.ReserveSpace != nil {
 		if err := s.config.ReserveSpace(fileBytes, size); err != nil {
 			return err

@@ -116,27 +116,6 @@ func TestStoreGrowsAndShrinksAndForgetsRecycledEntries(t *testing.T) {
 	})
 }
 
-func TestBusyLogGrowsInAdvanceAndShrinksAfterwards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const preallocatedBytes = 16 << 20
-		disk := vfs.NewMem()
-		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40})
-		store := openWithConfig(t, Config{FS: disk, Directory: "log", Boot: firstBoot, MaxFileSize: MinFileSize, PreallocatedBytes: preallocatedBytes}, testSegment)
-		end := id.Sequence(1)
-		measureSizeWithLiveBytes := func(liveBytes int64) int64 {
-			for ; store.GetUsage().LiveBytes < liveBytes; end++ {
-				store.appendRange(testSegment, end, end+1, 64<<10)
-			}
-			time.Sleep(2 * shrinkDelay)
-			return store.GetUsage().FileBytes
-		}
-		require.EqualValues(t, preallocatedBytes, measureSizeWithLiveBytes(preallocatedBytes/3))
-		require.EqualValues(t, maxHeadroomSizeFactor*preallocatedBytes, measureSizeWithLiveBytes(preallocatedBytes))
-		store.Trim(testSegment, end)
-		require.EqualValues(t, preallocatedBytes, measureSizeWithLiveBytes(0))
-	})
-}
-
 func TestPreallocatedFilesAreKeptAndLimitedByFreeSpace(t *testing.T) {
 	for freeBytes, expectedBytes := range map[uint64]int64{1 << 40: 40 << 20, 2000 << 20: 20 << 20} {
 		synctest.Test(t, func(t *testing.T) {
