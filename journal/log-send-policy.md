@@ -1,5 +1,7 @@
 # Log send policy
 
+[log-rounds.md](log-rounds.md) has the present send count, pipeline and treatment of slow members.
+
 ## Problem
 
 A write is durable on any three of five members. More sends shorten the tail and cost CPU, network and syncs. More batches

@@ -1,5 +1,7 @@
 # Removing wake-ups: the poller, asynchronous commits and busy polling
 
+[event-loop.md](event-loop.md) replaces the change of leader before each handler, and narrows the polling.
+
 ## Problem
 
 A write at depth 1 took about 750 µs, of which the disk needs 250. A scheduler trace showed ten thread wake-ups in sequence. On this
