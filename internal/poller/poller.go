@@ -5,7 +5,7 @@
 // If that takes longer than takeoverDelay, another worker becomes the leader, so the loop uses more threads only when it needs them.
 //
 // Invariants:
-//   - A handler or task that blocks delays the others by at most takeoverDelay.
+//   - A handler or task that blocks delays the others by takeoverDelay, plus any wait for a free processor.
 //   - A handler runs on one thread at a time, and starts again after each later event.
 //   - Without recent requests there is no leader, so an idle process has no additional wake-ups.
 package poller
