@@ -111,9 +111,12 @@ func (c *Cache) createFile() error {
 	return c.openFile(c.nextNumber)
 }
 
-// ReleaseSpace shrinks the cache to the present spare space. The owner calls it periodically.
+// ReleaseSpace adapts the cache to the present spare space. The owner calls it periodically.
 func (c *Cache) ReleaseSpace() {
-	if c.GetUsedBytes() == 0 {
+	c.mutex.Lock()
+	isUnused := c.usedBytes == 0 && !c.isFull
+	c.mutex.Unlock()
+	if isUnused {
 		return
 	}
 	c.writeMutex.Lock()

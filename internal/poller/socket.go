@@ -79,15 +79,6 @@ func Serve(conn net.Conn, receive func() error) error {
 	return <-result
 }
 
-// RunDetached is StartTask for the function passed to Serve. A simulated conn gets a goroutine.
-func RunDetached(conn net.Conn, function func()) {
-	if _, isSocket := conn.(*Socket); isSocket {
-		StartTask(function)
-	} else {
-		go function()
-	}
-}
-
 func (s *Socket) moveDescriptor(reader *source) error {
 	p, err := getPoller()
 	if err != nil {

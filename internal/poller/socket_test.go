@@ -137,7 +137,7 @@ func TestServeWorksWithoutAFreeDescriptor(t *testing.T) {
 	exhaustDescriptors(t)
 	detached := make(chan struct{})
 	served := startServing(t, socket, func() error {
-		RunDetached(socket, func() { close(detached) })
+		StartTask(func() { close(detached) })
 		return readByte(socket)
 	})
 	require.Nil(t, socket.source)
@@ -191,7 +191,7 @@ func TestBlockedDetachedTasksDelayNeitherReadsNorServe(t *testing.T) {
 			tasks.Add(index%3 + 1)
 			served := startServing(t, socket, func() (err error) {
 				for err == nil {
-					RunDetached(socket, func() {
+					StartTask(func() {
 						tasks.Done()
 						<-t.Context().Done()
 					})

@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -45,9 +46,11 @@ type Client struct {
 	tables  *tableFetcher
 	metrics clientMetrics
 
-	cache         *contentCache
-	fetches       [shardCount]fetchShard
-	undispatched  fetchQueue
+	cache        *contentCache
+	fetches      [shardCount]fetchShard
+	undispatched fetchQueue
+	// fillSlots makes the calls of FillDiskCache take turns, so that they do not overflow the queue of the cache.
+	fillSlots     scheduling.ExpiringSlots
 	prefetchCount atomic.Int64
 	// cacheFillCount is the number of fetches so far whose block enters the cache.
 	cacheFillCount atomic.Int64
@@ -66,12 +69,13 @@ type Client struct {
 func NewClient(config ClientConfig) *Client {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
-		config:   config,
-		router:   router{self: config.Endpoint.GetSelf(), tables: config.Tables, members: config.Members, getTrackers: newGetTrackers()},
-		tables:   &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
-		metrics:  newClientMetrics(config.Registerer),
-		cache:    newContentCache(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
-		putLanes: newPutLanes(),
+		config:    config,
+		router:    router{self: config.Endpoint.GetSelf(), tables: config.Tables, members: config.Members, getTrackers: newGetTrackers()},
+		tables:    &tableFetcher{endpoint: config.Endpoint, tables: config.Tables},
+		fillSlots: make(scheduling.ExpiringSlots, 1),
+		metrics:   newClientMetrics(config.Registerer),
+		cache:     newContentCache(cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		putLanes:  newPutLanes(),
 	}
 	c.localGets = c.router.getTrackers.selectPeer(c.router.self)
 	for index := range c.fetches {

@@ -8,6 +8,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/diskcache"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // distantHolderLatency is about ten reads of a local disk.
@@ -30,8 +31,7 @@ func (c *Client) GetDiskCacheCapacity() (byteCount int64) {
 // FillDiskCache copies blocks from other nodes, as fast as the cache writes them. It skips
 // those that no responsive holder has, and returns diskcache.ErrFull instead of evicting any.
 func (c *Client) FillDiskCache(ctx context.Context, hashes []block.Hash) error {
-	cache := c.config.DiskCache
-	if cache == nil {
+	if c.config.DiskCache == nil {
 		return diskcache.ErrFull
 	}
 	routing, err := c.waitForRouting(ctx)
@@ -39,16 +39,22 @@ func (c *Client) FillDiskCache(ctx context.Context, hashes []block.Hash) error {
 		return err
 	}
 	for batch := range slices.Chunk(hashes, diskcache.MaxBatchBytes/block.Size) {
-		if err := cache.WaitForRoom(ctx); err != nil {
-			return err
-		}
-		batch = slices.DeleteFunc(slices.Clone(batch), func(hash block.Hash) bool { return routing.isOwnedLocally(hash) || cache.HasBlock(hash) })
-		_, err := c.TryGetMany(WithBackground(ctx), batch, func(index int, content []byte) { cache.AddBlock(batch[index], content) })
+		err := c.fillSlots.RunOperation(ctx, scheduling.BlockedOperationTimeout, func() error { return c.fillBatch(ctx, routing, batch) })
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Client) fillBatch(ctx context.Context, routing *routing, hashes []block.Hash) error {
+	cache := c.config.DiskCache
+	if err := cache.WaitForRoom(ctx); err != nil {
+		return err
+	}
+	hashes = slices.DeleteFunc(slices.Clone(hashes), func(hash block.Hash) bool { return routing.isOwnedLocally(hash) || cache.HasBlock(hash) })
+	_, err := c.TryGetMany(WithBackground(ctx), hashes, func(index int, content []byte) { cache.AddBlock(hashes[index], content) })
+	return err
 }
 
 func (r *routing) isOwnedLocally(hash block.Hash) bool {

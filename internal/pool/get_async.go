@@ -8,32 +8,42 @@ import (
 	"github.com/varve-storage/varve/internal/poller"
 )
 
-// StartGetMany is reader.GetMany with a callback in place of the wait, and blocks only on a stalled disk while poller.IsParallel. done runs once, after the last
-// deliver, and must not block. hashes is retained until then.
+// asyncReader is a Client, or a type that embeds one.
+type asyncReader interface {
+	tryStartGetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) (isStarted bool)
+}
+
+// StartGetMany is reader.GetMany with a callback in place of the wait. It blocks only on a stalled disk while
+// poller.IsParallel. done runs once, after the last deliver, and must not block. hashes is retained until then.
 //
 // A Client delivers cached blocks during the call, and needs a goroutine only for a search.
 func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) {
-	var routing *routing
-	c, isClient := reader.(*Client)
-	if isClient {
-		routing = c.router.getRouting()
-	}
-	switch {
-	case len(hashes) == 0:
+	if len(hashes) == 0 {
 		done(nil)
-	case routing == nil || len(hashes) > maxFetchesPerCall:
-		go func() { done(reader.GetMany(ctx, hashes, deliver)) }()
-	default:
-		call := &getCall{deliver: func(index int, _ block.Encoded, content []byte) { deliver(index, content) }}
-		call.done = func() {
-			if len(call.missing) == 0 {
-				done(nil)
-				return
-			}
-			go func() { done(c.searchMissing(ctx, hashes, call.missing, call.deliver)) }()
-		}
-		c.queueFetches(c.startFetches(ctx, routing, call, hashes, 0, true))
+		return
 	}
+	client, isAsync := reader.(asyncReader)
+	isStarted := isAsync && client.tryStartGetMany(ctx, hashes, deliver, done)
+	if !isStarted {
+		go func() { done(reader.GetMany(ctx, hashes, deliver)) }()
+	}
+}
+
+func (c *Client) tryStartGetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) (isStarted bool) {
+	routing := c.router.getRouting()
+	if routing == nil || len(hashes) > maxFetchesPerCall {
+		return false
+	}
+	call := &getCall{deliver: func(index int, _ block.Encoded, content []byte) { deliver(index, content) }}
+	call.done = func() {
+		if len(call.missing) == 0 {
+			done(nil)
+			return
+		}
+		go func() { done(c.searchMissing(ctx, hashes, call.missing, call.deliver)) }()
+	}
+	c.queueFetches(c.startFetches(ctx, routing, call, hashes, 0, true))
+	return true
 }
 
 // queueFetches lets the small reads of one iteration of the event loop share a request to each holder, and a submission to the disk.
