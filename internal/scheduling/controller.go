@@ -97,8 +97,10 @@ func (c *controller) isSuspended(now time.Time) bool {
 	return c.burst.isActive() || c.pause.isActive(now)
 }
 
+func (c *controller) hasSlowCommits() bool { return c.recentExcess.value > congestedExcess }
+
 func (c *controller) isCongested(now time.Time) bool {
-	return c.hasCommits(now) && (c.isSuspended(now) || c.recentExcess.value > congestedExcess)
+	return c.hasCommits(now) && (c.isSuspended(now) || c.hasSlowCommits())
 }
 
 // getMeanLatency returns the reference of a whole commit, or of its sync on a node that has no writers.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // MaxPeerDelay is the longest wait in AdmitPeerRequest. A sender adds it to the time after which such a request is overdue.
@@ -48,23 +47,10 @@ type classState struct {
 
 // NewScheduler returns the scheduler of an idle node. It needs no cleanup. registerer may be nil.
 func NewScheduler(registerer prometheus.Registerer) *Scheduler {
-	s, factory := &Scheduler{controller: newController()}, promauto.With(registerer)
-	waitSeconds := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "varve_scheduler_wait_seconds_total", Help: "Time that quanta of work waited for the scheduler.",
-	}, []string{"class"})
-	grantedBytes := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "varve_scheduler_granted_bytes_total", Help: "Work that the scheduler has granted.",
-	}, []string{"class"})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "varve_scheduler_shared_bytes_per_second", Help: "Rate that the commit latency permits beside foreground requests, without the floors.",
-	}, func() float64 {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return s.controller.bytesPerSecond
-	})
+	s := &Scheduler{controller: newController()}
+	s.registerMetrics(registerer)
 	for class := range classCount {
 		state := &s.classes[class]
-		state.waitSeconds, state.grantedBytes = waitSeconds.WithLabelValues(class.String()), grantedBytes.WithLabelValues(class.String())
 		state.peerFlow = s.NewFlow(class)
 		state.peerFlow.maxDelay = MaxPeerDelay
 	}
