@@ -89,7 +89,8 @@ func (f *Flow) StartAcquire(byteCount int) *Grant {
 		return added
 	}
 	f.updateState(func() {
-		if f.waiting = append(f.waiting, added); len(f.waiting) == 1 {
+		f.waiting = append(f.waiting, added)
+		if len(f.waiting) == 1 {
 			f.scheduler.addWaitingFlow(f)
 			f.scheduler.dispatchGrants(time.Now())
 		}
@@ -100,14 +101,16 @@ func (f *Flow) StartAcquire(byteCount int) *Grant {
 // Expedite ends the waits of the flow, because a request depends on its work, until every caller has called end.
 func (f *Flow) Expedite() (end func()) {
 	f.updateState(func() {
-		if f.expediteCount++; f.expediteCount == 1 {
+		f.expediteCount++
+		if f.expediteCount == 1 {
 			close(f.expedited)
 			f.scheduler.dispatchGrants(time.Now())
 		}
 	})
 	return sync.OnceFunc(func() {
 		f.updateState(func() {
-			if f.expediteCount--; f.expediteCount == 0 {
+			f.expediteCount--
+			if f.expediteCount == 0 {
 				f.expedited = make(chan struct{})
 			}
 		})

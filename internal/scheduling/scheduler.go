@@ -132,28 +132,34 @@ func (s *Scheduler) dispatchGrants(now time.Time) {
 	for _, f := range s.waitingFlows {
 		f.refillFloor(now)
 	}
-	for hasGranted := true; hasGranted; {
+	for isComplete := false; !isComplete; {
+		isComplete = s.grantInOrder(now)
 		s.waitingFlows = slices.DeleteFunc(s.waitingFlows, func(f *Flow) bool { return len(f.waiting) == 0 })
-		hasGranted = s.grantNext(now)
 	}
 	s.resetTimer(now)
 }
 
-func (s *Scheduler) grantNext(now time.Time) (hasGranted bool) {
+// grantInOrder stops early when a use of the shared rate has changed the fair order.
+func (s *Scheduler) grantInOrder(now time.Time) (isComplete bool) {
 	slices.SortStableFunc(s.waitingFlows, func(a, b *Flow) int {
 		// A peer's request precedes the local ones, because its sender has already paid for it.
 		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.maxDelay, a.maxDelay), cmp.Compare(a.virtualTime, b.virtualTime))
 	})
 	for _, f := range s.waitingFlows {
-		next := f.waiting[0]
-		isCharged := s.tryCharge(f, next.byteCount, next.startTime, now)
-		if isCharged {
+		for virtualTime := f.virtualTime; len(f.waiting) > 0; {
+			next := f.waiting[0]
+			isCharged := s.tryCharge(f, next.byteCount, next.startTime, now)
+			if !isCharged {
+				break
+			}
 			f.waiting = slices.Delete(f.waiting, 0, 1)
 			close(next.granted)
-			return true
+			if f.virtualTime != virtualTime {
+				return false
+			}
 		}
 	}
-	return false
+	return true
 }
 
 func (s *Scheduler) listBuckets(f *Flow) [3]*tokenBucket {
@@ -182,7 +188,8 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 		if index < 0 {
 			return false
 		}
-		if buckets[index].balance -= float64(byteCount); buckets[index] == &s.shared {
+		buckets[index].balance -= float64(byteCount)
+		if buckets[index] == &s.shared {
 			s.controller.lastGrantTime = now
 			s.advanceVirtualTime(f, byteCount)
 		}
