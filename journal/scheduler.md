@@ -21,6 +21,7 @@ time to their hosts. Only large differences mean anything. [The final figures](.
 | Capped | Also spare log files, written before the cap | 5,210 | 119 |
 | Capped | Also a pause of 10 s after a stall | 119 | 11 within the pause, 130 to 300 after it |
 | Capped | A pause of up to 30 s | 168 | 12 |
+| Capped | New log files are allocated but not written, in place of the spare ones | 12 | 11 |
 | 10x for 80 s | Deferral for about 40 s, with the new log | 104 | 75 |
 | 10x for 80 s | Deferral of the whole burst | 75 | 25 |
 | Steady 10x | A floor of 1.25 times the arrivals: backlog per node; bytes of log growth | 270; 1,550 MiB | 45; 640 MiB |
