@@ -50,7 +50,12 @@ The nodes cannot close that gap. Five empty disks, the join file and silence are
 | --- | --- |
 | A flag or command that permits the creation | Rejected. Every installation script of 0.1.0 would wait for good, and a flag in an image is reimaged with it. |
 | A mark in the join file, or an expiry | Rejected. The image has an unmarked copy, and an expiry is another timeout. |
+| An answer from every first voter | Already required. All five answer, and all are empty. |
+| The catalog ID in credentials | Rejected. They are issued offline, the first ones before any catalog exists. `cluster refresh` could add it, but already removes the retired addresses. |
 | Clients keep the catalog ID and refuse any other | Chosen. The command line used to accept a second catalog with a warning if all known addresses answered for it, so a script's writes were acknowledged and later gone. It now asks it only for its status. |
+
+A review found that the client compared IDs only in pings. A starting node states none, and its ping was used for up to 0.5 s, in which it could join the second catalog.
+Each request now carries the ID, and the node compares it.
 
 What remains is a client that has never reached the first catalog, with outdated addresses, during the partition. It sees a new cluster.
 
@@ -110,18 +115,9 @@ With the old address it counts that voter as down, and then no removal leaves a 
 The wrapper now compares no indexes. After each update it reads the address from the database, on etcd's apply goroutine. `TestAddressUpdateAppliesAsFirstEntryAfterCopy` failed 6 of 6 runs before that.
 etcd does not call the transport for a member's own address, so a replayed update of that one is not reverted.
 
-## An original that took its member back
+## Two processes of one member
 
-In one of 12 campaigns a clone started the member of its paused original in a cold start. The original resumed, stopped its member as superseded, and at once got a copy from the leader, because it was still the registered process.
-The clone had acknowledged nine entries beyond that copy, so Raft panicked in the original. A process now states that it was superseded, and the leader then refuses the copy while the member has open streams.
-
-## Two processes that both got a member
-
-Three of 12 later campaigns ended with the same panic, each after a clone and its original had started one member. The check for a superseded process applies only
-once the successor's name is committed, and not to open streams. The leader sent one process a commit index that only the other had acknowledged.
-
-The leader now records which process last asked for the copy, before it commits the barrier. It closes the streams of any other and refuses its messages, and that one stops.
-The record ends with the term, because a cold start needs no copy. A new leader therefore relies on the committed name again, and does not close streams that are already open.
+[voter-fencing.md](voter-fencing.md) has the faults, three partial fixes, and the rule that replaced them.
 
 ## Refusing a clone on a slow catalog
 

@@ -24,8 +24,7 @@ a voter whose log is older than what it has acknowledged. So:
 - Without a learner, two survivors of four start, and a lost voter copies one's database. That turns an empty disk into an older one.
 - The last two steps need that at most two nodes have lost their replicas. Otherwise the status still advises a salvage.
 
-The lost voter's node may return while the learner runs its ID. A leader that had never met the substitute would give that node a copy. The first leader needs the
-substitute's vote, so it knows, and it lets no voter join until the configuration has the new name.
+The lost voter's node may return while the learner runs its ID. It gets no copy while the substitute is connected, and otherwise its start [fences](voter-fencing.md) the substitute.
 
 A spare node does not take the ID of a destroyed voter, because spares that see different reports could both choose it. With four voters, no learner and two destroyed
 machines, an operator has to start a node under one of the two names. A moved voter is no longer removed before it has a successor, which makes that state rarer.
@@ -45,6 +44,9 @@ Both were found by reading. Each needs two older disks, and a failure of all vot
   `TestColdStartKeepsACommitThatOnlyThePromotedLearnerHolds` lost the commit. A learner whose log has its promotion, and is the most complete, now starts instead of a voter.
 - A log records the removal of the sixth voter as committed, but no database or state file does. The plan started four of six, of which three could elect without the most complete log.
   The inspection now replays the committed changes. Its test covers the replay, not that election.
+
+A later review found a third. A learner commits as a lost voter before any disk records its name, and the two other holders revert. The next plan had three replicas without it.
+`TestColdStartIncludesALearnerThatHasRunAsAVoter` showed that plan. A learner's log with a voter's ID now counts like one with a promotion.
 
 ## etcd's private fields
 

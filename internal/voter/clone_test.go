@@ -66,17 +66,19 @@ func (c *testCluster) requireOriginalRejoins(clone int, expectedVolumes ...strin
 	c.requireVolumes(expectedVolumes...)
 }
 
-// Node 2 has only the barrier of the clone's copy when it joins the original and node 1, which know of no clone.
+// One follower has only the barrier of the clone's copy when it joins the original and node 1, which know of no clone.
 func TestCloneAndPartitionedOriginalFormNoDisjointQuorums(t *testing.T) {
 	t.Parallel()
 	c := startPartitionableCluster(t)
-	boots := []id.Boot{c.getNode(0).Boot, c.getNode(1).Boot, c.getNode(2).Boot}
-	c.setPartition(partition{Isolated: boots[:2], WithoutRaft: []id.Boot{cloneBoot}})
+	boots := []id.Boot{c.getNode(0).Boot, c.getNode(1).Boot}
+	c.setPartition(partition{Isolated: boots, WithoutRaft: []id.Boot{cloneBoot}})
 	clone := c.startCloneAtSameAddress()
-	c.setPartition(partition{Isolated: boots})
+	leader := c.findLeader()
+	follower := c.listIndexes(0, 1, leader)[0]
+	c.setPartition(partition{Isolated: append(boots, c.getNode(follower).Boot)})
 
-	require.NoError(t, c.createVolumeThrough(3, "with-clone", testTimeout))
-	require.Error(t, c.createVolumeThrough(2, "with-original", 8*electionTimeout), "both sides of the partition have committed")
+	require.NoError(t, c.createVolumeThrough(leader, "with-clone", testTimeout))
+	require.Error(t, c.createVolumeThrough(follower, "with-original", 8*electionTimeout), "both sides of the partition have committed")
 	c.requireOriginalRejoins(clone, "with-clone")
 }
 
