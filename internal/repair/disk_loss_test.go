@@ -97,13 +97,17 @@ func (f *fixture) wipeNodes(names ...id.Node) {
 	}
 }
 
+func (f *fixture) requireUnhealthyFor(duration time.Duration) {
+	f.t.Helper()
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
+		require.False(f.t, f.getStatus().Healthy, "after %s", time.Since(start))
+	}
+}
+
 // requireOneLostBlock also requires that the pool is unhealthy until it reports the loss.
 func (f *fixture) requireOneLostBlock() {
 	f.t.Helper()
-	for range 100 {
-		require.False(f.t, f.getStatus().Healthy)
-		time.Sleep(100 * time.Millisecond)
-	}
+	f.requireUnhealthyFor(10 * time.Second)
 	require.Equal(f.t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
 }
 

@@ -59,7 +59,7 @@ func TestBlockWhoseLastCopyIsOnAReplacedNodeIsUnavailableUntilItReturns(t *testi
 				disk := f.killNode(owners[0])
 				synctest.Wait()
 				loseOtherCopies(f, owners[1:], hash)
-				time.Sleep(20 * time.Second)
+				f.requireUnhealthyFor(20 * time.Second)
 
 				require.ErrorIs(t, f.getUncachedBlock(hash), context.DeadlineExceeded)
 				report, err := f.getService(f.ListNodes()[0].Name).ScrubCluster(f.ctx)
@@ -85,7 +85,7 @@ func TestBlockIsLostOnceTheNodesWithItsLastCopiesAreDestroyed(t *testing.T) {
 		f.corruptCopy(owners[2], blocks[0].Hash)
 		f.killNode(owners[0])
 		f.killNode(owners[1])
-		time.Sleep(20 * time.Second)
+		f.requireUnhealthyFor(20 * time.Second)
 		f.Members.SetState(owners[0], membership.Destroyed)
 		f.Members.SetState(owners[1], membership.Destroyed)
 		f.requireOneLostBlock()
