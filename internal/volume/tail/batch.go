@@ -30,7 +30,7 @@ const noWrite writeIndex = 0
 type write struct {
 	record.Extent
 	recordIndex uint32
-	// previous is the preceding single-block write of the same block.
+	// previous is the preceding single-block write of the same block. After Freeze, it may skip replaced partial writes.
 	previous writeIndex
 }
 
@@ -116,6 +116,7 @@ func (b *Batch) appendRecord(sequence id.Sequence, info recordInfo, extents []re
 func (b *Batch) Freeze() {
 	b.records, b.writes = slices.Clone(b.records), slices.Clone(b.writes) // This frees their spare capacity.
 	b.filter, b.scratch = newBlockFilter(b.writes), nil
+	b.unlinkReplacedWrites()
 }
 
 // EvictPayloads frees the payloads of a frozen batch. It may run concurrently with reads.

@@ -1,7 +1,6 @@
 package tail
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -92,7 +91,6 @@ func (r *Read) loadSources(ctx context.Context, log Log) error {
 	if !r.needsLog() {
 		return nil
 	}
-	r.dropOverwrittenSources()
 	var evicted []*source
 	for index := range r.sources {
 		if r.sources[index].isEvicted() {
@@ -112,31 +110,6 @@ func (r *Read) loadSources(ctx context.Context, log Log) error {
 		evicted = evicted[count:]
 	}
 	return group.Wait()
-}
-
-// dropOverwrittenSources keeps a sector that was rewritten many times from costing as many log reads.
-func (r *Read) dropOverwrittenSources() {
-	const unwritten, written = 0, 1
-	masks, kept := map[block.Index]*[block.Size]byte{}, r.sources[:0]
-	for _, source := range r.sources {
-		mask := masks[source.target]
-		if mask == nil && source.extent.IsPartial() {
-			mask = new([block.Size]byte)
-			masks[source.target] = mask
-		}
-		if mask != nil {
-			marks := mask[source.extent.Start:source.extent.End]
-			if bytes.IndexByte(marks, unwritten) < 0 {
-				continue
-			}
-			for index := range marks {
-				marks[index] = written
-			}
-		}
-		kept = append(kept, source)
-	}
-	clear(r.sources[len(kept):])
-	r.sources = kept
 }
 
 // loadRun gives each source a copy of its data, so that a read retains no more than its own length.

@@ -40,6 +40,25 @@ func TestRewrittenSectorIsReadFromTheLogOnce(t *testing.T) {
 	require.EqualValues(t, 2, log.readCount.Load())
 }
 
+func TestCostOfAReadIsIndependentOfTheRewritesOfItsSectors(t *testing.T) {
+	const batchCount, writesPerBatch, sectorCount, sectorSize = 10, 100, 2, 512
+	var image Image
+	log := new(memoryLog)
+	for range batchCount {
+		batch := new(Batch)
+		for index := range block.Offset(writesPerBatch) {
+			log.appendRecord(t, batch, record.EncodeWrite(index%sectorCount*sectorSize, bytes.Repeat([]byte{1}, sectorSize))[0])
+		}
+		batch.Freeze()
+		image.Batches = append(image.Batches, batch)
+	}
+	read, visitCount := NewRead(0, make([]byte, block.Size)), 0
+	read.addBatches(image)
+	require.Len(t, read.sources, sectorCount)
+	image.Batches[0].visitWrites(0, func(*write) { visitCount++ })
+	require.Equal(t, sectorCount, visitCount)
+}
+
 func TestAnotherRecordAtTheSameSequenceIsRefused(t *testing.T) {
 	image, log := newEvictedImage(t, bytes.Repeat([]byte{1}, block.Size), bytes.Repeat([]byte{2}, block.Size))
 	log.payloads[1] = log.payloads[0]

@@ -33,6 +33,8 @@ type Read struct {
 	sources   []source
 	hashes    []block.Hash
 	targets   []block.Index
+	// partialWrites has the bytes that the partial sources of each block write.
+	partialWrites map[block.Index]*coverage
 	// patches has the published patch, or nil, of each block. It is empty if the view has none.
 	patches []*patch
 	done    func(error)
@@ -81,8 +83,24 @@ func (r *Read) AddBatch(batch *Batch) {
 			if payloads != nil {
 				added.payload = payloads[visited.recordIndex]
 			}
-			r.sources = append(r.sources, added)
+			r.addSource(added)
 		})
+	}
+}
+
+// addSource omits a write that newer ones have replaced, so the rewrites of a sector cost no memory and no log reads.
+func (r *Read) addSource(added source) {
+	written := r.partialWrites[added.target]
+	if written == nil && added.extent.IsPartial() {
+		if r.partialWrites == nil {
+			r.partialWrites = map[block.Index]*coverage{}
+		}
+		written = new(coverage)
+		r.partialWrites[added.target] = written
+	}
+	isVisible := written == nil || written.addExtent(added.extent)
+	if isVisible {
+		r.sources = append(r.sources, added)
 	}
 }
 
@@ -160,7 +178,7 @@ func (r *Read) applySources() error {
 
 func (r *Read) release() {
 	clear(r.sources)
-	r.buffer, r.sources, r.patches, r.done = nil, r.sources[:0], nil, nil
+	r.buffer, r.sources, r.partialWrites, r.patches, r.done = nil, r.sources[:0], nil, nil, nil
 	reads.Put(r)
 }
 
