@@ -36,6 +36,14 @@ The first detector asked for under 3% of commit bytes and did not recognize fio:
 Depth alone would also match an overloaded database, and would make its destage urgent at the worst time. A stream therefore needs both depth and 32 MiB/s.
 The remaining difference in p99 was not traced.
 
+## Found in review
+
+- A trim or an expiry of a detached volume raised `PublishedTime` to the present although a full pool had refused its tail. A restore or snapshot of an instant within
+  that tail then skipped the publish and gave an older state. The time now rises only without a log.
+- An expiry does not wait for a refused tail, so its writes within the range were published later and kept. A publish now repeats the expiry for them.
+- A fence waited without limit for an owner that answered probes but was cut off from the catalog. It now waits only while the tail shrinks, and maintenance only while the owner is up.
+- A read collected every unpublished rewrite of a sector, on the event loop, before it dropped the replaced ones. A batch now unlinks them when it is frozen.
+
 ## Left as it is
 
 - A restore publishes the tail before it takes effect: 2.6 to 3.8 s for 896 MiB. Ordering it after an unpublished tail needs a new state in the volume record, which salvage,

@@ -195,3 +195,21 @@ func TestViewKeepsOnlyItsOwnStateOfAnExpiredRange(t *testing.T) {
 	require.False(t, f.hasBlock(generateBlock(2)))
 	require.True(t, f.hasBlock(generateBlock(1)))
 }
+
+func TestExpiredWritesOfARefusedLogAreFreedAfterItsPublish(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createStableDisk("db")
+	f.interceptPuts(generateBlock(0), func(context.Context, pool.PutOptions) error { return pool.ErrFull })
+	instants := target.writeVersions(6)
+	require.NoError(t, f.tryExpire("db", instants[0], instants[2]))
+	require.NoError(t, f.tryExpire("db", instants[3], instants[5]))
+	f.Pool.SetHooks(pooltest.Hooks{})
+	f.waitUntil("the log is published", func() bool { return f.getRecord("db").PublishedSequence == 6 })
+	f.collectGarbage()
+	for _, seed := range []int{1, 4} {
+		require.False(t, f.hasBlock(generateBlock(seed)), "version %d", seed)
+	}
+	for _, seed := range []int{0, 2, 3, 5} {
+		f.requireFirstBlock("db", volume.Instant{Time: instants[seed]}, seed)
+	}
+}

@@ -129,9 +129,9 @@ func (f *Flusher) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 		return nil
 	}
 	change := f.newChange(request)
-	// A writer that is only cut off may still append writes with any stamp after PublishedTime.
+	// A writer that is only cut off may still append writes with any stamp after PublishedTime, and a refused tail has such writes.
 	change.Index.Time = publisher.GetVolume().PublishedTime
-	if volume.Attachment == nil {
+	if volume.Attachment == nil && len(publisher.GetVolume().Segments) == 0 {
 		change.Index.Time = max(change.Index.Time, f.config.Clock.ReadInterval().Earliest)
 	}
 	change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
@@ -191,20 +191,25 @@ func (f *Flusher) publishTail(ctx context.Context, volume catalog.Volume, epoch 
 // delegateLongTail has the owner of a fenced volume publish a long tail, so that a restore of many volumes does
 // not pass all their data through one node. It returns the newest record. After a failure, the tail remains.
 func (f *Flusher) delegateLongTail(ctx context.Context, volume catalog.Volume) catalog.Volume {
-	if writelog.GetEnd(volume)-volume.PublishedSequence < minDelegatedRecordCount {
+	owner := f.selectOwner(volume.ID)
+	if owner == "" || writelog.GetEnd(volume)-volume.PublishedSequence < minDelegatedRecordCount {
 		return volume
 	}
-	_ = f.flushOnOwner(ctx, flushRequest{Volume: volume.ID})
+	_ = f.peers.callWhilePublishing(ctx, owner, volume, maintainMethod, flushRequest{Volume: volume.ID})
 	if latest, err := f.config.Catalog.GetVolume(ctx, volume.ID); err == nil {
 		return latest
 	}
 	return volume
 }
 
+func (f *Flusher) selectOwner(volumeID id.Volume) id.Node {
+	return f.config.Members.GetSnapshot().SelectOwner(uint64(volumeID))
+}
+
 // flushOnOwner spreads the work for volumes without a writer over all nodes.
 func (f *Flusher) flushOnOwner(ctx context.Context, request flushRequest) error {
-	if owner := f.config.Members.GetSnapshot().SelectOwner(uint64(request.Volume)); owner != "" {
-		if err := f.peers.callOptionalNode(ctx, owner, maintainMethod, request); !isWriterAbsent(err) {
+	if owner := f.selectOwner(request.Volume); owner != "" {
+		if err := f.peers.callWhileUp(ctx, owner, maintainMethod, request); !isWriterAbsent(err) {
 			return err
 		}
 	}

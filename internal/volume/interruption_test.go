@@ -145,3 +145,20 @@ func TestPurgeSucceedsDespiteAConcurrentChangeOfTheRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryBeforeARefusedTailKeepsItsInstantsExact(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createStableDisk("db")
+	instants := target.writeVersions(3)
+	f.publishVolume("db")
+	f.interceptPuts(generateBlock(3), func(context.Context, pool.PutOptions) error { return pool.ErrFull })
+	target.writeData(0, generateBlock(3))
+	afterWrite := f.readInstant()
+	f.detachVolume("db")
+	require.NoError(t, f.tryExpire("db", instants[0], instants[2]))
+
+	_, err := f.manager.CreateSnapshot(f.ctx, "db", "without-the-write", afterWrite)
+	require.ErrorIs(t, err, volume.ErrPoolFull)
+	f.Pool.SetHooks(pooltest.Hooks{})
+	f.requireFirstBlock("db", afterWrite, 3)
+}

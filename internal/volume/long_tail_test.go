@@ -1,12 +1,17 @@
 package volume_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -182,4 +187,76 @@ func TestRestoreKeepsTheLongTailThatItReplaces(t *testing.T) {
 	require.NoError(t, l.waitForResult(restored))
 	l.attachVolume("data", 1).requireData(0, make([]byte, longTailBytes))
 	requireSameBytes(t, l.content, l.readAt("data", volume.Instant{Time: result.UndoTime}))
+}
+
+func (f *fixture) findOwnerIndex(name string) int {
+	owner := f.Log.Members.GetSnapshot().SelectOwner(uint64(f.getRecord(name).ID))
+	return slices.IndexFunc(f.Nodes, func(node *volumetest.Node) bool { return node.Name == owner })
+}
+
+func TestMaintenanceProceedsWithoutAnOwnerThatAnswersButIsDown(t *testing.T) {
+	l := newLongTail(t)
+	writerFlow := l.flow.Load()
+	l.detachVolume("data")
+	l.waitUntil("the owner destages", func() bool { return l.flow.Load() != writerFlow })
+	l.Pool.SetHooks(pooltest.Hooks{}) // Its put stays blocked.
+	l.Log.Members.SetUp(l.Nodes[l.findOwnerIndex("data")].Name, false)
+	l.waitUntil("the tail is published", func() bool { return len(l.getRecord("data").Segments) == 0 })
+	requireSameBytes(t, l.content, l.readAt("data", volume.Instant{}))
+}
+
+func TestFenceProceedsWithoutAnOwnerThatIsCutOffFromTheCatalog(t *testing.T) {
+	l := newLongTail(t)
+	ownerIndex := l.findOwnerIndex("data")
+	l.Nodes[ownerIndex].CatalogStore.SetUnavailable(true)
+	deleted := make(chan error, 1)
+	go func() {
+		deleted <- l.Nodes[(ownerIndex+1)%len(l.Nodes)].Manager.Delete(l.ctx, volume.DeleteRequest{Name: "data", Force: true})
+	}()
+	l.waitUntil("the writer is fenced", func() bool { return l.GetBackend(l.writer.attachment) == nil })
+	close(l.puts.resumed)
+	require.NoError(t, l.waitForResult(deleted))
+	require.Empty(t, l.getRecord("data").Segments)
+}
+
+func TestSlowVolumeIsDestagedBeforeItIsPaced(t *testing.T) {
+	limits := smallLimits
+	limits.BatchBytes, limits.DirectQueueBytes = limits.NodeBytes, 0
+	f := newFixture(t, volumetest.Options{Limits: limits})
+	f.createStableDisk("data").writeData(0, generateData(1, int(limits.VolumeBytes/4)))
+	f.waitUntil("a quarter of the share is published", func() bool { return f.getRecord("data").PublishedSequence > 0 })
+}
+
+// corruptLogCopy reports whether the node's log has pattern.
+func (f *fixture) corruptLogCopy(node *volumetest.Node, pattern []byte) (isCorrupted bool) {
+	names, err := node.Disk.List("/log")
+	require.NoError(f.t, err)
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		file, err := node.Disk.OpenReadWrite("/log/"+name, vfs.WriteCategoryUnspecified)
+		require.NoError(f.t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(f.t, err)
+		if offset := bytes.Index(content, pattern); offset >= 0 {
+			_, err = file.WriteAt([]byte{^pattern[0]}, int64(offset))
+			isCorrupted = true
+		}
+		require.NoError(f.t, errors.Join(err, file.Close()))
+	}
+	return isCorrupted
+}
+
+func TestEvictedWriteSurvivesTwoCorruptCopies(t *testing.T) {
+	l := newLongTail(t)
+	corruptCount := 0
+	for index := 0; corruptCount < 2; index++ {
+		isCorrupted := l.corruptLogCopy(l.Nodes[index], l.content[longTailBytes/2:][:64])
+		if isCorrupted {
+			corruptCount++
+		}
+	}
+	l.attachVolume("data", 0).requireData(0, l.content)
+	l.requireHistory()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -117,13 +118,31 @@ func callTarget[Response, Request any](ctx context.Context, p *peerClient, node 
 
 // callWriter asks the writer of volume for work that this node can also do, at a higher cost. It waits while the writer keeps publishing.
 func (p *peerClient) callWriter(ctx context.Context, volume catalog.Volume, method transport.Method, request any) error {
+	return p.callWhilePublishing(ctx, volume.Attachment.Node, volume, method, request)
+}
+
+func (p *peerClient) callWhilePublishing(ctx context.Context, node id.Node, volume catalog.Volume, method transport.Method, request any) error {
+	return p.callWithWatch(ctx, node, method, request, func(ctx context.Context) { p.waitWhilePublishing(ctx, volume) })
+}
+
+// callWhileUp also ends once node is down, because a node that is cut off from the catalog still answers probes.
+func (p *peerClient) callWhileUp(ctx context.Context, node id.Node, method transport.Method, request any) error {
+	return p.callWithWatch(ctx, node, method, request, func(ctx context.Context) {
+		for changed := p.config.Members.Changed(); p.isUp(node) && ctx.Err() == nil; changed = p.config.Members.Changed() {
+			_ = notify.Wait(ctx, changed) // The loop's condition notices the end of ctx.
+		}
+	})
+}
+
+// callWithWatch is callOptionalNode, but returns errNoWriter once watch has returned.
+func (p *peerClient) callWithWatch(ctx context.Context, node id.Node, method transport.Method, request any, watch func(context.Context)) error {
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		p.waitWhilePublishing(callContext, volume)
+		watch(callContext)
 		cancel()
 	}()
-	err := p.callOptionalNode(callContext, volume.Attachment.Node, method, request)
+	err := p.callOptionalNode(callContext, node, method, request)
 	if err != nil && ctx.Err() == nil && callContext.Err() != nil {
 		return errNoWriter
 	}

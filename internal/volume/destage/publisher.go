@@ -219,8 +219,24 @@ func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func(context.C
 }
 
 func (p *Publisher) publishOnce(ctx context.Context, batches []*StoredBatch, change Change) error {
-	start := time.Now()
 	entries, generation := collectEntries(batches, p.volume.PublishedSequence)
+	// An expiry does not wait for a tail that a full pool refuses, so it is repeated for those writes.
+	for _, expired := range p.volume.ExpiredTimes {
+		count := sort.Search(len(entries), func(index int) bool { return entries[index].Time > expired.To })
+		if count == 0 || entries[count-1].Time <= expired.From {
+			continue
+		}
+		expiry := Change{Index: timeindex.Change{Expire: expired}, Options: []catalog.Option{catalog.RequestErasure(p.volume.ID)}}
+		if err := p.publishEntries(ctx, entries[:count], generation, expiry); err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return p.publishEntries(ctx, entries, generation, change)
+}
+
+func (p *Publisher) publishEntries(ctx context.Context, entries []timeindex.Entry, generation id.Generation, change Change) error {
+	start := time.Now()
 	change.Index.Entries = entries
 	if change.Index.SizeBytes <= p.volume.SizeBytes {
 		change.Index.SizeBytes = 0
