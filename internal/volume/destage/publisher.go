@@ -204,11 +204,11 @@ func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredB
 // That shows as a conflict, as a collected page or block, or as freed log records.
 func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func(context.Context) error) error {
 	for {
-		err := operation(WithRootCheck(ctx, p.service.config.Catalog, p.volume))
+		previous := p.volume // operation may adopt a newer root itself before it fails.
+		err := operation(WithRootCheck(ctx, p.service.config.Catalog, previous))
 		if err == nil {
 			return nil
 		}
-		previous := p.volume
 		if err := p.Reload(ctx); err != nil {
 			return err
 		}
