@@ -43,6 +43,7 @@ The remaining difference in p99 was not traced.
 - An expiry does not wait for a refused tail, so its writes within the range were published later and kept. A publish now repeats the expiry for them.
 - A fence waited without limit for an owner that answered probes but was cut off from the catalog. It now waits only while the tail shrinks, and maintenance only while the owner is up.
 - A read collected every unpublished rewrite of a sector, on the event loop, before it dropped the replaced ones. A batch now unlinks them when it is frozen.
+- Destage read the evicted predecessors of partial writes with up to 1,024 log reads per volume, each of a whole log batch. A node now has 32 in flight.
 
 ## Left as it is
 

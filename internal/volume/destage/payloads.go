@@ -39,6 +39,16 @@ func (r *payloadReader) ReadPayloads(ctx context.Context, from, end id.Sequence,
 	return r.reader.ReadRange(ctx, r.getVolume(), from, end, func(record writelog.Record) error { return visit(record.Sequence, record.Payload) })
 }
 
+// limitedLog holds one of slots during each read.
+type limitedLog struct {
+	source tail.Log
+	slots  scheduling.ExpiringSlots
+}
+
+func (l limitedLog) ReadPayloads(ctx context.Context, from, end id.Sequence, visit func(id.Sequence, []byte) error) error {
+	return l.slots.RunOperation(ctx, scheduling.BlockedOperationTimeout, func() error { return l.source.ReadPayloads(ctx, from, end, visit) })
+}
+
 type foregroundReader struct {
 	service *Service
 	source  payloadReader
@@ -53,13 +63,11 @@ func (r *foregroundReader) ReadPayloads(ctx context.Context, from, end id.Sequen
 		from++
 	}
 	s.logReadCount.Inc()
-	return s.logReadSlots.RunOperation(ctx, scheduling.BlockedOperationTimeout, func() error {
-		return r.source.ReadPayloads(ctx, from, end, func(sequence id.Sequence, payload []byte) error {
-			if sequence+1 == end && len(payload) > 2*block.Size {
-				s.recentRecords.addPayload(recordKey{r.source.reader, sequence}, payload)
-			}
-			return visit(sequence, payload)
-		})
+	return limitedLog{&r.source, s.logReadSlots}.ReadPayloads(ctx, from, end, func(sequence id.Sequence, payload []byte) error {
+		if sequence+1 == end && len(payload) > 2*block.Size {
+			s.recentRecords.addPayload(recordKey{r.source.reader, sequence}, payload)
+		}
+		return visit(sequence, payload)
 	})
 }
 

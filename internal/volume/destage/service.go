@@ -63,9 +63,10 @@ type Service struct {
 
 	config Config
 	// storeCount counts the batches that are being stored.
-	storeCount    atomic.Int64
-	logReadSlots  scheduling.ExpiringSlots
-	recentRecords recordRing
+	storeCount atomic.Int64
+	// logReadSlots is for the reads of clients, and baseReadSlots for those of the blocks under partial writes.
+	logReadSlots, baseReadSlots scheduling.ExpiringSlots
+	recentRecords               recordRing
 
 	logReadCount      prometheus.Counter
 	publishSeconds    prometheus.Observer
@@ -77,7 +78,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	factory := promauto.With(config.Registerer)
 	return &Service{
-		config: config, logReadSlots: make(scheduling.ExpiringSlots, maxLogReadCount),
+		config: config, logReadSlots: make(scheduling.ExpiringSlots, maxLogReadCount), baseReadSlots: make(scheduling.ExpiringSlots, maxLogReadCount),
 		logReadCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "varve_volume_log_reads_total", Help: "Reads from the write log for the reads of clients.",
 		}),

@@ -56,6 +56,7 @@ func (s *Service) StoreBatch(ctx context.Context, batch *tail.Batch, base tail.I
 	defer s.storeCount.Add(-1)
 	stored := &StoredBatch{batch: batch, generation: maxGeneration}
 	err := batch.VisitParts(ctx, base, s.getPartBytes, func(part *tail.Batch, base tail.Image) error {
+		base.Log = limitedLog{base.Log, s.baseReadSlots}
 		entries, blocks, err := part.Resolve(ctx, base)
 		if err != nil {
 			return err
