@@ -33,7 +33,7 @@ var ErrFull = errors.New("disk cache is full")
 // Config configures a Cache. Logger, Registerer and Scheduler are optional.
 type Config struct {
 	FS vfs.FS
-	// Directory belongs to the cache alone.
+	// Directory may be a symbolic link or a mount point, and may have other files, which are never changed.
 	Directory string
 	// CapacityBytes bounds the files. With zero, the cache only removes those of an earlier run.
 	CapacityBytes int64

@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,7 +36,8 @@ type fixture struct {
 	random *rand.ChaCha8
 	// unusedBytes is the spare space of the disk without the cache.
 	unusedBytes atomic.Int64
-	isDiskFull  atomic.Bool
+	// failingKind, unless nil, selects the operations that fail.
+	failingKind atomic.Pointer[errorfs.OpKind]
 	stop        func()
 }
 
@@ -44,7 +47,7 @@ func runWithCache(t *testing.T, test func(*testing.T, *fixture)) {
 		f := &fixture{t: t, random: rand.NewChaCha8([32]byte{})}
 		f.unusedBytes.Store(1 << 40)
 		fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileWrite && f.isDiskFull.Load() {
+			if kind := f.failingKind.Load(); kind != nil && operation.Kind == *kind {
 				return unix.ENOSPC
 			}
 			return nil
@@ -209,11 +212,24 @@ func TestFailedWriteEmptiesTheCacheForAWhile(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		contents := f.generateContents(200, block.Size)
 		f.passContents(f.offerBlock, contents[:100])
-		f.isDiskFull.Store(true)
+		f.failingKind.Store(new(errorfs.OpFileWrite))
 		f.passContents(f.offerBlock, contents[100:])
 		require.Empty(t, f.readFiles())
 		require.Zero(t, f.countHits(contents))
-		f.isDiskFull.Store(false)
+		f.failingKind.Store(nil)
+		time.Sleep(failureDelay)
+		f.passContents(f.offerBlock, contents)
+		require.Equal(t, len(contents), f.countHits(contents))
+	})
+}
+
+func TestCacheRecoversAfterItsFirstFileFailsToOpen(t *testing.T) {
+	runWithCache(t, func(t *testing.T, f *fixture) {
+		contents := f.generateContents(10, block.Size)
+		f.failingKind.Store(new(errorfs.OpOpen))
+		f.passContents(f.offerBlock, contents)
+		require.Zero(t, f.countHits(contents))
+		f.failingKind.Store(nil)
 		time.Sleep(failureDelay)
 		f.passContents(f.offerBlock, contents)
 		require.Equal(t, len(contents), f.countHits(contents))
@@ -241,6 +257,35 @@ func TestDamagedFilesCauseOnlyMisses(t *testing.T) {
 		f.passContents(f.offerBlock, contents)
 		require.Equal(t, len(contents), f.countHits(contents))
 	})
+}
+
+// A node of release 0.1.0 may have its log or its packs there.
+func TestOtherFilesInTheDirectoryAreKept(t *testing.T) {
+	runWithCache(t, func(t *testing.T, f *fixture) {
+		f.passContents(f.offerBlock, f.generateContents(10, block.Size))
+		f.stop()
+		expected := map[string][]byte{"/cache/LABEL": []byte("label"), "/cache/1.cache": []byte("other")}
+		for path, content := range expected {
+			require.NoError(t, fileio.ReplaceFile(f.config.FS, path, slices.Clone(content)))
+		}
+		f.startCache()
+		require.Subset(t, f.readFiles(), expected)
+		require.NoError(t, f.Clear())
+		require.Equal(t, expected, f.readFiles())
+	})
+}
+
+func TestClearFollowsASymbolicLink(t *testing.T) {
+	t.Parallel()
+	target, link := t.TempDir(), filepath.Join(t.TempDir(), "cache")
+	cache := New(Config{FS: vfs.Default, Directory: link})
+	require.NoError(t, cache.Clear(), "the directory is absent")
+	require.NoError(t, os.Symlink(target, link))
+	require.NoError(t, os.WriteFile(cache.getPath(1), []byte("purged"), 0o600))
+	require.NoError(t, cache.Clear())
+	names, err := os.ReadDir(target)
+	require.NoError(t, err)
+	require.Empty(t, names)
 }
 
 func TestClearRemovesWrittenAndQueuedBlocks(t *testing.T) {

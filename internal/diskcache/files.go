@@ -63,22 +63,29 @@ func (c *Cache) openFile(number fileNumber) error {
 	return nil
 }
 
-// openFiles opens the files of an earlier run, and removes everything else in the directory.
-func (c *Cache) openFiles() ([]*cacheFile, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+// listFileNumbers returns the files of the cache in ascending order. It ignores all other names in the directory.
+func (c *Cache) listFileNumbers() (numbers []fileNumber, err error) {
 	names, err := c.config.FS.List(c.config.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	slices.Sort(names)
 	for _, name := range names {
 		var number fileNumber
 		if _, scanErr := fmt.Sscanf(name, fileNameFormat, &number); scanErr == nil && name == fmt.Sprintf(fileNameFormat, number) {
-			err = errors.Join(err, c.openFile(number))
-		} else {
-			err = errors.Join(err, c.config.FS.RemoveAll(c.config.FS.PathJoin(c.config.Directory, name)))
+			numbers = append(numbers, number)
 		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// openFiles opens the files of an earlier run.
+func (c *Cache) openFiles() ([]*cacheFile, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	numbers, err := c.listFileNumbers()
+	for _, number := range numbers {
+		err = errors.Join(err, c.openFile(number))
 	}
 	_, evictErr := c.evictFiles(0)
 	return slices.Clone(c.files), errors.Join(err, evictErr)
@@ -137,6 +144,7 @@ func (c *Cache) closeOldestFile() fileNumber {
 // closeFiles empties the cache but keeps its directory. It requires c.writeMutex.
 func (c *Cache) closeFiles() {
 	c.queue.discardChunks()
+	c.sealActiveFile() // It is not in c.files if openFile has failed.
 	for len(c.files) > 0 {
 		c.closeOldestFile()
 	}
@@ -150,8 +158,16 @@ func (c *Cache) Clear() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.closeFiles()
-	if err := c.config.FS.RemoveAll(c.config.Directory); err != nil {
+	numbers, err := c.listFileNumbers()
+	for _, number := range numbers {
+		err = errors.Join(err, c.config.FS.Remove(c.getPath(number)))
+	}
+	syncErr := fileio.SyncDirectory(c.config.FS, c.config.Directory)
+	if !errors.Is(syncErr, fs.ErrNotExist) {
+		err = errors.Join(err, syncErr)
+	}
+	if err != nil {
 		return fmt.Errorf("clear the disk cache: %w", err)
 	}
-	return fileio.SyncDirectory(c.config.FS, c.config.FS.PathDir(c.config.Directory))
+	return nil
 }
