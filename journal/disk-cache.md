@@ -32,9 +32,14 @@ written with zeros first. The cache is therefore filled by reads. Keeping the wr
 
 The first version added every first miss while the cache had room and the node had no commits, on the grounds that such writes are free. The final verification of `varve bench` then wrote 212 to 271 MB
 for at most 949 hits, and the fills slowed cold reads at depth 32 by 8 to 14% on one machine. Now a scan needs three misses, and a first miss counts only if the holders are distant.
-The same benchmark writes 0.4 to 3.2 MB to the caches, beside 6 to 15 GB to logs and packs.
+The same benchmark writes 0.4 to 11 MB to the caches, beside 6 to 15 GB to logs and packs.
 
 ## Space
 
 The cache is not part of the space ledger. It stays below a third of what is free beyond the store's warning level and another GiB, and measures that every second. The ledger thus sees less free space
 only while there is plenty, and small disks get no cache.
+
+## Results
+
+[Reads](../docs/performance/reads.md#repeated-reads) has the series. Two earlier single runs gave a p50 of 111 against 350 µs for 0.1.0, and 930 against 1,548 µs while the host was
+stealing CPU time from the reader's machine.

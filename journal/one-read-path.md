@@ -36,3 +36,4 @@ No variant had both the rate and the CPU. A node with 16 cores uses the last row
 - Splitting a batch into sixes, or passing whole batches to goroutines. The leader yields after its tasks, and probably ran them itself.
 - Three or five spinning threads were slower than sleeping ones.
 - Leaving the loop for scans: 1,128 against 1,100 MiB/s, for 7% more CPU.
+- At depth 1, replying before the block enters the memory cache, submitting without a deferred task, and omitting the takeover alarm all stayed within the noise.
