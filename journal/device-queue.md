@@ -70,3 +70,8 @@ replay of its own, which every restore would exercise and which these tests do n
 ## Ceph on the same device
 
 `nbdfuse` under a loop device passed 940 writes/s at depth 32, of the 3,200 that Ceph's own client reached. `qemu-nbd` alone passed 2,500, so the benchmark serves its export with this project's device code.
+
+## Result
+
+On the one machine of 8 vCPUs, [no database is measurably faster](../docs/performance/devices.md#databases) than on 0.1.0, and the p99 of Redis was worse in all three rounds, for an unknown reason.
+The 150 µs that a raw write gained did not show. Throttling should matter only where reads take over 2 ms; databases were not measured on separate machines.
