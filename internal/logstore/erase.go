@@ -75,7 +75,7 @@ func (s *Store) eraseFile(ctx context.Context, file *logFile) error {
 		case claimNotNeeded:
 			return nil
 		case claimNeedsRelocation:
-			err = s.relocateFile(file)
+			err = s.relocateFile(ctx, file, s.maintenance)
 		case claimMustWait:
 			err = retry.Sleep(ctx, erasePollInterval)
 		}

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 const (
@@ -39,7 +41,7 @@ func (s *Store) runRelocator() {
 		if victim == nil {
 			continue
 		}
-		if err := s.relocateFile(victim); err == nil {
+		if err := s.relocateFile(context.Background(), victim, nil); err == nil {
 			notify.Send(s.wakeRelocator)
 		} else if !errors.Is(err, ErrClosed) {
 			failureLog.Do(func() { s.config.Logger.Warn("cannot relocate log file", "file", victim.path, "error", err) })
@@ -70,7 +72,8 @@ func (s *Store) selectSparseFile() *logFile {
 	return sparse[0]
 }
 
-func (s *Store) relocateFile(victim *logFile) error {
+// relocateFile is paced by flow, which is nil if commits need the space.
+func (s *Store) relocateFile(ctx context.Context, victim *logFile, flow *scheduling.Flow) error {
 	s.mutex.Lock()
 	segments := slices.Collect(maps.Values(s.segments))
 	victim.readerCount++ // Otherwise victim could be recycled and become the destination.
@@ -78,8 +81,8 @@ func (s *Store) relocateFile(victim *logFile) error {
 	defer s.releaseReaders([]location{{file: victim}})
 
 	for _, source := range segments {
-		for {
-			batches, err := s.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim) })
+		for from := id.Sequence(0); ; {
+			batches, err := s.readSelection(source.id, func(g *segment) []location { return g.selectInFile(victim, from) })
 			if err != nil {
 				return err
 			}
@@ -89,19 +92,24 @@ func (s *Store) relocateFile(victim *logFile) error {
 			if err := s.commitBatches(context.Background(), source, batches, math.MaxInt64); err != nil {
 				return err
 			}
+			byteCount := 0
 			for _, batch := range batches {
-				s.metrics.relocatedBytes.Add(float64(len(batch.Body)))
+				from, byteCount = batch.GetEnd(), byteCount+len(batch.Body)
+			}
+			s.metrics.relocatedBytes.Add(float64(byteCount))
+			if err := flow.Acquire(ctx, byteCount); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// selectInFile returns about relocationChunkSize bytes of the segment's batches in file.
-func (g *segment) selectInFile(file *logFile) []location {
+// selectInFile returns about relocationChunkSize bytes of the segment's batches in file, starting at sequence from.
+func (g *segment) selectInFile(file *logFile, from id.Sequence) []location {
 	var selected []location
 	var size int32
-	for _, stored := range g.locations {
+	for _, stored := range g.locations[g.findLocation(from):] {
 		if stored.file != file {
 			continue
 		}
