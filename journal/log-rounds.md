@@ -43,6 +43,7 @@ but it makes every overlapping commit wait a whole round trip. I expected much m
 
 So neither count is right everywhere. Each spare gets one batch per 200 ms, which measures both the spare and what a fourth copy gains. Four are sent while that gain
 is 200 µs and the node has under about 300 arrivals a second. On separate machines at 1x, this spends a quarter more CPU for a third less p99.
+With a single threshold the rule flapped: p99 was 6.9 ms against 6.2 with a fixed four, at 4% less CPU. It now stops only below 75 µs, which was not measured again.
 
 ## Bulk batches
 

@@ -56,3 +56,19 @@ So files are still written before their first use.
 4. **Sectors instead of pages.** An incompressible block with its header cannot fit in one page. A group still starts on a page of its own, and ends at a sector.
 
 None of this changes what a member stores, when a record is durable, or how a log is recovered, so `models/log.pml` still applies.
+
+## Result
+
+Five four-core machines alternated 0.1.0 with a build that has this design and the scheduler. Cells are two rounds of 60 s, with costs counted until drained.
+
+| | 1x: 0.1.0 | Now | 10x: 0.1.0 | Now |
+| --- | --- | --- | --- | --- |
+| Commit p50, ms | 3.2, 2.9 | 3.5, 2.9 | 8.8, 8.5 | 9.5, 9.6 |
+| p99, ms | 7.8, 5.8 | 8.2, 7.0 | 44, 41 | 36, 35 |
+| CPU µs per write | 2,343, 2,292 | 1,926, 1,535 | 585, 584 | 553, 532 |
+| Log bytes per written byte | 5.2, 5.3 | 3.6, 3.5 | 3.9, 3.9 | 3.2, 3.1 |
+| All disk bytes | 8.3, 8.4 | 6.8, 6.7 | 7.4, 7.5 | 6.7, 6.8 |
+
+**The goal of a third of the CPU is missed.** At 1x, about 10 context switches per write remain, and a fourth copy on such machines. At 10x, sockets, TLS, hashes, copies and disk writes
+are about 200 µs per write, which alone exceeds the goal. Only fewer copies of each byte would change that, or bring the disk bytes below six.
+[event-loop.md](event-loop.md), [log-rounds.md](log-rounds.md) and [log-files.md](log-files.md) have each change by itself.
