@@ -1,5 +1,7 @@
 # Direct writes and the pace of destage
 
+[put-flow-control.md](put-flow-control.md) later replaced the put timeout and the windows, and [bulk-data.md](bulk-data.md) compares further designs.
+
 ## Problem
 
 A logged write is stored six times, so five nodes on one disk of 1,280 MiB/s cannot take more than 213 MiB/s. The disk's counters

@@ -2,6 +2,8 @@
 
 ## Writes
 
+[put-flow-control.md](put-flow-control.md) later adopted direct I/O for whole pages.
+
 Pack writes must be cheap, and must not delay the write log's syncs. `go run ./experiments/packio` writes 120 MiB/s with a sync per
 MiB, beside a 4 KiB overwrite and fdatasync every millisecond, in seven alternating rounds. Other work used 3.6 of the 32 cores. The last
 column is from three rounds with `-rate 5000`, while it used about 15.

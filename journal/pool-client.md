@@ -33,6 +33,8 @@ two objects per block; it was not built.
 
 ## Puts
 
+[put-flow-control.md](put-flow-control.md) later replaced this hedge.
+
 A hedge costs a copy and a handoff, and no write waits for a put, so puts hedge late: at five times the mean latency of all
 peers, and at least 200 ms. A block is hedged only once it has one acknowledgement. With at most two faulty nodes one always
 comes, while a stall of a shared disk would otherwise turn three copies into five at the worst moment.

@@ -9,7 +9,7 @@
 //     blocks that already exist: existence is never cached.
 //   - A server refuses a put made under an older table than its own, and
 //     reports a table as installed only after the puts of older tables ended.
-//   - A spare receives a copy only if an owner is down, fails, or lags behind its peers. Load alone adds no copy.
+//   - A spare receives a copy only if an owner is down, fails, or lags behind its peers.
 //   - A get returns only content that matches its hash.
 //   - A get returns ErrNotFound only after every holder has answered, in an
 //     order that cannot miss a block that is being handed off.
