@@ -14,6 +14,9 @@ on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating 
 | A restore "sent to a-4" failed on an isolated node | Clients learn all members and hedge after 25 ms, so a test's client of one node could use another. | Its dialer reaches only that node. |
 | Most voter tests timed out together | Probably their syncs, on a disk shared with linkers | Their data is in memory, like that of the other test clusters. |
 
+`TestResumedRecordCompletesAnInterruptedMove` kills the recorder at a move's offer and expects the clusters to finish that move. A quarter of the recorder's moves raced with an abort.
+Once the abort won, and the recorder had prepared a second move when it was killed, which nobody committed. The race is now the separate action `abort`.
+
 Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and
 `TestCommitsApplyExactlyOnceUnderRandomFaults` needed over 90 s at a load average of 280 on 8 cores.
 

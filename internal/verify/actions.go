@@ -16,8 +16,8 @@ type action struct {
 	execute func(*volumeDriver, context.Context) error
 }
 
-// moveAction is drawn only if the run has several clusters.
-const moveAction = "move"
+// moveActions are drawn only if the run has several clusters.
+var moveActions = []string{"move", "abort"}
 
 var allActions = []action{
 	{"failover", 6, (*volumeDriver).forceAttach},
@@ -30,7 +30,8 @@ var allActions = []action{
 	{"expire", 2, (*volumeDriver).expireRange},
 	{"resize", 1, (*volumeDriver).growVolume},
 	{"undelete", 1, (*volumeDriver).deleteAndUndelete},
-	{moveAction, 6, (*volumeDriver).moveVolume},
+	{"move", 4, func(d *volumeDriver, ctx context.Context) error { return d.moveVolume(ctx, false) }},
+	{"abort", 2, func(d *volumeDriver, ctx context.Context) error { return d.moveVolume(ctx, true) }},
 }
 
 // ListActions returns the names of all operator actions.
@@ -44,7 +45,7 @@ func ListActions() (names []string) {
 func (d *volumeDriver) runRandomAction(ctx context.Context) error {
 	var weighted []action
 	for _, candidate := range allActions {
-		if slices.Contains(d.config.Actions, candidate.name) && (candidate.name != moveAction || len(d.config.Clusters) > 1) {
+		if slices.Contains(d.config.Actions, candidate.name) && (!slices.Contains(moveActions, candidate.name) || len(d.config.Clusters) > 1) {
 			weighted = append(weighted, slices.Repeat([]action{candidate}, candidate.weight)...)
 		}
 	}

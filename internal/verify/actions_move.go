@@ -16,26 +16,26 @@ import (
 const maxAbortDelay = 400 * time.Millisecond
 
 // moveVolume moves the volume to another cluster of the run.
-func (d *volumeDriver) moveVolume(ctx context.Context) error {
+func (d *volumeDriver) moveVolume(ctx context.Context, sendsAbort bool) error {
 	others := slices.DeleteFunc(slices.Clone(d.config.Clusters), func(cluster Cluster) bool { return cluster.Name == d.cluster.Name })
-	if err := d.completeMove(ctx, selectElement(d.random, others)); err != nil {
+	if err := d.completeMove(ctx, selectElement(d.random, others), sendsAbort); err != nil {
 		return err
 	}
 	return d.startSession(ctx, d.selectLocalNode(), false)
 }
 
-// completeMove starts or continues a move. Sometimes an abort races with the first attempt.
-func (d *volumeDriver) completeMove(ctx context.Context, destination Cluster) error {
+// completeMove starts or continues a move. If sendsAbort is set, an abort races with the first attempt.
+func (d *volumeDriver) completeMove(ctx context.Context, destination Cluster, sendsAbort bool) error {
 	source := d.cluster.Client
 	request := &varvev1.PrepareMoveRequest{
 		Names: []string{d.name}, Peer: destination.Name, WarmTime: durationpb.New(selectElement(d.random, []time.Duration{0, time.Second})),
 	}
-	abortDelay := time.Duration(d.random.Float64() * 4 * float64(maxAbortDelay))
+	abortDelay := time.Duration(d.random.Float64() * float64(maxAbortDelay))
 	move := func(ctx context.Context, request *varvev1.PrepareMoveRequest, _ ...grpc.CallOption) ([]*varvev1.Move, error) {
-		if abortDelay < maxAbortDelay {
+		if sendsAbort {
 			// Either outcome is valid. After a successful abort, the next attempt moves the volume.
 			defer time.AfterFunc(abortDelay, func() { _, _ = source.AbortMove(ctx, &varvev1.AbortMoveRequest{Name: request.Names[0]}) }).Stop()
-			abortDelay = maxAbortDelay
+			sendsAbort = false
 		}
 		return source.MoveVolumes(ctx, request, nil)
 	}

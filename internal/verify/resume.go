@@ -89,7 +89,7 @@ func (r *run) findCluster(name string) *Cluster {
 // if the records end during its creation or deletion, deletes the volume.
 func (d *volumeDriver) resumeVolume(ctx context.Context) error {
 	if d.resumed.destination != "" {
-		if err := d.completeMove(ctx, *d.findCluster(d.resumed.destination)); err != nil {
+		if err := d.completeMove(ctx, *d.findCluster(d.resumed.destination), false); err != nil {
 			return err
 		}
 	}

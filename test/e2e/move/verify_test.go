@@ -32,7 +32,7 @@ func verifyAtEachStep(t *testing.T, inject injectFault) {
 	f := startFixture(t, "--clusters", "a,b", "--wan-rtt", "4ms", "--wan-rate", "100Mbit")
 	workload := verify.Config{
 		Clusters: f.connectToClusters(t), VolumeCount: 2, RequestRate: 100, Retention: time.Hour, GCInterval: time.Second,
-		ActionInterval: 100 * time.Millisecond, StallTimeout: harness.Timeout, Actions: []string{"move", "restore", "lookup"},
+		ActionInterval: 100 * time.Millisecond, StallTimeout: harness.Timeout, Actions: []string{"move", "abort", "restore", "lookup"},
 	}
 	record, err := os.Create(filepath.Join(t.TempDir(), "record.jsonl"))
 	require.NoError(t, err)
