@@ -259,7 +259,7 @@ func TestDamagedFilesCauseOnlyMisses(t *testing.T) {
 	})
 }
 
-// A node of release 0.1.0 may have its log or its packs there.
+// A node of release 0.1.0 may have an extra disk there.
 func TestOtherFilesInTheDirectoryAreKept(t *testing.T) {
 	runWithCache(t, func(t *testing.T, f *fixture) {
 		f.passContents(f.offerBlock, f.generateContents(10, block.Size))
