@@ -1,12 +1,21 @@
 package voter
 
 import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 )
 
 func TestPruningKeepsTheRegistrationsOfMembers(t *testing.T) {
@@ -41,4 +50,58 @@ func TestColdStartWaitsUntilEveryMemberHasFencedASilentProcess(t *testing.T) {
 		plan = addRegistration(endpoint, registration{Epoch: 3, Process: last.Process})
 	}
 	require.Len(t, plan.starters, 3)
+}
+
+func TestColdStartSkipsTheTermOfARunningMember(t *testing.T) {
+	result := newSurvey(report{Phase: PhaseWaiting, Log: &logPosition{CurrentTerm: 3}}, report{Phase: PhaseRunning, Term: 7})
+	require.EqualValues(t, 8, result.findUnusedTerm())
+}
+
+// newOfflineService returns the process of newMember(index), without a member or a listener.
+func newOfflineService(t *testing.T, index int) *Service {
+	s := &Service{config: Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}, memberID: newMember(index).ID}
+	s.config.Self.Name, s.config.GetDirectoryCatalogID = newMember(index).Process.Node, func() id.Catalog { return "" }
+	s.registrationsContext, s.cancelRegistrationsContext = context.WithCancel(t.Context())
+	return s
+}
+
+func TestOpenRaftResponseFailsAtBothEndsAfterARegistration(t *testing.T) {
+	t.Parallel()
+	sender, receiver := newOfflineService(t, 0), newOfflineService(t, 1)
+	clone, writeResult := catalog.Member{Node: sender.config.Self.Name, Boot: cloneBoot}, make(chan error, 1)
+	running := &server{etcd: &etcdserver.EtcdServer{}, peerHandler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(writer, "12")
+		sender.registerProcess(newMember(2).ID, clone)
+		_, err := io.WriteString(writer, "3")
+		writeResult <- err
+	})}
+	listener := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { sender.serveRaft(running, writer, request) }))
+	defer listener.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, listener.URL, nil)
+	require.NoError(t, err)
+	response, err := (&raftRoundTripper{receiver, running, listener.Client().Transport}).RoundTrip(request)
+	require.NoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+	require.Error(t, <-writeResult, "a message has preceded a registration that its sender knew")
+
+	_, err = response.Body.Read(make([]byte, 1))
+	require.NoError(t, err)
+	receiver.registerProcess(sender.memberID, clone)
+	_, err = response.Body.Read(make([]byte, 1))
+	require.ErrorIs(t, err, errFenced)
+}
+
+func TestFencedProcessRegistersAgainOnlyAfterItsBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, own := newOfflineService(t, 0), newMember(0)
+		s.setPhase(PhaseWaiting, 0)
+		plan := coldStart{dueRegistrations: map[catalog.Member][]types.ID{own.Process: {own.ID}}}
+		s.registerForColdStart(plan)
+		s.registerProcess(own.ID, catalog.Member{Node: own.Process.Node, Boot: cloneBoot})
+		s.registerForColdStart(plan)
+		require.ErrorIs(t, s.checkRegistered(own.ID, own.Process), errFenced)
+		time.Sleep(fencedBackoff)
+		s.registerForColdStart(plan)
+		require.NoError(t, s.checkRegistered(own.ID, own.Process))
+	})
 }

@@ -114,6 +114,20 @@ func TestRestartedMajorityRejoinsRunningMinority(t *testing.T) {
 	c.requireVolumes("committed")
 }
 
+func TestNonVoterRestoresADeclarationThatAllVotersHaveLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.killNodes(0, 1, 2)
+	mountOlderDisk := c.copyDisks(0)
+	c.startNodes(0)
+	c.declareDestroyed(2)
+	c.waitUntilBlockedBy(1)
+	c.killNodes(0)
+	mountOlderDisk()
+	c.startNodes(0, 1)
+	c.createVolume("after")
+}
+
 func TestDeclareDestroyedReleasesColdStart(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 5, 0)

@@ -131,9 +131,18 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 	if len(processes) == 0 {
 		return fmt.Errorf("node %q: %w", name, catalog.ErrNotFound)
 	}
+	errs := s.sendDeclaration(ctx, processes, recipients)
+	// One copy suffices, because a cold start merges the declarations of all voters.
+	if !slices.Contains(errs, nil) {
+		return errors.Join(fmt.Errorf("%w: no voter recorded that %s is destroyed; start a voter and retry", catalog.ErrUnavailable, name), errors.Join(errs...))
+	}
+	return nil
+}
+
+func (s *Service) sendDeclaration(ctx context.Context, processes []catalog.Member, recipients []string) []error {
 	body, err := json.Marshal(processes)
 	if err != nil {
-		return err
+		return []error{err}
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
 	defer cancel()
@@ -145,9 +154,21 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 		})
 	}
 	group.Wait()
-	// One copy suffices, because a cold start merges the declarations of all voters.
-	if !slices.Contains(errs, nil) {
-		return errors.Join(fmt.Errorf("%w: no voter recorded that %s is destroyed; start a voter and retry", catalog.ErrUnavailable, name), errors.Join(errs...))
+	return errs
+}
+
+// forwardDeclarations restores the declarations that voters have lost with their disks. They do not poll a non-voter that has one.
+func (s *Service) forwardDeclarations(ctx context.Context, result *survey) {
+	for _, destroyed := range result.newest.Members {
+		if result.getPhase(destroyed) != PhaseDestroyed {
+			continue
+		}
+		var recipients []string
+		for _, m := range result.newest.Members {
+			if reply, hasAnswered := result.findReport(m); hasAnswered && !slices.Contains(reply.State.Destroyed, destroyed.Process) {
+				recipients = append(recipients, reply.endpoint)
+			}
+		}
+		_ = s.sendDeclaration(ctx, []catalog.Member{destroyed.Process}, recipients) // The next survey shows a failure.
 	}
-	return nil
 }

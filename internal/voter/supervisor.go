@@ -151,6 +151,9 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 		switch {
 		case ctx.Err() != nil:
 		case !hasLeader:
+			if !isNamed {
+				s.forwardDeclarations(ctx, result)
+			}
 			running, err = s.startWithoutLeader(ctx, result)
 		case isMember:
 			running, err = s.startFromLeader(ctx, leader, result.newest, self)
