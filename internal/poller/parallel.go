@@ -32,8 +32,9 @@ var (
 	executorCount atomic.Int64
 )
 
-// EnableParallelMode lets IsParallel become true, if coreCount suffices.
+// EnableParallelMode lets IsParallel become true, if coreCount suffices. It replaces the effect of an earlier call.
 func EnableParallelMode(coreCount int) {
+	misses.Store(nil)
 	if coreCount >= minParallelCoreCount {
 		misses.Store(new(missRate))
 	}

@@ -33,7 +33,7 @@ func startTask(task func() error) <-chan error {
 	return result
 }
 
-// runInEachMode runs test without a waiting leader, with a sleeping one, and with a polling one.
+// runInEachMode runs test without a waiting leader, with a sleeping one, with a polling one, and in parallel mode.
 func runInEachMode(t *testing.T, test func(*testing.T)) {
 	lastRequestTime.Store(0)
 	t.Run("idle", test)
@@ -44,6 +44,10 @@ func runInEachMode(t *testing.T, test func(*testing.T)) {
 	busyPolling.Store(&busyPollPolicy{duration: 500 * time.Microsecond, countRunnableThreads: func() (int, error) { return 0, nil }})
 	defer busyPolling.Store(nil)
 	t.Run("polling", test)
+	EnableParallelMode(minParallelCoreCount)
+	defer EnableParallelMode(0)
+	misses.Load().highUntil.Store(int64(never))
+	t.Run("parallel", test)
 }
 
 // watchEvents returns a function that causes one event for handler.
