@@ -52,6 +52,12 @@ The first build stalled a cold start. It bounded the registrations of non-member
 `TestOperatorMistakes`, without root, passed in 8 of 8 clusters with 581 faults, seeds 9374 and 10370 among them. Three of those had one core or half of one.
 So did 20 rounds of cold starts at swapped addresses, and 12 of lost disks during a replacement.
 
+A later run with seven rules disabled failed no test because of them. Four now have unit tests. Still untested are the check for a leader in the second survey,
+the leader's confirmation of its quorum, and the refusal of a copy while a substitute is connected.
+
+That run did find a stalled cold start: only a non-voter still knew that a voter was destroyed. Its status said that the voters were registering, while they waited for that voter.
+A non-voter now forwards such declarations.
+
 ## An attach that timed out for 3 minutes
 
 Seed 10370 had ended after 75 attempts of one step, at a load average near 280 on 8 cores. Its record shows overload and no stuck volume. The workload gives attempt N a timeout of N times 50 ms,
