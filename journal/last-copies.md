@@ -35,6 +35,8 @@ The owner must know of every loss that its copying has met:
 A node that was released under this rule no longer enters the set. Three owners then had every block, and keeping it there would block the other releases of
 three dead nodes after each walk. A delisted node is not asked again, even if those three owners later all lose their copies.
 
+A review found that a walk which ended at a lost index page also released the holders, although it had not reached every block. It no longer does.
+
 ## Result
 
 With this change and the scrub of older disks, both failed seeds and 205 new ones passed (17,854 faults in the new ones). A seed does not repeat the timing, so

@@ -169,10 +169,12 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 	}
 	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
 		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
-		if report.UnavailableBlockCount > 0 {
+		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
+		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
+		if keepsDownHolders || report.UnavailableBlockCount > 0 {
 			s.nextPartialWalk = time.Now().Add(partialWalkInterval)
 		}
-		if err != nil {
+		if err != nil || keepsDownHolders {
 			return err
 		}
 		s.config.Logger.Warn("checked all retained blocks after the loss of several disks",

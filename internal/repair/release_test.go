@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,5 +105,29 @@ func TestReplacedNodesAreDelistedIfNoRetainedBlockDependsOnThem(t *testing.T) {
 		f.killNode(owners[1])
 		f.waitUntilConverged()
 		f.requireOnlyOnOwners(blocks, 0)
+	})
+}
+
+func TestWalkThatEndsAtALostIndexPageDelistsNoHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 12, PartitionCount: 16, DownTimeout: time.Second})
+		volume, blocks := f.createVolume()
+		rootHolders := f.ListNodes()[0].ListHolders(volume.Root)
+		hash := blocks[slices.IndexFunc(blocks, func(candidate block.Block) bool {
+			return !slices.Contains(rootHolders, f.listOwners(candidate.Hash)[0])
+		})].Hash
+		owners := f.listOwners(hash)
+		disk := f.killNode(owners[0])
+		synctest.Wait()
+		f.corruptCopy(owners[1], hash)
+		f.corruptCopy(owners[2], hash)
+		for _, owner := range f.listOwners(volume.Root) {
+			f.corruptCopy(owner, volume.Root)
+		}
+		f.requireUnhealthyFor(20 * time.Second)
+		require.ErrorIs(t, f.getUncachedBlock(hash), context.DeadlineExceeded)
+
+		f.StartNode(owners[0], disk)
+		require.NoError(t, f.getUncachedBlock(hash))
 	})
 }
