@@ -57,7 +57,7 @@ func (m *memoryBlocks) Put(_ context.Context, blocks []block.Block, _ pool.PutOp
 	return 0, nil
 }
 
-func (m *memoryBlocks) GetMany(_ context.Context, hashes []block.Hash, deliver func(int, []byte)) (err error) {
+func (m *memoryBlocks) GetMany(_ context.Context, hashes []block.Hash, _ pool.GetOptions, deliver func(int, []byte)) (err error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	var content []byte
@@ -87,7 +87,7 @@ func (m *memoryBlocks) appendEntries(ctx context.Context, o options, root block.
 			return root, err
 		}
 		index.Commit(update)
-		if err := index.Merge(ctx, blockstore.NoReserve); err != nil {
+		if err := index.Merge(ctx, blockstore.NoReserve, pool.GetOptions{}); err != nil {
 			return root, err
 		}
 		if update, err = index.Prepare(ctx, timeindex.Change{}); err != nil {

@@ -64,7 +64,7 @@ func BenchmarkGet(b *testing.B) {
 			hashes = append(hashes, pooltest.ListHashes(extents)...)
 		}
 		getExtent := func() error {
-			return client.GetMany(b.Context(), hashes[rand.IntN(len(hashes)):][:1], func(int, []byte) {})
+			return client.GetMany(b.Context(), hashes[rand.IntN(len(hashes)):][:1], pool.GetOptions{}, func(int, []byte) {})
 		}
 		bulkload.RunLoad(b, 32, func() func() error { return getExtent })
 	})

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -42,10 +43,10 @@ type countingBlocks struct {
 	requestCount, pageCount int
 }
 
-func (c *countingBlocks) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (c *countingBlocks) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
 	c.requestCount++
 	c.pageCount += len(hashes)
-	return c.pageFile.GetMany(ctx, hashes, deliver)
+	return c.pageFile.GetMany(ctx, hashes, options, deliver)
 }
 
 // measureIndex prints the costs of all operations while the volume takes 100,000 writes/s in real time.

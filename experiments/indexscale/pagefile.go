@@ -111,7 +111,7 @@ func (p *pageFile) putPage(page block.Block, generation uint32) error {
 }
 
 // GetMany implements timeindex.Reader. It reads serially, and verifies each page as the pool does.
-func (p *pageFile) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (p *pageFile) GetMany(ctx context.Context, hashes []block.Hash, _ pool.GetOptions, deliver func(int, []byte)) error {
 	var content []byte
 	for i, hash := range hashes {
 		encoded, err := p.readPage(hash)

@@ -47,7 +47,7 @@ func (n *node) Put(ctx context.Context, pages []block.Block, _ pool.PutOptions) 
 }
 
 // GetMany implements timeindex.Reader.
-func (n *node) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+func (n *node) GetMany(ctx context.Context, hashes []block.Hash, _ pool.GetOptions, deliver func(index int, content []byte)) error {
 	for index, hash := range hashes {
 		content, err := n.getBlock(ctx, hash)
 		if err != nil {

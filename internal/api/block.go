@@ -63,7 +63,7 @@ func (s *blockService) readBlock(ctx context.Context, hash block.Hash) ([]byte, 
 	if zeros := make([]byte, block.Size); hash.IsZero() || hash == block.ComputeHash(zeros) {
 		return zeros, nil
 	}
-	content, err := s.Pool.Get(pool.WithoutCache(ctx), hash)
+	content, err := s.Pool.Get(ctx, hash, pool.GetOptions{BypassesCache: true})
 	if errors.Is(err, pool.ErrNotFound) {
 		return nil, errNoSuchBlock
 	}

@@ -205,11 +205,11 @@ type interceptedReader struct {
 	beforeGet func(context.Context) error
 }
 
-func (r interceptedReader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (r interceptedReader) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
 	if err := r.beforeGet(ctx); err != nil {
 		return err
 	}
-	return r.Reader.GetMany(ctx, hashes, deliver)
+	return r.Reader.GetMany(ctx, hashes, options, deliver)
 }
 
 // restartNode crashes a node, and returns when all nodes reach its next run.

@@ -29,9 +29,10 @@ const (
 // marker walks one shard and sends each mark to the holders of its partition.
 type marker struct {
 	*participant
-	ctx      context.Context
-	table    *placement.Table
-	sessions map[id.Node]sessionID
+	ctx        context.Context
+	getOptions pool.GetOptions
+	table      *placement.Table
+	sessions   map[id.Node]sessionID
 
 	isLive bool
 	batch  []mark
@@ -48,11 +49,11 @@ func (p *participant) handleMark(ctx context.Context, _ id.Node, request markReq
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
 	// A newer cycle that this node has missed may have collected the roots.
-	ctx = pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+	options := pool.GetOptions{IsBackground: true, AbsenceCheck: func(ctx context.Context) bool {
 		state, err := p.config.Catalog.GetGCState(ctx)
 		return err == nil && state.Floor > s.generation
-	})
-	m := &marker{participant: p, ctx: pool.WithBackground(ctx), table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
+	}}
+	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
 	if err = m.walkRoots(request.Roots); err == nil {
 		m.sendBatch()
 	}
@@ -89,7 +90,7 @@ func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
 	if len(imports) > 0 && m.config.OpenReader != nil {
 		reader = m.config.OpenReader(imports)
 	}
-	return m.config.Index.NewWalker(reader, m.addMark, m.addMark)
+	return m.config.Index.WithGetOptions(m.getOptions).NewWalker(reader, m.addMark, m.addMark)
 }
 
 func (m *marker) addMark(hash block.Hash) {

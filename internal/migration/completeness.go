@@ -34,7 +34,7 @@ func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Man
 // isRootStored fails, so that the merge is repeated, while only holders that are down can have root. A catalog
 // restore follows the loss of disks, so those can have the last copy.
 func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
-	_, err := m.Pool.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), root)
+	_, err := m.Pool.Get(ctx, root, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
 	if errors.Is(err, pool.ErrNotFound) {
 		return false, nil
 	}
@@ -44,7 +44,7 @@ func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error
 // findIncompleteRoot returns a root of manifest that retains a block which this cluster lacks, or zero.
 // It checks the volume's root first, and fails as isRootStored does.
 func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manifest) (block.Hash, error) {
-	ctx, cancel := context.WithCancelCause(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }))
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var batch []block.Hash
 	checkBatch := func() {
@@ -58,7 +58,7 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 			checkBatch()
 		}
 	}
-	walker := m.Index.NewWalker(m.Pool, visitHash, visitHash)
+	walker := m.Index.WithGetOptions(pool.GetOptions{AbsenceCheck: pool.AcceptAbsence}).NewWalker(m.Pool, visitHash, visitHash)
 	for _, root := range append([]block.Hash{manifest.Volume.Root}, listSnapshotRoots(slices.Clone(manifest.Snapshots))...) {
 		walkErr := walker.Walk(ctx, root)
 		checkBatch()
@@ -84,5 +84,5 @@ func (m *merger) checkBlocksStored(ctx context.Context, hashes []block.Hash) err
 			unconfirmed = append(unconfirmed, hashes[index])
 		}
 	}
-	return m.Pool.GetManyEncoded(ctx, unconfirmed, func(int, block.Encoded) {})
+	return m.Pool.GetManyEncoded(ctx, unconfirmed, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence}, func(int, block.Encoded) {})
 }

@@ -117,7 +117,7 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 		return fmt.Errorf("%w: the offer has no root", ErrRefused)
 	}
 	source, imports := *sealed.Volume, []id.Move{move.ID}
-	index, err := s.openIndex(ctx, source.Root, imports)
+	index, err := s.openIndex(ctx, source.Root, imports, pool.GetOptions{})
 	if err != nil {
 		return err
 	}

@@ -117,7 +117,7 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	if record, err = s.Catalog.GetVolume(ctx, record.ID); err != nil {
 		return candidate{}, err
 	}
-	index, err := s.openIndex(destage.WithRootCheck(ctx, s.Catalog, record), record.Root, record.Imports)
+	index, err := s.openIndex(ctx, record.Root, record.Imports, pool.GetOptions{AbsenceCheck: destage.NewRootCheck(s.Catalog, record)})
 	if pool.IsAbsent(err) {
 		if current, _ := s.Catalog.GetVolume(ctx, record.ID); current.Root != record.Root {
 			return s.findCandidate(ctx, open, name, peer) // The root was replaced and collected.
@@ -212,8 +212,8 @@ func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin
 	return catalog.Pin{ID: pinID, Root: root, Volume: move.Volume, Imports: move.Imports, Purpose: catalog.PinMove}
 }
 
-func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
-	return s.Index.Open(ctx, timeindex.CombineBlocks(s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool), root)
+func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move, options pool.GetOptions) (*timeindex.Index, error) {
+	return s.Index.WithGetOptions(options).Open(ctx, timeindex.CombineBlocks(s.Gateway.OpenReader(imports, gateway.PriorityDemand), s.Pool), root)
 }
 
 // requireState returns registry.ErrUnchanged unless move has one of the expected states.

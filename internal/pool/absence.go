@@ -12,7 +12,7 @@ import (
 const absenceCheckTimeout = 2 * time.Second
 
 // ErrProbablyAbsent reports a block that only one or two unreachable holders can have.
-// Unless it has lost copies, it was collected or never put. Only WithAbsenceCheck causes this error.
+// Unless it has lost copies, it was collected or never put. Only GetOptions.AbsenceCheck causes this error.
 var ErrProbablyAbsent = transport.NewError(0x0204, "no reachable holder has the block")
 
 // IsAbsent reports whether err is ErrNotFound or ErrProbablyAbsent.
@@ -20,18 +20,12 @@ func IsAbsent(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrProbablyAbsent)
 }
 
-type absenceCheckKey struct{}
+// AcceptAbsence is the GetOptions.AbsenceCheck of a get that never waits for only one or two holders.
+func AcceptAbsence(context.Context) bool { return true }
 
-// WithAbsenceCheck makes gets return ErrProbablyAbsent instead of waiting, once canEndWait reports true.
-// Readers of a root that no pin retains need it. canEndWait may run concurrently and repeatedly.
-func WithAbsenceCheck(ctx context.Context, canEndWait func(context.Context) bool) context.Context {
-	return context.WithValue(ctx, absenceCheckKey{}, canEndWait)
-}
-
-// CanEndWait runs the argument of WithAbsenceCheck, if there is one.
-func CanEndWait(ctx context.Context) bool {
-	canEndWait, exists := ctx.Value(absenceCheckKey{}).(func(context.Context) bool)
+// CanEndWait runs AbsenceCheck, if it is set.
+func (o GetOptions) CanEndWait(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, absenceCheckTimeout)
 	defer cancel()
-	return exists && canEndWait(ctx)
+	return o.AbsenceCheck != nil && o.AbsenceCheck(ctx)
 }

@@ -59,7 +59,7 @@ func BenchmarkGet(b *testing.B) {
 			b.SetBytes(int64(shape.blockCount) * block.Size)
 			runAtDepth(b, shape.depth, func(int) error {
 				first := int(position.Add(1)) * shape.blockCount % len(hashes)
-				return client.GetMany(b.Context(), hashes[first:first+shape.blockCount], func(int, []byte) {})
+				return client.GetMany(b.Context(), hashes[first:first+shape.blockCount], pool.GetOptions{}, func(int, []byte) {})
 			})
 		})
 	}

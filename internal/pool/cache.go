@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"sync"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -13,15 +12,6 @@ const (
 	// minCachedBytes is the space that short content occupies, which bounds the index.
 	minCachedBytes = 512
 )
-
-type bypassCacheKey struct{}
-
-// WithoutCache makes gets ask the holders, so that they fail for a block that was collected.
-func WithoutCache(ctx context.Context) context.Context {
-	return context.WithValue(ctx, bypassCacheKey{}, true)
-}
-
-func mayUseCache(ctx context.Context) bool { return ctx.Value(bypassCacheKey{}) == nil }
 
 // ClearCache overwrites all cached content.
 func (c *Client) ClearCache() {

@@ -53,7 +53,7 @@ func (c *Client) fillBatch(ctx context.Context, routing *routing, hashes []block
 		return err
 	}
 	hashes = slices.DeleteFunc(slices.Clone(hashes), func(hash block.Hash) bool { return routing.isOwnedLocally(hash) || cache.HasBlock(hash) })
-	_, err := c.TryGetMany(WithBackground(ctx), hashes, func(index int, content []byte) { cache.AddBlock(hashes[index], content) })
+	_, err := c.TryGetMany(ctx, hashes, GetOptions{IsBackground: true}, func(index int, content []byte) { cache.AddBlock(hashes[index], content) })
 	return err
 }
 

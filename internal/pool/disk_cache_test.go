@@ -1,7 +1,6 @@
 package pool_test
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -56,10 +55,10 @@ func TestDiskCacheServesReadsButIsNoCopy(t *testing.T) {
 
 		f.hooks.Store(&storeHooks{beforeGet: func(id.Node) error { return blockstore.ErrNotFound }})
 		require.NoError(t, pooltest.CheckReadable(f.ctx, client, hashes))
-		for _, ctx := range []context.Context{pool.WithBackground(f.ctx), pool.WithoutCache(f.ctx)} {
-			require.ErrorIs(t, pooltest.CheckReadable(ctx, client, hashes), pool.ErrNotFound)
+		for _, options := range []pool.GetOptions{{IsBackground: true}, {BypassesCache: true}} {
+			require.ErrorIs(t, pooltest.CheckReadableWithOptions(f.ctx, client, hashes, options), pool.ErrNotFound)
 		}
-		require.ErrorIs(t, client.GetManyEncoded(f.ctx, hashes, func(int, block.Encoded) {}), pool.ErrNotFound)
+		require.ErrorIs(t, client.GetManyEncoded(f.ctx, hashes, pool.GetOptions{}, func(int, block.Encoded) {}), pool.ErrNotFound)
 	})
 }
 

@@ -18,49 +18,49 @@ const maxFetchesPerCall = 2048
 type deliverFunc func(index int, encoded block.Encoded, content []byte)
 
 // Get implements Reader.
-func (c *Client) Get(ctx context.Context, hash block.Hash) (result []byte, err error) {
-	err = c.GetMany(ctx, []block.Hash{hash}, func(_ int, content []byte) { result = slices.Clone(content) })
+func (c *Client) Get(ctx context.Context, hash block.Hash, options GetOptions) (result []byte, err error) {
+	err = c.GetMany(ctx, []block.Hash{hash}, options, func(_ int, content []byte) { result = slices.Clone(content) })
 	return result, err
 }
 
 // GetMany implements Reader.
-func (c *Client) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
-	return c.getBlocks(ctx, hashes, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+func (c *Client) GetMany(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte)) error {
+	return c.getBlocks(ctx, hashes, options, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
 // GetManyEncoded is GetMany for the stored form. It does not use the cache.
-func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, deliver func(index int, encoded block.Encoded)) error {
-	return c.getBlocks(ctx, hashes, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })
+func (c *Client) GetManyEncoded(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, encoded block.Encoded)) error {
+	return c.getBlocks(ctx, hashes, options, false, func(index int, encoded block.Encoded, _ []byte) { deliver(index, encoded) })
 }
 
 // ProbeMany is TryGetMany in one round trip: a block is missing as soon as one owner lacks it.
-func (c *Client) ProbeMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) (missing []int, err error) {
-	return c.fetchBlocks(ctx, hashes, true, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+func (c *Client) ProbeMany(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte)) (missing []int, err error) {
+	return c.fetchBlocks(ctx, hashes, options, true, true, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
 // TryGetMany is GetMany for a caller that has another source. It returns, in
 // ascending order, the indexes of the blocks that the responsive holders lack,
 // without waiting for the others. That is no proof of absence.
 func (c *Client) TryGetMany(
-	ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte),
+	ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte),
 ) (missing []int, err error) {
-	return c.fetchBlocks(ctx, hashes, true, false, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
+	return c.fetchBlocks(ctx, hashes, options, true, false, func(index int, _ block.Encoded, content []byte) { deliver(index, content) })
 }
 
 // AddToCache caches content, which the caller has verified against hash.
 func (c *Client) AddToCache(hash block.Hash, content []byte) { c.cache.addContent(hash, content) }
 
-func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, useCache bool, deliver deliverFunc) error {
-	missing, err := c.fetchBlocks(ctx, hashes, useCache, false, deliver)
+func (c *Client) getBlocks(ctx context.Context, hashes []block.Hash, options GetOptions, useCache bool, deliver deliverFunc) error {
+	missing, err := c.fetchBlocks(ctx, hashes, options, useCache, false, deliver)
 	if err != nil {
 		return err
 	}
-	return c.searchMissing(ctx, hashes, missing, deliver)
+	return c.searchMissing(ctx, hashes, missing, options, deliver)
 }
 
-func (c *Client) searchMissing(ctx context.Context, hashes []block.Hash, missing []int, deliver deliverFunc) error {
+func (c *Client) searchMissing(ctx context.Context, hashes []block.Hash, missing []int, options GetOptions, deliver deliverFunc) error {
 	for indexes := range slices.Chunk(missing, MaxHashesPerGet) {
-		if err := c.searchBlocks(ctx, hashes, indexes, deliver); err != nil {
+		if err := c.searchBlocks(ctx, hashes, indexes, options, deliver); err != nil {
 			return err
 		}
 	}
@@ -68,7 +68,7 @@ func (c *Client) searchMissing(ctx context.Context, hashes []block.Hash, missing
 }
 
 // fetchBlocks asks one holder after the other. It returns the indexes that it did not deliver.
-func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache, isProbe bool, deliver deliverFunc) ([]int, error) {
+func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, options GetOptions, useCache, isProbe bool, deliver deliverFunc) ([]int, error) {
 	finished := make(chan struct{}, 1)
 	call := &getCall{deliver: deliver, isProbe: isProbe, done: func() { finished <- struct{}{} }}
 	for first := 0; first < len(hashes); first += maxFetchesPerCall {
@@ -76,8 +76,8 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 		if err != nil {
 			return nil, err
 		}
-		started := c.startFetches(ctx, routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, useCache)
-		c.advanceFetches(started, selectGetKind(len(started), IsBackground(ctx)), false)
+		started := c.startFetches(routing, call, hashes[:min(first+maxFetchesPerCall, len(hashes))], first, options, useCache)
+		c.advanceFetches(started, selectGetKind(len(started), options.IsBackground), false)
 		select {
 		case <-finished:
 		case <-ctx.Done():
@@ -90,9 +90,9 @@ func (c *Client) fetchBlocks(ctx context.Context, hashes []block.Hash, useCache,
 }
 
 // startFetches completes call for hashes[first:], from the cache or later. The caller must advance the result.
-func (c *Client) startFetches(ctx context.Context, routing *routing, call *getCall, hashes []block.Hash, first int, useCache bool) (started []*fetch) {
-	useCache = useCache && mayUseCache(ctx)
-	isShared := useCache && !IsBackground(ctx)
+func (c *Client) startFetches(routing *routing, call *getCall, hashes []block.Hash, first int, options GetOptions, useCache bool) (started []*fetch) {
+	useCache = useCache && !options.BypassesCache
+	isShared := useCache && !options.IsBackground
 	call.remainingCount.Store(int32(len(hashes) - first))
 	buffer := bufferpool.Get(block.MaxPageSize)
 	for index := first; index < len(hashes); index++ {

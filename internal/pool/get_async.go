@@ -10,26 +10,28 @@ import (
 
 // asyncReader is a Client, or a type that embeds one.
 type asyncReader interface {
-	tryStartGetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) (isStarted bool)
+	tryStartGetMany(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte), done func(error)) (isStarted bool)
 }
 
 // StartGetMany is reader.GetMany with a callback in place of the wait. It blocks only on a stalled disk while
 // poller.IsParallel. done runs once, after the last deliver, and must not block. hashes is retained until then.
 //
 // A Client delivers cached blocks during the call, and needs a goroutine only for a search.
-func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) {
+func StartGetMany(ctx context.Context, reader Reader, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte), done func(error)) {
 	if len(hashes) == 0 {
 		done(nil)
 		return
 	}
 	client, isAsync := reader.(asyncReader)
-	isStarted := isAsync && client.tryStartGetMany(ctx, hashes, deliver, done)
+	isStarted := isAsync && client.tryStartGetMany(ctx, hashes, options, deliver, done)
 	if !isStarted {
-		go func() { done(reader.GetMany(ctx, hashes, deliver)) }()
+		go func() { done(reader.GetMany(ctx, hashes, options, deliver)) }()
 	}
 }
 
-func (c *Client) tryStartGetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte), done func(error)) (isStarted bool) {
+func (c *Client) tryStartGetMany(
+	ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte), done func(error),
+) (isStarted bool) {
 	routing := c.router.getRouting()
 	if routing == nil || len(hashes) > maxFetchesPerCall {
 		return false
@@ -40,9 +42,9 @@ func (c *Client) tryStartGetMany(ctx context.Context, hashes []block.Hash, deliv
 			done(nil)
 			return
 		}
-		go func() { done(c.searchMissing(ctx, hashes, call.missing, call.deliver)) }()
+		go func() { done(c.searchMissing(ctx, hashes, call.missing, options, call.deliver)) }()
 	}
-	c.queueFetches(c.startFetches(ctx, routing, call, hashes, 0, true))
+	c.queueFetches(c.startFetches(routing, call, hashes, 0, options, true))
 	return true
 }
 

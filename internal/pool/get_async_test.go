@@ -26,7 +26,7 @@ func (f *fixture) getAsync(from id.Node, hashes []block.Hash) (delivered []block
 	delivered = make([]block.Hash, len(hashes))
 	deliver := func(index int, content []byte) { delivered[index] = block.ComputeHash(content) }
 	client := f.GetNode(from).Client
-	pool.StartGetMany(f.ctx, client, argument, deliver, func(result error) {
+	pool.StartGetMany(f.ctx, client, argument, pool.GetOptions{}, deliver, func(result error) {
 		clear(argument)
 		err = result
 		close(finished)
@@ -89,7 +89,7 @@ func TestBlockedInlineReadIsHedgedAndNeverRunsOnAConnection(t *testing.T) {
 
 		// The local store is now asked only after the replies of the other holders, whose connections must stay usable.
 		f.hooks.Store(&storeHooks{beforeSubmit: stallLocalDisk, beforeGet: func(id.Node) error { return blockstore.ErrClosed }})
-		missing, err := f.GetNode(local).Client.TryGetMany(f.ctx, hashes[1:2], func(int, []byte) {})
+		missing, err := f.GetNode(local).Client.TryGetMany(f.ctx, hashes[1:2], pool.GetOptions{}, func(int, []byte) {})
 		require.NoError(t, err)
 		require.Len(t, missing, 1)
 		require.EqualValues(t, 2, inlineCount.Load())
@@ -106,7 +106,7 @@ func TestCachedGetCompletesDuringTheCall(t *testing.T) {
 		var doneCount atomic.Int32
 		startGets := func() {
 			for index := range hashes {
-				pool.StartGetMany(f.ctx, client, hashes[index:][:1], func(int, []byte) {}, func(err error) {
+				pool.StartGetMany(f.ctx, client, hashes[index:][:1], pool.GetOptions{}, func(int, []byte) {}, func(err error) {
 					assert.NoError(t, err)
 					doneCount.Add(1)
 				})

@@ -98,9 +98,9 @@ func TestGetReturnsPagesOfAnySize(t *testing.T) {
 	_, err := client.Put(f.ctx, blocks, pool.PutOptions{})
 	require.NoError(t, err)
 	f.requireReadable(holders[0], blocks)
-	require.NoError(t, pooltest.CheckReadable(pool.WithBackground(f.ctx), client, pooltest.ListHashes(blocks)))
+	require.NoError(t, pooltest.CheckReadableWithOptions(f.ctx, client, pooltest.ListHashes(blocks), pool.GetOptions{IsBackground: true}))
 	var encoded block.Encoded
-	require.NoError(t, client.GetManyEncoded(f.ctx, []block.Hash{blocks[1].Hash}, func(_ int, stored block.Encoded) { encoded = slices.Clone(stored) }))
+	require.NoError(t, client.GetManyEncoded(f.ctx, []block.Hash{blocks[1].Hash}, pool.GetOptions{}, func(_ int, stored block.Encoded) { encoded = slices.Clone(stored) }))
 	require.Equal(t, blocks[1].Encoded, encoded)
 }
 
@@ -118,26 +118,26 @@ func TestCorruptCopiesAreSkippedAndDiscarded(t *testing.T) {
 func TestNotFoundRequiresEveryHolderThatIsNotDestroyed(t *testing.T) {
 	f, holders := newSinglePartitionFixture(t)
 	client, hashes := f.GetNode(holders[0]).Client, []block.Hash{f.putBlocks("n0", 1, 1)[0].Hash, {1}}
-	_, err := client.Get(f.ctx, hashes[1])
+	_, err := client.Get(f.ctx, hashes[1], pool.GetOptions{})
 	require.ErrorIs(t, err, pool.ErrNotFound)
 
 	f.CrashNode(holders[4])
 	f.Members.SetUp(holders[4], false)
-	_, err = client.Get(newTimeoutContext(t, blockedTimeout), hashes[1])
+	_, err = client.Get(newTimeoutContext(t, blockedTimeout), hashes[1], pool.GetOptions{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-	missing, err := client.TryGetMany(f.ctx, hashes, func(int, []byte) {})
+	missing, err := client.TryGetMany(f.ctx, hashes, pool.GetOptions{}, func(int, []byte) {})
 	require.NoError(t, err)
 	require.Equal(t, []int{1}, missing)
 
 	f.Members.SetState(holders[4], membership.Destroyed)
-	_, err = client.Get(f.ctx, hashes[1])
+	_, err = client.Get(f.ctx, hashes[1], pool.GetOptions{})
 	require.ErrorIs(t, err, pool.ErrNotFound)
 }
 
 func TestUnavailableStoreIsNotAbsence(t *testing.T) {
 	f, _ := newSinglePartitionFixture(t)
 	f.hooks.Store(&storeHooks{beforeGet: func(id.Node) error { return blockstore.ErrUnavailable }})
-	_, err := f.GetNode("n0").Client.Get(newTimeoutContext(t, blockedTimeout), block.Hash{1})
+	_, err := f.GetNode("n0").Client.Get(newTimeoutContext(t, blockedTimeout), block.Hash{1}, pool.GetOptions{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
@@ -158,7 +158,7 @@ func getDuringHandoff(t *testing.T) (err error) {
 			}
 			return nil
 		}})
-		_, err = f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash)
+		_, err = f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash, pool.GetOptions{})
 	})
 	return err
 }
@@ -184,7 +184,7 @@ func TestCanceledGetDeliversNothingLater(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
 		blocks := f.putBlocks("n0", 1, 10)
 		f.Network.Isolate(holders[4])
-		err := f.GetNode(holders[4]).Client.GetMany(newTimeoutContext(t, time.Millisecond), pooltest.ListHashes(blocks),
+		err := f.GetNode(holders[4]).Client.GetMany(newTimeoutContext(t, time.Millisecond), pooltest.ListHashes(blocks), pool.GetOptions{},
 			func(index int, _ []byte) { t.Errorf("index %d was delivered after GetMany returned", index) })
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		f.Network.Heal()
@@ -196,8 +196,8 @@ func TestAbsenceCheckEndsOnlyTheWaitForOneOrTwoHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
 		getAbsentBlock := func(canEndWait bool) error {
-			ctx := pool.WithAbsenceCheck(newTimeoutContext(t, testTimeout), func(context.Context) bool { return canEndWait })
-			_, err := f.GetNode(holders[4]).Client.Get(ctx, block.Hash{1})
+			options := pool.GetOptions{AbsenceCheck: func(context.Context) bool { return canEndWait }}
+			_, err := f.GetNode(holders[4]).Client.Get(newTimeoutContext(t, testTimeout), block.Hash{1}, options)
 			return err
 		}
 		require.ErrorIs(t, getAbsentBlock(true), pool.ErrNotFound)
@@ -220,7 +220,7 @@ func TestProbeDoesNotTakeASparesAnswerForThatOfSlowOwners(t *testing.T) {
 			}
 			return nil
 		}})
-		missing, err := f.GetNode("n0").Client.ProbeMany(f.ctx, hashes, func(int, []byte) {})
+		missing, err := f.GetNode("n0").Client.ProbeMany(f.ctx, hashes, pool.GetOptions{}, func(int, []byte) {})
 		require.NoError(t, err)
 		require.Empty(t, missing)
 	})

@@ -36,14 +36,25 @@ var (
 )
 
 // Reader gets blocks by hash. While a holder that may have the only copy of a
-// block is unreachable, a get waits until its context ends. See also WithAbsenceCheck.
+// block is unreachable, a get waits until its context ends. See also GetOptions.AbsenceCheck.
 type Reader interface {
 	// Get returns the verified content of a block. The caller must not modify it.
-	Get(ctx context.Context, hash block.Hash) ([]byte, error)
+	Get(ctx context.Context, hash block.Hash, options GetOptions) ([]byte, error)
 	// GetMany calls deliver once for each index of hashes, with the verified
 	// content. deliver may run concurrently, never runs after GetMany returns,
 	// and must not block. content is valid only during the call.
-	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
+	GetMany(ctx context.Context, hashes []block.Hash, options GetOptions, deliver func(index int, content []byte)) error
+}
+
+// GetOptions describes a get. The zero value suits one that a request waits for, under a pinned root.
+type GetOptions struct {
+	// IsBackground marks a get that no user waits for. It uses the bulk lane, hedges late and does not fill the cache.
+	IsBackground bool
+	// BypassesCache makes the get ask the holders, so that it fails for a block that was collected.
+	BypassesCache bool
+	// AbsenceCheck, if set, makes the get return ErrProbablyAbsent instead of waiting, once it reports true.
+	// Readers of a root that no pin retains need it. It may run concurrently and repeatedly.
+	AbsenceCheck func(context.Context) bool
 }
 
 // Prefetcher is a Reader that can fill a cache in the background. Client documents the methods.
@@ -72,13 +83,3 @@ type PutOptions struct {
 	// Reserve is the part of the space that a full pool reserves which the put may use.
 	Reserve blockstore.Reserve
 }
-
-type backgroundKey struct{}
-
-// WithBackground marks gets that no user waits for. They use the bulk lane, hedge late and do not fill the cache.
-func WithBackground(ctx context.Context) context.Context {
-	return context.WithValue(ctx, backgroundKey{}, true)
-}
-
-// IsBackground reports whether ctx derives from WithBackground.
-func IsBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }

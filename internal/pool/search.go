@@ -44,7 +44,7 @@ type searchReply struct {
 	err    error
 }
 
-func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes []int, deliver deliverFunc) error {
+func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes []int, options GetOptions, deliver deliverFunc) error {
 	c.metrics.searchedBlocks.Add(float64(len(indexes)))
 	s := &search{client: c, hashes: hashes, remaining: indexes, deliver: deliver, roundTimeout: minSearchRoundTimeout}
 	roundCount := 2
@@ -55,7 +55,7 @@ func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes 
 		routing := c.router.getRouting()
 		for range roundCount {
 			if err := s.runRound(ctx, routing); err != nil {
-				if position := slices.IndexFunc(s.remaining, s.isProbablyAbsent); position >= 0 && ctx.Err() == nil && CanEndWait(ctx) {
+				if position := slices.IndexFunc(s.remaining, s.isProbablyAbsent); position >= 0 && ctx.Err() == nil && options.CanEndWait(ctx) {
 					return retry.Permanent(fmt.Errorf("%w: %s, %s", ErrProbablyAbsent, hashes[s.remaining[position]], err.Error()))
 				}
 				return fmt.Errorf("get block %s: %w", hashes[s.remaining[0]], err)

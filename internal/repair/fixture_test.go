@@ -79,7 +79,7 @@ func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []
 		return nil, context.DeadlineExceeded
 	}
 	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
-		_, err := f.source.Get(ctx, hash)
+		_, err := f.source.Get(ctx, hash, pool.GetOptions{})
 		return err == nil
 	}), nil
 }

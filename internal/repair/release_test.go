@@ -23,7 +23,7 @@ func newReplacementFixture(t *testing.T) *fixture {
 func (f *fixture) getUncachedBlock(hash block.Hash) error {
 	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
 	defer cancel()
-	return f.ListNodes()[0].Client.GetManyEncoded(ctx, []block.Hash{hash}, func(int, block.Encoded) {})
+	return f.ListNodes()[0].Client.GetManyEncoded(ctx, []block.Hash{hash}, pool.GetOptions{}, func(int, block.Encoded) {})
 }
 
 func TestBlockWhoseLastCopyIsOnAReplacedNodeIsUnavailableUntilItReturns(t *testing.T) {

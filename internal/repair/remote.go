@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // defaultSourceTimeout is how long a scrub waits for the source of a move before it reports blocks as unavailable.
@@ -55,7 +56,7 @@ func (c *rootChecker) pullRemoteBlocks(ctx context.Context, hashes []block.Hash,
 		return
 	}
 	err := c.callSources(ctx, func(ctx context.Context) error {
-		return c.config.OpenReader(c.imports).GetMany(ctx, remote, func(position int, content []byte) { deliver(indexes[position], content) })
+		return c.config.OpenReader(c.imports).GetMany(ctx, remote, pool.GetOptions{IsBackground: true}, func(position int, content []byte) { deliver(indexes[position], content) })
 	})
 	for _, index := range indexes {
 		failures[index] = err

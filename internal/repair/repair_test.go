@@ -230,7 +230,7 @@ func TestThreeDownOwnersStayListed(t *testing.T) {
 		require.False(t, f.getStatus().Healthy)
 		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
 		defer cancel()
-		_, err := f.ListNodes()[0].Client.Get(ctx, blocks[0].Hash)
+		_, err := f.ListNodes()[0].Client.Get(ctx, blocks[0].Hash, pool.GetOptions{})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		f.StartNode(owners[0], disk)

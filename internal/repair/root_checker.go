@@ -48,7 +48,6 @@ type rootChecker struct {
 }
 
 func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
-	ctx = pool.WithBackground(ctx)
 	c := &rootChecker{Service: s, imports: imports, options: options, visited: map[block.Hash]struct{}{}}
 	hashesPerCheck := min(checkedHashesPerNode*len(s.config.Tables.GetTable().GetNodes()), maxHashesPerCheck)
 	visitHash := func(hash block.Hash) {
@@ -64,7 +63,7 @@ func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []
 		}
 	}
 	var err error
-	walker := c.config.Index.NewWalker(c, visitHash, visitHash)
+	walker := c.config.Index.WithGetOptions(pool.GetOptions{IsBackground: true}).NewWalker(c, visitHash, visitHash)
 	for _, root := range roots {
 		if err = walker.Walk(ctx, root); err != nil {
 			break
@@ -177,7 +176,7 @@ func (c *rootChecker) repairBlocks(ctx context.Context, hashes []block.Hash, cop
 
 // readBlocks returns an error or nil for each hash. Unlike a get, it does not wait for nodes that are down.
 func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) []error {
-	missing, err := c.config.Client.TryGetMany(ctx, hashes, deliver)
+	missing, err := c.config.Client.TryGetMany(ctx, hashes, pool.GetOptions{IsBackground: true}, deliver)
 	failures := slices.Repeat([]error{err}, len(hashes))
 	var reads errgroup.Group
 	reads.SetLimit(readConcurrency)
@@ -199,7 +198,7 @@ func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, del
 	}
 	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)
 	defer cancel()
-	err := c.config.Client.GetMany(ctx, []block.Hash{hash}, deliver)
+	err := c.config.Client.GetMany(ctx, []block.Hash{hash}, pool.GetOptions{IsBackground: true}, deliver)
 	if errors.Is(err, pool.ErrNotFound) {
 		return retry.Permanent(err)
 	}
@@ -217,7 +216,7 @@ func (e *unreadablePageError) Error() string {
 func (e *unreadablePageError) Unwrap() error { return e.cause }
 
 // GetMany implements timeindex.Reader.
-func (c *rootChecker) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+func (c *rootChecker) GetMany(ctx context.Context, hashes []block.Hash, _ pool.GetOptions, deliver func(index int, content []byte)) error {
 	failures := c.readBlocks(ctx, hashes, deliver)
 	c.pullRemoteBlocks(ctx, hashes, failures, deliver)
 	for index, err := range failures {

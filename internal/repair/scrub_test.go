@@ -129,7 +129,7 @@ func TestScrubWithDownNodeRestoresThreeCopiesAndClaimsNoLoss(t *testing.T) {
 
 // copyToSource gives the source cluster a copy of a block.
 func (f *fixture) copyToSource(hash block.Hash) {
-	content, err := f.ListNodes()[0].Client.Get(pool.WithBackground(f.ctx), hash)
+	content, err := f.ListNodes()[0].Client.Get(f.ctx, hash, pool.GetOptions{IsBackground: true})
 	require.NoError(f.t, err)
 	_, err = f.source.Put(f.ctx, []block.Block{block.New(content)}, pool.PutOptions{})
 	require.NoError(f.t, err)

@@ -35,8 +35,8 @@ func (s *Service) replaceListedCopies(ctx context.Context) error {
 		hashes = s.verifyCopies(hashes)
 		blocks := make([]block.Block, len(hashes))
 		// One request for several blocks fails if the holder cannot read one of them.
-		err := runConcurrently(pool.WithBackground(ctx), len(hashes), readConcurrency, func(ctx context.Context, index int) error {
-			_, err := s.config.Client.TryGetMany(ctx, hashes[index:index+1], func(_ int, content []byte) { blocks[index] = block.New(content) })
+		err := runConcurrently(ctx, len(hashes), readConcurrency, func(ctx context.Context, index int) error {
+			_, err := s.config.Client.TryGetMany(ctx, hashes[index:index+1], pool.GetOptions{IsBackground: true}, func(_ int, content []byte) { blocks[index] = block.New(content) })
 			return err
 		})
 		if err != nil {

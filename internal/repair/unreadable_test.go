@@ -70,7 +70,7 @@ func TestPassingErrorsOnAllCopiesLoseNothing(t *testing.T) {
 		}
 		result := make(chan error, 1)
 		go func() {
-			_, err := f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash)
+			_, err := f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash, pool.GetOptions{})
 			result <- err
 		}()
 		time.Sleep(2 * time.Minute)
@@ -90,7 +90,7 @@ func TestReadOfThreeCorruptCopiesMakesThePoolUnhealthy(t *testing.T) {
 		for _, owner := range f.listOwners(blocks[0].Hash) {
 			f.corruptCopy(owner, blocks[0].Hash)
 		}
-		_, err := f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash)
+		_, err := f.GetNode("n0").Client.Get(f.ctx, blocks[0].Hash, pool.GetOptions{})
 		require.ErrorIs(t, err, pool.ErrNotFound)
 		for range 100 {
 			time.Sleep(100 * time.Millisecond)

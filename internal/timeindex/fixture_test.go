@@ -99,7 +99,7 @@ func (f *fixture) publishChange(change Change) {
 
 func (f *fixture) finishMerges() {
 	for f.index.NeedsMerge() {
-		require.NoError(f.t, f.index.Merge(f.ctx, blockstore.NoReserve))
+		require.NoError(f.t, f.index.Merge(f.ctx, blockstore.NoReserve, pool.GetOptions{}))
 		f.publishChange(Change{})
 	}
 }
@@ -127,7 +127,7 @@ func (f *fixture) collectGarbage(pinned ...block.Hash) hashSet {
 
 func (f *fixture) getStoredBytes() (total int) {
 	for _, hash := range f.blocks.ListHashes() {
-		encoded, err := f.blocks.GetEncoded(f.ctx, hash)
+		encoded, err := f.blocks.GetEncoded(f.ctx, hash, pool.GetOptions{})
 		require.NoError(f.t, err)
 		total += len(encoded)
 	}
@@ -157,7 +157,7 @@ func applyEntries(image []block.Hash, entries ...Entry) {
 // setHooks runs hook before every get and put.
 func (f *fixture) setHooks(hook func(context.Context) error) {
 	f.blocks.SetHooks(pooltest.Hooks{
-		BeforeGet: func(ctx context.Context, _ block.Hash) error { return hook(ctx) },
+		BeforeGet: func(ctx context.Context, _ block.Hash, _ pool.GetOptions) error { return hook(ctx) },
 		BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return hook(ctx) },
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // listSamplePages returns the pages of one kind from an index that has every kind of record.
@@ -15,7 +17,7 @@ func listSamplePages(t require.TestingT, kind pageKind) (pages [][]byte) {
 	f.publishChange(Change{Entries: []Entry{{Time: f.now, Block: 3, Count: 15}}, SizeBytes: 2 << 20})
 	f.publishChange(Change{RestoreTo: f.index.GetView(), Time: f.now + 1})
 	for _, hash := range f.blocks.ListHashes() {
-		content, err := f.blocks.Get(f.ctx, hash)
+		content, err := f.blocks.Get(f.ctx, hash, pool.GetOptions{})
 		require.NoError(t, err)
 		if pageKind(content[1]) == kind {
 			pages = append(pages, content)

@@ -94,6 +94,9 @@ func (s *Store) StoreBlocks(ctx context.Context, blocks Blocks, data []block.Blo
 	return update.Root, min(generation, update.MinGeneration), nil
 }
 
+// ClearGetOptions ends the use of the options that x was opened with. It must precede all other calls.
+func (x *Index) ClearGetOptions() { x.GetView().pages.getOptions = pool.GetOptions{} }
+
 // GetRoot returns the hash of the committed root.
 func (x *Index) GetRoot() block.Hash { return x.state.Load().hash }
 

@@ -32,9 +32,9 @@ type requestCounter struct {
 	count atomic.Int64
 }
 
-func (c *requestCounter) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (c *requestCounter) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
 	c.count.Add(1)
-	return c.Blocks.GetMany(ctx, hashes, deliver)
+	return c.Blocks.GetMany(ctx, hashes, options, deliver)
 }
 
 func TestSmallPublishWritesFewBytes(t *testing.T) {
@@ -189,7 +189,7 @@ func TestPrepareSurvivesFailureOfEachPoolOperation(t *testing.T) {
 		f := newFixture(t, smallGeometry, noCache)
 		entries := f.makeRandomWrites(150, blockCount)
 		f.publishChange(Change{Entries: entries[:100]})
-		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
+		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve, pool.GetOptions{}))
 		f.index.sampler.writeCredit = 0 // Cold probes ignore failures.
 
 		operationCount := 0
@@ -225,7 +225,7 @@ func TestWalkFailsOrIsCompleteWithMissingPage(t *testing.T) {
 	f.publishChange(Change{RestoreTo: f.getViewAt(f.now - 80), Time: f.now + 1, TrimBefore: f.now - 40})
 	expectedData, failureCount := f.collectGarbage(), 0
 	for _, hash := range f.blocks.ListHashes() {
-		encoded, err := f.blocks.GetEncoded(f.ctx, hash)
+		encoded, err := f.blocks.GetEncoded(f.ctx, hash, pool.GetOptions{})
 		require.NoError(t, err)
 		f.blocks.Delete(hash)
 		pages, data := hashSet{}, hashSet{}

@@ -18,7 +18,7 @@ func (v *View) Lookup(ctx context.Context, first block.Index, hashes []block.Has
 			return nil
 		}
 		if remote, isRemote := v.pages.source.(RemoteReader); isRemote && fetched == nil {
-			isPlanned = remote.PrefetchLookup(ctx, v.newLookupPlan(span{first, first + block.Index(len(hashes))}))
+			isPlanned = remote.PrefetchLookup(ctx, v.newLookupPlan(span{first, first + block.Index(len(hashes))}), v.pages.getOptions)
 		}
 		if isPlanned {
 			missing = missing[:1] // The other pages may be shadowed, and then they are still remote.

@@ -7,9 +7,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
 )
 
 const (
@@ -71,10 +69,10 @@ func (g *geometry) needsMerge(levels *[levelCount]runRef) bool {
 }
 
 // runMergeJob merges until no level exceeds its capacity, or until it has written budgetBytes.
-func (s *Store) runMergeJob(ctx context.Context, blocks Blocks, reserve blockstore.Reserve, state *indexState, budgetBytes int) (*mergeResult, error) {
+func (s *Store) runMergeJob(ctx context.Context, e editor, state *indexState, budgetBytes int) (*mergeResult, error) {
 	levels := state.view.levels
 	job := mergeJob{
-		editor:      s.newEditor(blocks, pool.PutOptions{Flow: s.mergeFlow, Reserve: reserve}, s.mergedBytes),
+		editor:      e,
 		mergeResult: mergeResult{levelsVersion: state.levelsVersion, initialTop: levels[0], levels: levels, cursors: state.root.cursors},
 		leafLimit:   min(max(1, budgetBytes/budgetBytesPerLeaf), s.geometry.windowLeafCount),
 	}

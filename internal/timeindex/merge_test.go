@@ -21,14 +21,22 @@ func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
 	const blockCount = 500
 	f := newFixture(t, smallGeometry, 64<<10)
 	ready, resume := make(chan struct{}, 1), make(chan struct{})
-	f.setHooks(func(ctx context.Context) error {
-		if pool.IsBackground(ctx) {
+	pauseMerge := func(ctx context.Context, isMerge bool) error {
+		if isMerge {
 			select {
 			case <-resume:
 			case <-ctx.Done():
 			}
 		}
 		return nil
+	}
+	f.blocks.SetHooks(pooltest.Hooks{
+		BeforeGet: func(ctx context.Context, _ block.Hash, options pool.GetOptions) error {
+			return pauseMerge(ctx, options.IsBackground)
+		},
+		BeforePut: func(ctx context.Context, _ []block.Block, options pool.PutOptions) error {
+			return pauseMerge(ctx, options.Flow == f.index.store.mergeFlow)
+		},
 	})
 	f.index.StartMerging(func() { notify.Send(ready) })
 	defer f.index.Close()
@@ -74,7 +82,7 @@ func TestPublishingContinuesWhileMergeIsPaused(t *testing.T) {
 func publishAfterMergeOutputIsSwept(t *testing.T) error {
 	f := newFixture(t, smallGeometry, noCache)
 	f.publishChange(Change{Entries: f.makeRandomWrites(100, 1000)})
-	require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
+	require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve, pool.GetOptions{}))
 	f.collectGarbage()
 	f.publishChange(Change{Entries: f.makeRandomWrites(20, 1000)})
 	return f.index.GetView().Lookup(f.ctx, 0, make([]block.Hash, 1000))
@@ -92,11 +100,11 @@ func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
 	f.publishChange(Change{Entries: f.makeWrites(blockCount/2, func(i int) int { return 2 * i })})
 	image := f.readImage(f.index.GetView(), blockCount)
 	putBytes := 0
-	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, blocks []block.Block, _ pool.PutOptions) error {
+	f.blocks.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, blocks []block.Block, options pool.PutOptions) error {
 		for _, page := range blocks {
 			putBytes += len(page.Encoded)
 		}
-		if pool.IsBackground(ctx) && putBytes >= bytesPerCycle {
+		if options.Flow == f.index.store.mergeFlow && putBytes >= bytesPerCycle {
 			putBytes = 0
 			f.floor++
 			f.blocks.SetGeneration(f.floor)
@@ -105,7 +113,7 @@ func TestMergesFinishWhileFloorRisesOften(t *testing.T) {
 	}})
 	for jobCount := 0; f.index.NeedsMerge(); jobCount++ {
 		require.Less(t, jobCount, 500)
-		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve))
+		require.NoError(t, f.index.Merge(f.ctx, blockstore.NoReserve, pool.GetOptions{}))
 		f.publishChange(Change{})
 	}
 	require.Greater(t, int(f.floor), 10)

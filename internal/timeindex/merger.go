@@ -68,20 +68,23 @@ func (x *Index) NeedsMerge() bool { return x.store.geometry.needsMerge(&x.GetVie
 
 // Merge runs one bounded merge job, whose output the next Prepare includes. It
 // serves indexes without background merges, such as those of detached volumes.
-func (x *Index) Merge(ctx context.Context, reserve blockstore.Reserve) error {
+// Its gets are in the background, whatever options.IsBackground is.
+func (x *Index) Merge(ctx context.Context, reserve blockstore.Reserve, options pool.GetOptions) error {
 	release, err := x.store.mergeSlots.AcquireSlot(ctx, mergeSlotTimeout)
 	if err != nil {
 		return err
 	}
 	defer release()
-	ctx, cancel := context.WithTimeout(pool.WithBackground(ctx), mergeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
 	defer cancel()
 
 	m := &x.merger
 	m.mutex.Lock()
 	budgetBytes := m.budgetBytes
 	m.mutex.Unlock()
-	result, err := x.store.runMergeJob(ctx, x.blocks, reserve, x.state.Load(), budgetBytes)
+	options.IsBackground = true
+	e := x.store.newEditor(x.blocks, options, pool.PutOptions{Flow: x.store.mergeFlow, Reserve: reserve}, x.store.mergedBytes)
+	result, err := x.store.runMergeJob(ctx, e, x.state.Load(), budgetBytes)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -153,7 +156,7 @@ func (m *merger) scheduleLocked() {
 
 // runBackgroundJob leaves the retry of a failed job to the next Commit or Discard.
 func (m *merger) runBackgroundJob(ctx context.Context) {
-	err := m.index.Merge(ctx, blockstore.NoReserve)
+	err := m.index.Merge(ctx, blockstore.NoReserve, pool.GetOptions{})
 	if err != nil && ctx.Err() == nil {
 		m.index.store.logger.Warn("index merge failed and is retried after the next publish", "root", m.index.GetRoot(), "error", err)
 	}

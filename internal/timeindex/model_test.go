@@ -46,7 +46,7 @@ func TestIndexMatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write":          m.writeEntries,
 			"write again":    m.writeEntries,
-			"merge":          func(t *rapid.T) { require.NoError(t, m.index.Merge(m.ctx, blockstore.NoReserve)) },
+			"merge":          func(t *rapid.T) { require.NoError(t, m.index.Merge(m.ctx, blockstore.NoReserve, pool.GetOptions{})) },
 			"finish merges":  func(*rapid.T) { m.finishMerges() },
 			"reopen":         func(*rapid.T) { m.index = m.openIndex(m.index.GetRoot()) },
 			"discard update": m.discardUpdate,
@@ -215,7 +215,7 @@ func (m *model) checkWalk(t *rapid.T) {
 	image, _ := m.getState(m.now)
 	replica, data := newFixture(t, smallGeometry, noCache), hashSet{}
 	require.NoError(t, m.store.NewWalker(m.blocks, func(hash block.Hash) {
-		encoded, err := m.blocks.GetEncoded(m.ctx, hash)
+		encoded, err := m.blocks.GetEncoded(m.ctx, hash, pool.GetOptions{})
 		require.NoError(t, err)
 		_, err = replica.blocks.Put(m.ctx, []block.Block{{Hash: hash, Encoded: encoded}}, pool.PutOptions{})
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // pageReader fetches and validates pages.
@@ -13,12 +14,14 @@ type pageReader struct {
 	store  *Store
 	source Reader
 	cache  *pageCache
+	// getOptions applies to each get from source.
+	getOptions pool.GetOptions
 	// cachesLeaves is false for bulk reads, which would evict the leaves that lookups use.
 	cachesLeaves bool
 }
 
 func (s *Store) newPageReader(source Reader) pageReader {
-	return pageReader{store: s, source: source, cache: s.cache}
+	return pageReader{store: s, source: source, cache: s.cache, getOptions: s.getOptions}
 }
 
 // fetchPages reads pages in one request, bypassing the cache, and parses each.
@@ -29,7 +32,7 @@ func fetchPages[T any](ctx context.Context, r pageReader, hashes []block.Hash, p
 	}
 	r.store.fetchedPages.Add(float64(len(hashes)))
 	pages, parseErrors := make([]T, len(hashes)), make([]error, len(hashes))
-	err := r.source.GetMany(ctx, hashes, func(i int, content []byte) { pages[i], parseErrors[i] = parse(content) })
+	err := r.source.GetMany(ctx, hashes, r.getOptions, func(i int, content []byte) { pages[i], parseErrors[i] = parse(content) })
 	if err != nil {
 		return nil, fmt.Errorf("read index pages: %w", err)
 	}

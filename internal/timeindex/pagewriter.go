@@ -62,9 +62,9 @@ func (w *pageWriter) flush(ctx context.Context) error {
 }
 
 // GetMany implements Reader.
-func (w *pageWriter) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+func (w *pageWriter) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(index int, content []byte)) error {
 	if err := w.flush(ctx); err != nil {
 		return err
 	}
-	return w.blocks.GetMany(ctx, hashes, deliver)
+	return w.blocks.GetMany(ctx, hashes, options, deliver)
 }

@@ -88,7 +88,7 @@ func (v *View) readPatches(ctx context.Context) error {
 		for i := range patches {
 			hashes[i] = patches[i].hash
 		}
-		readErr = v.pages.source.GetMany(ctx, hashes, func(int, []byte) {})
+		readErr = v.pages.source.GetMany(ctx, hashes, v.pages.getOptions, func(int, []byte) {})
 		return readErr == nil
 	})
 	return cmp.Or(err, readErr)

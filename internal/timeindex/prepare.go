@@ -35,12 +35,13 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	if err != nil {
 		return nil, err
 	}
-	if records, err = state.view.addPatchRemovals(ctx, records); err != nil {
+	view := state.view.WithGetOptions(change.GetOptions)
+	if records, err = view.addPatchRemovals(ctx, records); err != nil {
 		return nil, err
 	}
-	x.sampler.markOverwrites(ctx, state.view, records)
+	x.sampler.markOverwrites(ctx, view, records)
 
-	d := &draft{x.store.newEditor(x.blocks, change.PutOptions, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}
+	d := &draft{x.store.newEditor(x.blocks, change.GetOptions, change.PutOptions, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}
 	d.cachesLeaves = true // The next flush and most lookups read level 0 again.
 	d.root.events = d.appendTimeline(ctx, d.root.events, events, x.store.geometry.inlineEventBytes)
 	if state.hash.IsZero() {

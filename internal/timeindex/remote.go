@@ -15,7 +15,7 @@ const maxPlanBlockCount = 1 << 14
 type RemoteReader interface {
 	// PrefetchLookup tries to obtain in one round trip all that plan needs, before Lookup reads it page by page.
 	// It returns false if it does not use plans.
-	PrefetchLookup(ctx context.Context, plan LookupPlan) bool
+	PrefetchLookup(ctx context.Context, plan LookupPlan, options pool.GetOptions) bool
 }
 
 // CombineBlocks returns Blocks that are a RemoteReader if reader is one.

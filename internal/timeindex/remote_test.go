@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // splitReader has the pages that isLocal selects, and those that one finished plan has added.
@@ -19,25 +20,25 @@ type splitReader struct {
 	data      hashSet
 }
 
-func (r *splitReader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (r *splitReader) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
 	for _, hash := range hashes {
 		require.True(r.t, r.isLocal(hash) || r.received[hash], "page %s needs a second round trip", hash)
 	}
-	return r.blocks.GetMany(ctx, hashes, deliver)
+	return r.blocks.GetMany(ctx, hashes, options, deliver)
 }
 
-func (r *splitReader) PrefetchLookup(ctx context.Context, plan LookupPlan) bool {
+func (r *splitReader) PrefetchLookup(ctx context.Context, plan LookupPlan, _ pool.GetOptions) bool {
 	r.planCount++
 	plan, err := plan.Advance(func(page block.Hash) ([]byte, error) {
 		if !r.isLocal(page) {
 			return nil, nil
 		}
-		return r.blocks.Get(ctx, page)
+		return r.blocks.Get(ctx, page, pool.GetOptions{})
 	})
 	require.NoError(r.t, err)
 	plan, err = plan.Advance(func(page block.Hash) ([]byte, error) {
 		r.received[page] = true
-		return r.blocks.Get(ctx, page)
+		return r.blocks.Get(ctx, page, pool.GetOptions{})
 	})
 	require.NoError(r.t, err)
 	for _, step := range plan.Steps {

@@ -22,9 +22,11 @@ type subtree struct {
 	isRewritten bool
 }
 
-func (s *Store) newEditor(blocks Blocks, options pool.PutOptions, byteCounter prometheus.Counter) editor {
-	writer := newPageWriter(blocks, options, byteCounter)
-	return editor{s.newPageReader(writer), writer}
+func (s *Store) newEditor(blocks Blocks, getOptions pool.GetOptions, putOptions pool.PutOptions, byteCounter prometheus.Counter) editor {
+	writer := newPageWriter(blocks, putOptions, byteCounter)
+	reader := s.newPageReader(writer)
+	reader.getOptions = getOptions
+	return editor{reader, writer}
 }
 
 // editRun applies edits to run. The result shares every subtree that the edits

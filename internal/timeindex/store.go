@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -76,6 +77,7 @@ type Store struct {
 	mergeSlots scheduling.ExpiringSlots
 	mergeFlow  *scheduling.Flow
 	logger     *slog.Logger
+	getOptions pool.GetOptions
 
 	fetchedPages, publishedBytes, mergedBytes, discardedMerges prometheus.Counter
 }
@@ -102,6 +104,14 @@ func NewStore(config Config) *Store {
 		mergedBytes:     newCounter("varve_timeindex_merged_bytes_total", "Bytes of index pages put by merges."),
 		discardedMerges: newCounter("varve_timeindex_discarded_merges_total", "Merge jobs that failed or whose publish was refused."),
 	}
+}
+
+// WithGetOptions returns a Store that shares the cache and the merge slots of s. The indexes, views, timelines
+// and walkers that it opens get their pages with options. Index.Prepare and Index.Merge take their own.
+func (s *Store) WithGetOptions(options pool.GetOptions) *Store {
+	derived := *s
+	derived.getOptions = options
+	return &derived
 }
 
 // isLongZero classifies an extent by its span alone, because only zero extents are longer than one block.

@@ -41,7 +41,7 @@ var (
 
 // Reader fetches verified pages. pool.Reader satisfies it.
 type Reader interface {
-	GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error
+	GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(index int, content []byte)) error
 }
 
 // Blocks fetches and durably stores pages.
@@ -116,4 +116,6 @@ type Change struct {
 	TrimBefore clock.Timestamp
 	// PutOptions applies to the pages that the change writes.
 	PutOptions pool.PutOptions
+	// GetOptions applies to the gets of Prepare, and not to the views of the new root.
+	GetOptions pool.GetOptions
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 )
 
 // View is an immutable state of a volume. It is safe for concurrent use. Its
@@ -21,6 +22,13 @@ type View struct {
 
 // SizeBytes returns the size that the volume had in this state.
 func (v *View) SizeBytes() uint64 { return v.sizeBytes }
+
+// WithGetOptions returns a copy of v that gets its pages with options.
+func (v *View) WithGetOptions(options pool.GetOptions) *View {
+	derived := *v
+	derived.pages.getOptions = options
+	return &derived
+}
 
 // addToTail applies writes, which are in write order, to a view that is not yet shared.
 func (v *View) addToTail(writes []extent) {

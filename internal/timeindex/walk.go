@@ -36,7 +36,7 @@ type Walker struct {
 // NewWalker returns a Walker that calls visitPage and, unless it is nil, visitData.
 // Both are called serially, and may see a hash more than once.
 func (s *Store) NewWalker(reader Reader, visitPage, visitData func(block.Hash)) *Walker {
-	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes)}
+	pages := pageReader{store: s, source: reader, cache: newPageCache(walkCacheBytes), getOptions: s.getOptions}
 	return &Walker{pageReader: pages, visitPage: visitPage, visitData: visitData, visitedSubtrees: map[block.Hash]struct{}{}}
 }
 

@@ -162,7 +162,7 @@ func (f *fixture) armPause(step int) (ctx context.Context, paused <-chan struct{
 		return ctx.Err()
 	}
 	f.Pool.SetHooks(pooltest.Hooks{
-		BeforeGet: func(ctx context.Context, _ block.Hash) error { return countStep(ctx, false) },
+		BeforeGet: func(ctx context.Context, _ block.Hash, _ pool.GetOptions) error { return countStep(ctx, false) },
 		BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return countStep(ctx, true) },
 	})
 	changesVolume := func(write catalog.Write) bool { return strings.Contains(write.Key, record.ID.String()) }
@@ -180,7 +180,7 @@ func (f *fixture) findLostBlock() (violation error) {
 	require.NoError(f.t, err)
 	roots.Pins = nil
 	checkBlock := func(hash block.Hash) {
-		_, err := f.Pool.Get(f.ctx, hash)
+		_, err := f.Pool.Get(f.ctx, hash, pool.GetOptions{})
 		violation = cmp.Or(violation, err)
 	}
 	for _, root := range volumetest.ListRootHashes(roots) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
@@ -70,10 +71,10 @@ func selectHistoryRange(request HistoryRequest, present pinnedState) (History, e
 }
 
 // UseTimeline calls use with the timeline of volume.Root. It takes no pin, so
-// it writes nothing to the catalog, and may fail once that root is superseded.
+// it writes nothing to the catalog, and may fail once that root is superseded. Its gets bypass the block cache.
 func (h *HistoryReader) UseTimeline(ctx context.Context, volume catalog.Volume, use func(context.Context, *timeindex.Timeline) error) error {
-	ctx = destage.WithRootCheck(ctx, h.config.Catalog, volume)
-	timeline, err := h.config.Index.OpenTimeline(ctx, h.destage.OpenReader(volume.Imports), volume.Root)
+	options := pool.GetOptions{BypassesCache: true, AbsenceCheck: destage.NewRootCheck(h.config.Catalog, volume)}
+	timeline, err := h.config.Index.WithGetOptions(options).OpenTimeline(ctx, h.destage.OpenReader(volume.Imports), volume.Root)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -18,7 +19,7 @@ import (
 func (f *fixture) pauseFirstGet(hash block.Hash) *breakpoint {
 	paused := newBreakpoint()
 	var hasPaused atomic.Bool
-	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, requested block.Hash) error {
+	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, requested block.Hash, _ pool.GetOptions) error {
 		if requested != hash || hasPaused.Swap(true) {
 			return nil
 		}

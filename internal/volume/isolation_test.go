@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
@@ -19,7 +20,7 @@ import (
 
 // newBlockingHooks blocks the gets of hashes until outage ends, and sends the hash of each to blocked if it has room.
 func newBlockingHooks(outage context.Context, hashes map[block.Hash]bool, blocked chan<- block.Hash) pooltest.Hooks {
-	return pooltest.Hooks{BeforeGet: func(ctx context.Context, hash block.Hash) error {
+	return pooltest.Hooks{BeforeGet: func(ctx context.Context, hash block.Hash, _ pool.GetOptions) error {
 		if hashes[hash] {
 			select {
 			case blocked <- hash:

@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/retention"
@@ -173,7 +174,7 @@ func (p *pinner) releasePin(pin catalog.Pin) {
 
 // openView returns the view of state, which is readable while the pin exists.
 func (p *pinner) openView(ctx context.Context, state pinnedState) (*timeindex.View, error) {
-	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
+	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports, pool.GetOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +213,7 @@ func (p *pinner) useIndex(ctx context.Context, name string, use func(pinnedState
 		return err
 	}
 	defer p.releasePin(state.pin)
-	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports)
+	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports, pool.GetOptions{})
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (u *usageMeter) correctUsage(ctx context.Context, volumeID id.Volume) error
 	volume, err := u.config.Catalog.GetVolume(ctx, volumeID)
 	var measured catalog.VolumeUsage
 	if err == nil {
-		measured, err = u.measureUsage(destage.WithRootCheck(pool.WithBackground(ctx), u.config.Catalog, volume), volume)
+		measured, err = u.measureUsage(ctx, volume)
 	}
 	if err == nil {
 		_, err = u.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
@@ -81,7 +81,8 @@ func (u *usageMeter) correctUsage(ctx context.Context, volumeID id.Volume) error
 
 // measureUsage counts as retained the earliest state, the later writes, and the writes of each expired range that its end still has.
 func (u *usageMeter) measureUsage(ctx context.Context, volume catalog.Volume) (catalog.VolumeUsage, error) {
-	index, err := u.destage.OpenIndex(ctx, volume.Root, volume.Imports)
+	options := pool.GetOptions{IsBackground: true, AbsenceCheck: destage.NewRootCheck(u.config.Catalog, volume)}
+	index, err := u.destage.OpenIndex(ctx, volume.Root, volume.Imports, options)
 	if err != nil {
 		return catalog.VolumeUsage{}, err
 	}

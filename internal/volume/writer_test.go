@@ -79,7 +79,7 @@ func TestPartialWriteDoesNotWaitForARead(t *testing.T) {
 	target, expected, gets := f.createDisk("data"), generateBlock(1), newBreakpoint()
 	target.writeData(0, expected)
 	f.publishVolume("data")
-	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, _ block.Hash) error { return gets.waitForResume(ctx) }})
+	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, _ block.Hash, _ pool.GetOptions) error { return gets.waitForResume(ctx) }})
 	target.writeData(100, []byte("partial"))
 	close(gets.resumed)
 	copy(expected[100:], "partial")
@@ -179,7 +179,7 @@ func TestReadOfACollectedViewIsRepeated(t *testing.T) {
 	target, gets := f.createDisk("data"), newBreakpoint()
 	target.writeData(0, generateBlock(1))
 	f.publishVolume("data")
-	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, hash block.Hash) error {
+	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(ctx context.Context, hash block.Hash, _ pool.GetOptions) error {
 		if hash != block.ComputeHash(generateBlock(1)) {
 			return nil
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/varve-storage/varve/internal/anomaly"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -144,7 +143,7 @@ func (m *Monitor) analyzeVolume(ctx context.Context, record catalog.Volume, prev
 		return previous
 	}
 	result := Result{Name: record.Name, Root: record.Root}
-	err := m.config.Volumes.UseTimeline(pool.WithoutCache(ctx), record, func(ctx context.Context, timeline *timeindex.Timeline) (err error) {
+	err := m.config.Volumes.UseTimeline(ctx, record, func(ctx context.Context, timeline *timeindex.Timeline) (err error) {
 		end := max(record.EarliestTime, timeline.GetLastTime()) + 1
 		result.Analysis, err = anomaly.UpdateAnalysis(ctx, previous.Analysis, timeline, record.EarliestTime, end)
 		return err

@@ -70,7 +70,7 @@ func (g *Gateway) serveFind(ctx context.Context, peer string, request pullReques
 	}
 	// Only a get asks every holder. It comes last, because an earlier move may have ended since the count.
 	for _, hash := range candidates {
-		if _, err := g.config.Pool.Get(pool.WithBackground(ctx), hash); errors.Is(err, pool.ErrNotFound) {
+		if _, err := g.config.Pool.Get(ctx, hash, pool.GetOptions{IsBackground: true}); errors.Is(err, pool.ErrNotFound) {
 			absent = append(absent, hash)
 		} else if err != nil {
 			return nil, err

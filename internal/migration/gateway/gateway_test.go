@@ -157,7 +157,7 @@ func TestLocalBlocksAreReadDuringOutageAlthoughOneOwnerLacksThem(t *testing.T) {
 		_, err := destination.pool.ListNodes()[0].Store.DropIfStampAtMost([]blockstore.Entry{{Hash: hash, Stamp: math.MaxUint32}})
 		require.NoError(t, err)
 	}
-	missing, err := destination.config.Pool.ProbeMany(t.Context(), hashes, func(int, []byte) {})
+	missing, err := destination.config.Pool.ProbeMany(t.Context(), hashes, pool.GetOptions{}, func(int, []byte) {})
 	require.NoError(t, err)
 	require.NotEmpty(t, missing)
 	require.NoError(t, pooltest.CheckReadable(t.Context(), destination.OpenReader([]id.Move{testMove}, PriorityDemand), hashes))
@@ -190,9 +190,9 @@ type observedReader struct {
 	afterPlan func()
 }
 
-func (r observedReader) PrefetchLookup(ctx context.Context, plan timeindex.LookupPlan) bool {
+func (r observedReader) PrefetchLookup(ctx context.Context, plan timeindex.LookupPlan, options pool.GetOptions) bool {
 	defer r.afterPlan()
-	return r.Reader.PrefetchLookup(ctx, plan)
+	return r.Reader.PrefetchLookup(ctx, plan, options)
 }
 
 func TestBlockThatNoClusterHasFailsOnlyItsOwnRequest(t *testing.T) {
@@ -201,7 +201,7 @@ func TestBlockThatNoClusterHasFailsOnlyItsOwnRequest(t *testing.T) {
 	reader := destination.OpenReader([]id.Move{testMove}, PriorityDemand)
 	_, err := destination.StoreBlocks(t.Context(), testMove, PriorityLive, 0, append([]block.Hash{lost}, hashes...))
 	require.ErrorIs(t, err, ErrMissingAtSource)
-	_, err = reader.Get(t.Context(), lost)
+	_, err = reader.Get(t.Context(), lost, pool.GetOptions{})
 	require.ErrorIs(t, err, pool.ErrNotFound)
 	require.NoError(t, pooltest.CheckReadable(t.Context(), reader, hashes))
 }
@@ -260,7 +260,7 @@ func readAfterMovingBackTwice(t *testing.T, timeout time.Duration) error {
 	openMove(t, 3, a, b, 1e9, 2)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	_, err := b.OpenReader([]id.Move{3}, PriorityDemand).Get(ctx, block.Hash{1})
+	_, err := b.OpenReader([]id.Move{3}, PriorityDemand).Get(ctx, block.Hash{1}, pool.GetOptions{})
 	return err
 }
 

@@ -37,10 +37,10 @@ func TestAbsentBlockDelaysNoOtherWhileASourceNodeIsDown(t *testing.T) {
 			_, err = destination.StoreBlocks(ctx, moveID, PriorityLive, 0, present)
 			require.NoError(t, err)
 
-			_, err = reader.Get(pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true }), absent)
+			_, err = reader.Get(ctx, absent, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
 			require.ErrorIs(t, err, pool.ErrProbablyAbsent)
 			source.pool.Network.Heal()
-			_, err = reader.Get(ctx, absent)
+			_, err = reader.Get(ctx, absent, pool.GetOptions{})
 			require.ErrorIs(t, err, pool.ErrNotFound)
 		})
 	}

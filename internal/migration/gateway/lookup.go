@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -45,21 +46,21 @@ func (l *lookupSet) claimPages(pages []block.Hash) (release func(), conflict <-c
 // PrefetchLookup implements timeindex.RemoteReader. It descends as far as this cluster's
 // pages reach, lets the source finish the lookup, and caches the pages and data that it
 // returns. The reads that follow report any failure.
-func (r Reader) PrefetchLookup(ctx context.Context, plan timeindex.LookupPlan) bool {
+func (r Reader) PrefetchLookup(ctx context.Context, plan timeindex.LookupPlan, options pool.GetOptions) bool {
 	isEnabled := !r.gateway.config.Disabled.Prefetch
 	if isEnabled {
-		r.runLookupPlan(ctx, plan)
+		r.runLookupPlan(ctx, plan, options)
 	}
 	return isEnabled
 }
 
-func (r Reader) runLookupPlan(ctx context.Context, plan timeindex.LookupPlan) {
+func (r Reader) runLookupPlan(ctx context.Context, plan timeindex.LookupPlan, options pool.GetOptions) {
 	g := r.gateway
 	ctx, cancel := context.WithTimeout(ctx, localRetryInterval)
 	defer cancel()
 	for {
 		var err error
-		plan, err = plan.Advance(func(page block.Hash) ([]byte, error) { return g.getLocalPage(ctx, page) })
+		plan, err = plan.Advance(func(page block.Hash) ([]byte, error) { return g.getLocalPage(ctx, page, options) })
 		pages := listPages(plan)
 		if err != nil || len(pages) == 0 {
 			return
@@ -77,9 +78,9 @@ func (r Reader) runLookupPlan(ctx context.Context, plan timeindex.LookupPlan) {
 }
 
 // getLocalPage returns nil if the responsive holders lack the page.
-func (g *Gateway) getLocalPage(ctx context.Context, hash block.Hash) (page []byte, err error) {
+func (g *Gateway) getLocalPage(ctx context.Context, hash block.Hash, options pool.GetOptions) (page []byte, err error) {
 	if page = g.config.Index.GetCachedPage(hash); page == nil {
-		_, err = g.config.Pool.TryGetMany(ctx, []block.Hash{hash}, func(_ int, content []byte) { page = slices.Clone(content) })
+		_, err = g.config.Pool.TryGetMany(ctx, []block.Hash{hash}, options, func(_ int, content []byte) { page = slices.Clone(content) })
 	}
 	return page, err
 }

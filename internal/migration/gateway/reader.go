@@ -34,8 +34,8 @@ type Reader struct {
 	isForwarded  bool
 }
 
-// OpenReader returns the reader of a root with imports. A context from
-// pool.WithBackground lowers PriorityDemand to PriorityIndex.
+// OpenReader returns the reader of a root with imports. In its gets,
+// pool.GetOptions.IsBackground lowers PriorityDemand to PriorityIndex.
 func (g *Gateway) OpenReader(imports []id.Move, priority Priority) Reader {
 	return Reader{gateway: g, imports: imports, priority: priority}
 }
@@ -58,8 +58,8 @@ func (r Reader) listImports(ctx context.Context) (imports []id.Move, err error) 
 }
 
 // Get implements pool.Reader.
-func (r Reader) Get(ctx context.Context, hash block.Hash) (result []byte, err error) {
-	err = r.GetMany(ctx, []block.Hash{hash}, func(_ int, content []byte) { result = slices.Clone(content) })
+func (r Reader) Get(ctx context.Context, hash block.Hash, options pool.GetOptions) (result []byte, err error) {
+	err = r.GetMany(ctx, []block.Hash{hash}, options, func(_ int, content []byte) { result = slices.Clone(content) })
 	return result, err
 }
 
@@ -85,21 +85,21 @@ func (c *readCall) selectRemaining() ([]block.Hash, func(int, []byte)) {
 }
 
 // GetMany implements pool.Reader.
-func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(index int, content []byte)) error {
 	local := r.gateway.config.Pool
 	call := &readCall{hashes: hashes, isDelivered: make([]bool, len(hashes)), deliver: deliver}
 	for readLocally, timeout := local.ProbeMany, firstPullTimeout; ; readLocally, timeout = local.TryGetMany, localRetryInterval {
 		remaining, deliver := call.selectRemaining()
-		if missing, err := readLocally(ctx, remaining, deliver); err != nil || len(missing) == 0 {
+		if missing, err := readLocally(ctx, remaining, options, deliver); err != nil || len(missing) == 0 {
 			return err
 		}
-		switch err := r.pullRemaining(ctx, call, timeout); {
+		switch err := r.pullRemaining(ctx, call, options.IsBackground, timeout); {
 		case err == nil:
 			// No source has the remaining blocks, so only this cluster can have them.
 			remaining, deliver = call.selectRemaining()
-			return local.GetMany(ctx, remaining, deliver)
+			return local.GetMany(ctx, remaining, options, deliver)
 		case errors.Is(err, pool.ErrProbablyAbsent) && timeout == firstPullTimeout: // The probe has not asked every holder.
-		case errors.Is(err, pool.ErrProbablyAbsent) && !pool.CanEndWait(ctx):
+		case errors.Is(err, pool.ErrProbablyAbsent) && !options.CanEndWait(ctx):
 			if cause := retry.Sleep(ctx, absentRetryDelay); cause != nil {
 				return fmt.Errorf("%w: %s", cause, err.Error())
 			}
@@ -109,7 +109,7 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(i
 	}
 }
 
-func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.Duration) error {
+func (r Reader) pullRemaining(ctx context.Context, call *readCall, isBackground bool, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	imports, err := r.listImports(ctx)
@@ -119,7 +119,7 @@ func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.
 	var absence error
 	for _, moveID := range imports {
 		if hashes, deliver := call.selectRemaining(); len(hashes) > 0 {
-			if err := r.pullBlocks(ctx, moveID, hashes, deliver); errors.Is(err, pool.ErrProbablyAbsent) {
+			if err := r.pullBlocks(ctx, moveID, hashes, isBackground, deliver); errors.Is(err, pool.ErrProbablyAbsent) {
 				absence = err // Another source may have the block.
 			} else if err != nil && !errors.Is(err, ErrMoveClosed) {
 				return fmt.Errorf("move %s: %w", moveID, err)
@@ -133,8 +133,8 @@ func (r Reader) pullRemaining(ctx context.Context, call *readCall, timeout time.
 }
 
 // pullBlocks delivers the blocks that the source of moveID has.
-func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.Hash, deliver func(int, []byte)) error {
-	g, isBackground := r.gateway, pool.IsBackground(ctx)
+func (r Reader) pullBlocks(ctx context.Context, moveID id.Move, hashes []block.Hash, isBackground bool, deliver func(int, []byte)) error {
+	g := r.gateway
 	request := pullRequest{Move: moveID, Priority: r.priority, Hashes: hashes, IsForwarded: r.isForwarded, IsLocalMiss: true}
 	if isBackground && r.priority == PriorityDemand {
 		request.Priority = PriorityIndex
@@ -172,6 +172,6 @@ func (r Reader) Prefetch(hashes []block.Hash) {
 		defer g.prefetchSlots.Release(1)
 		ctx, cancel := context.WithTimeout(g.lifetime, prefetchTimeout)
 		defer cancel()
-		_ = r.GetMany(ctx, hashes, func(int, []byte) {}) // A failure is left to the read that needs the blocks.
+		_ = r.GetMany(ctx, hashes, pool.GetOptions{}, func(int, []byte) {}) // A failure is left to the read that needs the blocks.
 	}()
 }

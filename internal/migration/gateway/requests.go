@@ -82,8 +82,9 @@ func (s *shard) enqueueMisses(fetches []*fetch) (recent []*fetch) {
 }
 
 func (s *shard) readLocallyOrEnqueue(priority Priority, fetches []*fetch) {
+	options := pool.GetOptions{IsBackground: priority != PriorityDemand}
 	// The error is that of the lifetime, which also stops the dispatcher.
-	_, _ = s.config.Pool.TryGetMany(withPriority(s.lifetime, priority), listHashes(fetches), func(index int, content []byte) {
+	_, _ = s.config.Pool.TryGetMany(s.lifetime, listHashes(fetches), options, func(index int, content []byte) {
 		fetches[index].encoded = block.AppendEncoded(nil, content)
 	})
 	var present, absent []*fetch
@@ -192,11 +193,4 @@ func (s *shard) restampBlocks(ctx context.Context, request pullRequest, hashes [
 			return err
 		}
 	}
-}
-
-func withPriority(ctx context.Context, priority Priority) context.Context {
-	if priority == PriorityDemand {
-		return ctx
-	}
-	return pool.WithBackground(ctx)
 }

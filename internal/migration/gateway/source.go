@@ -53,15 +53,15 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 			return nil, err
 		}
 	}
-	return g.readForPeer(withPriority(ctx, request.Priority), move, request.Hashes)
+	return g.readForPeer(ctx, move, request.Hashes, request.Priority)
 }
 
 // readForPeer leaves the elements empty for which no cluster has a copy. A peer also asks for blocks that
 // were never here, so pool.ErrProbablyAbsent replaces the wait for a holder that is down.
-func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash) ([]block.Encoded, error) {
-	ctx = pool.WithAbsenceCheck(ctx, func(context.Context) bool { return true })
+func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash, priority Priority) ([]block.Encoded, error) {
+	options := pool.GetOptions{IsBackground: priority != PriorityDemand, AbsenceCheck: pool.AcceptAbsence}
 	reply := make([]block.Encoded, len(hashes))
-	err := g.readEncoded(ctx, move, hashes, reply)
+	err := g.readEncoded(ctx, move, hashes, options, reply)
 	if errors.Is(err, pool.ErrNotFound) {
 		// One absent block ends a get, so the others are read separately.
 		err = nil
@@ -69,7 +69,7 @@ func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []
 			if reply[index] != nil {
 				continue
 			}
-			if err = g.readEncoded(ctx, move, hashes[index:index+1], reply[index:]); errors.Is(err, pool.ErrNotFound) {
+			if err = g.readEncoded(ctx, move, hashes[index:index+1], options, reply[index:]); errors.Is(err, pool.ErrNotFound) {
 				err = nil
 			}
 		}
@@ -80,22 +80,22 @@ func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []
 	return reply, err
 }
 
-func (g *Gateway) readEncoded(ctx context.Context, move registry.Move, hashes []block.Hash, reply []block.Encoded) error {
+func (g *Gateway) readEncoded(ctx context.Context, move registry.Move, hashes []block.Hash, options pool.GetOptions, reply []block.Encoded) error {
 	if len(move.Imports) > 0 {
 		reader := Reader{gateway: g, imports: move.Imports, isForwarded: true}
-		if pool.IsBackground(ctx) {
+		if options.IsBackground {
 			reader.priority = priorityForwarded
 		}
-		return reader.GetMany(ctx, hashes, func(index int, content []byte) { reply[index] = block.AppendEncoded(nil, content) })
+		return reader.GetMany(ctx, hashes, options, func(index int, content []byte) { reply[index] = block.AppendEncoded(nil, content) })
 	}
-	if pool.IsBackground(ctx) {
+	if options.IsBackground {
 		release, err := g.serveSlots.AcquireSlot(ctx, slotTimeout)
 		if err != nil {
 			return err
 		}
 		defer release()
 	}
-	return g.config.Pool.GetManyEncoded(ctx, hashes, func(index int, encoded block.Encoded) { reply[index] = slices.Clone(encoded) })
+	return g.config.Pool.GetManyEncoded(ctx, hashes, options, func(index int, encoded block.Encoded) { reply[index] = slices.Clone(encoded) })
 }
 
 // serveLookup finishes a lookup, and returns the pages that it read followed by the data blocks that it found.
@@ -105,7 +105,7 @@ func (g *Gateway) serveLookup(ctx context.Context, peer string, request lookupRe
 		return nil, err
 	}
 	addBlocks := func(hashes ...block.Hash) error {
-		reply, err := g.readForPeer(ctx, move, hashes)
+		reply, err := g.readForPeer(ctx, move, hashes, PriorityDemand)
 		for index, encoded := range reply {
 			if encoded != nil {
 				blocks = append(blocks, block.Block{Hash: hashes[index], Encoded: encoded})

@@ -102,11 +102,12 @@ func runJob(ctx context.Context, config Config, move registry.Move, work func(co
 		return err
 	}
 	windowBlockCount := int(float64(peer.BitsPerSecond/8/block.Size) * windowDuration.Seconds())
+	config.Index = config.Index.WithGetOptions(pool.GetOptions{IsBackground: true})
 	j := &job{Config: config, move: move, generation: state.Generation, batchSize: min(max(windowBlockCount/batchCount, minBatchSize), maxBatchSize)}
 	if j.progress, err = config.Registry.GetProgress(ctx, move.ID); err != nil {
 		return err
 	}
-	return j.runWithProgress(ctx, func() error { return work(pool.WithBackground(ctx), j) })
+	return j.runWithProgress(ctx, func() error { return work(ctx, j) })
 }
 
 func (j *job) openReader(priority gateway.Priority) gateway.Reader {

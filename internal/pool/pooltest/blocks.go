@@ -33,8 +33,13 @@ func ListHashes(blocks []block.Block) []block.Hash {
 
 // CheckReadable returns an error unless reader delivers the content of each hash exactly once.
 func CheckReadable(ctx context.Context, reader pool.Reader, hashes []block.Hash) error {
+	return CheckReadableWithOptions(ctx, reader, hashes, pool.GetOptions{})
+}
+
+// CheckReadableWithOptions is CheckReadable for a get with options.
+func CheckReadableWithOptions(ctx context.Context, reader pool.Reader, hashes []block.Hash, options pool.GetOptions) error {
 	actual, deliveryCounts := make([]block.Hash, len(hashes)), make([]int, len(hashes))
-	err := reader.GetMany(ctx, hashes, func(index int, content []byte) {
+	err := reader.GetMany(ctx, hashes, options, func(index int, content []byte) {
 		actual[index] = block.ComputeHash(content)
 		deliveryCounts[index]++
 	})

@@ -32,7 +32,7 @@ type Memory struct {
 // Hooks run before the operations of a Memory, outside its lock. A hook may
 // block, and its error fails the operation.
 type Hooks struct {
-	BeforeGet func(ctx context.Context, hash block.Hash) error
+	BeforeGet func(ctx context.Context, hash block.Hash, options pool.GetOptions) error
 	BeforePut func(ctx context.Context, blocks []block.Block, options pool.PutOptions) error
 }
 
@@ -108,9 +108,9 @@ func (m *Memory) Put(ctx context.Context, blocks []block.Block, options pool.Put
 }
 
 // GetEncoded returns the stored form of a block.
-func (m *Memory) GetEncoded(ctx context.Context, hash block.Hash) (block.Encoded, error) {
+func (m *Memory) GetEncoded(ctx context.Context, hash block.Hash, options pool.GetOptions) (block.Encoded, error) {
 	if hooks, _ := m.getSettings(); hooks.BeforeGet != nil {
-		if err := hooks.BeforeGet(ctx, hash); err != nil {
+		if err := hooks.BeforeGet(ctx, hash, options); err != nil {
 			return nil, err
 		}
 	}
@@ -128,7 +128,7 @@ func (m *Memory) GetEncoded(ctx context.Context, hash block.Hash) (block.Encoded
 		if !m.IsHolderDown.Load() {
 			return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrNotFound, hash))
 		}
-		if pool.CanEndWait(ctx) {
+		if options.CanEndWait(ctx) {
 			return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrProbablyAbsent, hash))
 		}
 		return fmt.Errorf("a holder of block %s is down", hash)
@@ -136,8 +136,8 @@ func (m *Memory) GetEncoded(ctx context.Context, hash block.Hash) (block.Encoded
 }
 
 // Get implements pool.Reader.
-func (m *Memory) Get(ctx context.Context, hash block.Hash) ([]byte, error) {
-	encoded, err := m.GetEncoded(ctx, hash)
+func (m *Memory) Get(ctx context.Context, hash block.Hash, options pool.GetOptions) ([]byte, error) {
+	encoded, err := m.GetEncoded(ctx, hash, options)
 	if err != nil {
 		return nil, err
 	}
@@ -146,9 +146,9 @@ func (m *Memory) Get(ctx context.Context, hash block.Hash) ([]byte, error) {
 
 // GetMany implements pool.Reader. It delivers in reverse order and clears each
 // content afterwards, to expose callers that assume an order or retain it.
-func (m *Memory) GetMany(ctx context.Context, hashes []block.Hash, deliver func(index int, content []byte)) error {
+func (m *Memory) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(index int, content []byte)) error {
 	for index, hash := range slices.Backward(hashes) {
-		content, err := m.Get(ctx, hash)
+		content, err := m.Get(ctx, hash, options)
 		if err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
@@ -222,13 +221,13 @@ func (d *destager) startStores() {
 
 func (d *destager) storeBatch(batch *frozenBatch) error {
 	defect.PauseAt(d.ctx, defect.PointDestage)
-	base := d.tail.getImage()
+	base := d.addViewCheck(d.tail.getImage())
 	position := slices.Index(base.Batches, batch.Batch)
 	if position < 0 {
 		return nil // Another node has published the batch.
 	}
 	base.Batches, base.Log = base.Batches[:position], d.payloads
-	stored, err := d.config.Destage.StoreBatch(d.withViewCheck(d.ctx, base.View), batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
+	stored, err := d.config.Destage.StoreBatch(d.ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
 	d.stopIfFatal(err)
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()
@@ -236,7 +235,7 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 		d.space.isTailRefused = d.tail.hasBatch(batch)
 		d.broadcastChange()
 		d.mutex.Unlock()
-		err = errors.Join(err, d.hold.renewReferences(d.withViewCheck))
+		err = errors.Join(err, d.hold.renewReferences(d.addViewCheck))
 	}
 	if err != nil {
 		// The next attempt needs a newer view if this one was collected.
@@ -368,13 +367,15 @@ func (d *destager) listStoredPrefix() (prefix []*destage.StoredBatch, lastStamp 
 	return prefix, lastStamp
 }
 
-// withViewCheck makes the get of a collected block fail once view is superseded, also while a holder is down.
-// runPublisher must not use the result.
-func (d *destager) withViewCheck(ctx context.Context, view *timeindex.View) context.Context {
-	return pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+// addViewCheck returns image with options that make the get of a collected block fail once image.View
+// is superseded, also while a holder is down. runPublisher must not use the result.
+func (d *destager) addViewCheck(image tail.Image) tail.Image {
+	view := image.View
+	image.GetOptions.AbsenceCheck = func(ctx context.Context) bool {
 		if d.tail.getImage().View == view {
 			_ = d.reloadVolume(ctx) // The next check retries.
 		}
 		return d.tail.getImage().View != view || d.ctx.Err() != nil
-	})
+	}
+	return image
 }

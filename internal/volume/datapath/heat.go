@@ -24,7 +24,7 @@ const (
 
 // loadHeat continues the heat map of the previous writer, and moves its hottest blocks into the caches.
 func (w *Writer) loadHeat() {
-	hotSet, err := w.config.Heat.LoadMap(pool.WithBackground(w.ctx), w.volumeID, w.heat)
+	hotSet, err := w.config.Heat.LoadMap(w.ctx, w.volumeID, w.heat)
 	close(w.heatLoaded)
 	if err != nil && w.ctx.Err() == nil {
 		w.logger.Warn("cannot load the heat map", "error", err)
@@ -59,8 +59,9 @@ func (w *Writer) refillDiskCache(filler pool.DiskCacheFiller, hotSet heat.HotSet
 			break
 		}
 		remainingBytes -= warmBlockCount * block.Size
-		view := w.tail.getImage().View
-		hashes, err := view.ListHashes(pool.WithBackground(w.destager.withViewCheck(w.ctx, view)), ranges)
+		image := w.destager.addViewCheck(w.tail.getImage())
+		image.GetOptions.IsBackground = true
+		hashes, err := image.View.WithGetOptions(image.GetOptions).ListHashes(w.ctx, ranges)
 		if err != nil {
 			return err
 		}

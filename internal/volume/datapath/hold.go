@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 
@@ -13,8 +12,8 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/record"
+	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 // No root names the blocks of a direct write until it is published, so a GC hold in the volume
@@ -221,15 +220,15 @@ func (h *holdKeeper) putPendingReferences() (err error) {
 }
 
 // renewReferences lets the hold advance without a publish, so that GC can make room for one.
-func (h *holdKeeper) renewReferences(withViewCheck func(context.Context, *timeindex.View) context.Context) error {
+func (h *holdKeeper) renewReferences(addViewCheck func(tail.Image) tail.Image) error {
 	h.mutex.Lock()
 	if !h.mayBeRecorded {
 		h.mutex.Unlock()
 		return nil
 	}
-	image, through, held := h.tail.image.Extend(h.tail.active), h.tail.acknowledged, h.computeRequiredGeneration()
+	image, through, held := addViewCheck(h.tail.image.Extend(h.tail.active)), h.tail.acknowledged, h.computeRequiredGeneration()
 	h.mutex.Unlock()
-	renewed, err := h.config.Destage.RenewReferences(withViewCheck(h.ctx, image.View), image, held)
+	renewed, err := h.config.Destage.RenewReferences(h.ctx, image, held)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index, span := range h.spans {

@@ -28,8 +28,8 @@ func (g *spaceGate) loadRateHistory(volume catalog.Volume) {
 
 // measureHistory omits the intervals without writes, in which the volume may have been detached.
 func (g *spaceGate) measureHistory(volume catalog.Volume) (byteCount int64, duration time.Duration, err error) {
-	ctx := destage.WithRootCheck(pool.WithBackground(g.ctx), g.config.Catalog, volume)
-	index, err := g.config.Destage.OpenIndex(ctx, volume.Root, volume.Imports)
+	options := pool.GetOptions{IsBackground: true, AbsenceCheck: destage.NewRootCheck(g.config.Catalog, volume)}
+	index, err := g.config.Destage.OpenIndex(g.ctx, volume.Root, volume.Imports, options)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -37,7 +37,7 @@ func (g *spaceGate) measureHistory(volume catalog.Volume) (byteCount int64, dura
 	end := volume.PublishedTime + 1
 	start := max(volume.EarliestTime, end.Add(-space.MaxUsualWindow))
 	bucketWidth := end.Sub(start)/rateHistoryBucketCount + 1
-	history, err := index.ReadHistory(ctx, start, end, bucketWidth)
+	history, err := index.ReadHistory(g.ctx, start, end, bucketWidth)
 	for _, bucket := range history.Buckets {
 		if bucket.WrittenBytes > 0 {
 			byteCount, duration = byteCount+int64(bucket.WrittenBytes), duration+bucketWidth

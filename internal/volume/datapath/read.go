@@ -32,7 +32,7 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 		readCount.Add(-1)
 		done(err)
 	}
-	read.Start(w.destager.withViewCheck(ctx, image.View), image, func(err error) {
+	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
 		// As in checkLease, the test of w.ctx follows that of the lease.
 		if err == nil && (w.log.HasLease() || defect.IsEnabled(defect.SkipReadLease)) && w.ctx.Err() == nil {
 			finish(nil)
@@ -61,7 +61,8 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 				image = image.Extend(w.tail.active)
 			}
 			w.mutex.Unlock()
-			extents, err = collectExtents(w.destager.withViewCheck(ctx, image.View), image, offset, end)
+			image = w.destager.addViewCheck(image)
+			extents, err = collectExtents(ctx, image, offset, end)
 			return image, err
 		})
 		return extents, err

@@ -47,7 +47,7 @@ func (s *Service) RenewReferences(ctx context.Context, image tail.Image, held id
 	renewPart := func(part *tail.Batch, _ tail.Image) error {
 		for hashes := range slices.Chunk(part.ListReferences(), referencesPerRenewal) {
 			blocks := make([]block.Block, len(hashes))
-			if err := s.config.Pool.GetMany(ctx, hashes, func(index int, content []byte) { blocks[index] = block.New(content) }); err != nil {
+			if err := s.config.Pool.GetMany(ctx, hashes, image.GetOptions, func(index int, content []byte) { blocks[index] = block.New(content) }); err != nil {
 				return err
 			}
 			generation, err := s.PutLogged(ctx, blocks, pool.PutOptions{})
@@ -71,11 +71,11 @@ func (s *Service) RenewReferences(ctx context.Context, image tail.Image, held id
 
 // renewHold advances the GC hold of a closed log that consists of batches. The hold loses its ID,
 // because it no longer covers the writes that a writer which is only cut off has in flight.
-func (p *Publisher) renewHold(ctx context.Context, batches []*tail.Batch) error {
+func (p *Publisher) renewHold(ctx context.Context, batches []*tail.Batch, options pool.GetOptions) error {
 	if p.volume.GCHold == nil {
 		return nil
 	}
-	renewed, err := p.service.RenewReferences(ctx, p.extendImage(batches), p.volume.GCHold.Generation)
+	renewed, err := p.service.RenewReferences(ctx, p.extendImage(batches, options), p.volume.GCHold.Generation)
 	if err != nil || renewed <= p.volume.GCHold.Generation {
 		return err
 	}

@@ -34,7 +34,7 @@ func ComputeRedundancyRate(byteCount int64) float64 {
 // ReadTail indexes the unpublished records of the volume's closed segments, without their payloads.
 // The batches are frozen, end on request boundaries, and directly follow the publisher's image.
 func (p *Publisher) ReadTail(ctx context.Context) (batches []*tail.Batch, err error) {
-	err = p.retryOnNewRoot(ctx, func(ctx context.Context) (err error) {
+	err = p.retryOnNewRoot(ctx, func(pool.GetOptions) (err error) {
 		batches, err = p.readTailOnce(ctx)
 		return err
 	})
@@ -79,10 +79,10 @@ func (p *Publisher) PublishTail(ctx context.Context, class scheduling.Class) err
 	flow := p.service.config.Scheduler.NewFlow(class)
 	flow.SetFloor(ComputeRedundancyRate(byteCount))
 	for isDone := false; err == nil && !isDone; {
-		err = p.retryOnNewRoot(ctx, func(ctx context.Context) error {
+		err = p.retryOnNewRoot(ctx, func(options pool.GetOptions) error {
 			batches = p.selectUnpublished(batches)
 			isDone = len(batches) <= MaxPublishBatchCount
-			return p.publishPrefix(ctx, batches, flow)
+			return p.publishPrefix(ctx, batches, flow, options)
 		})
 		p.service.config.Log.FreeRecords(previous, p.volume)
 		previous = p.volume
@@ -97,14 +97,14 @@ func (p *Publisher) selectUnpublished(batches []*tail.Batch) []*tail.Batch {
 	return slices.DeleteFunc(batches, (*tail.Batch).IsEmpty)
 }
 
-func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, flow *scheduling.Flow) error {
+func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, flow *scheduling.Flow, options pool.GetOptions) error {
 	prefix := make([]*StoredBatch, min(len(batches), MaxPublishBatchCount))
 	for index := range prefix {
 		prefix[index] = &StoredBatch{batch: batches[index]}
 	}
-	err := p.storeBatches(ctx, prefix, maxGeneration, flow)
+	err := p.storeBatches(ctx, prefix, maxGeneration, flow, options)
 	if errors.Is(err, pool.ErrFull) {
-		return errors.Join(err, p.renewHold(ctx, batches))
+		return errors.Join(err, p.renewHold(ctx, batches, options))
 	}
 	if err != nil {
 		return err
@@ -113,8 +113,9 @@ func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, fl
 }
 
 // extendImage returns the published state followed by batches.
-func (p *Publisher) extendImage(batches []*tail.Batch) tail.Image {
+func (p *Publisher) extendImage(batches []*tail.Batch, options pool.GetOptions) tail.Image {
 	image, volume := p.GetImage(), p.volume
+	image.GetOptions = options
 	if image.Batches, image.Log = batches, p.options.Log; image.Log == nil {
 		image.Log = p.service.OpenLog(func() catalog.Volume { return volume })
 	}

@@ -118,12 +118,13 @@ func (p *Publisher) Reload(ctx context.Context) error {
 	}
 }
 
-// WithRootCheck makes the get of a collected block fail once the root of volume is superseded, also while a holder is down.
-func WithRootCheck(ctx context.Context, volumes *catalog.Catalog, volume catalog.Volume) context.Context {
-	return pool.WithAbsenceCheck(ctx, func(ctx context.Context) bool {
+// NewRootCheck returns a pool.GetOptions.AbsenceCheck that makes the get of a collected block fail
+// once the root of volume is superseded, also while a holder is down.
+func NewRootCheck(volumes *catalog.Catalog, volume catalog.Volume) func(context.Context) bool {
+	return func(ctx context.Context) bool {
 		latest, err := volumes.GetVolume(ctx, volume.ID)
 		return errors.Is(err, catalog.ErrNotFound) || err == nil && latest.Root != volume.Root
-	})
+	}
 }
 
 func (p *Publisher) adoptVolume(ctx context.Context, volume catalog.Volume) error {
@@ -132,11 +133,12 @@ func (p *Publisher) adoptVolume(ctx context.Context, volume catalog.Volume) erro
 		return err
 	}
 	if p.index == nil || volume.Root != p.volume.Root || !slices.Equal(volume.Imports, p.volume.Imports) {
-		ctx := WithRootCheck(ctx, p.service.config.Catalog, volume)
-		index, err := p.service.OpenIndex(ctx, volume.Root, MergeImports(volume.Imports, p.options.ExtraImports))
+		options := pool.GetOptions{AbsenceCheck: NewRootCheck(p.service.config.Catalog, volume)}
+		index, err := p.service.OpenIndex(ctx, volume.Root, MergeImports(volume.Imports, p.options.ExtraImports), options)
 		if err != nil {
 			return err
 		}
+		index.ClearGetOptions() // The index outlives volume.Root.
 		if p.index != nil {
 			p.index.Close()
 		}
@@ -175,8 +177,8 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 // RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
-		if err := p.retryOnNewRoot(ctx, func(ctx context.Context) error {
-			return p.index.Merge(ctx, blockstore.BackgroundReserve)
+		if err := p.retryOnNewRoot(ctx, func(options pool.GetOptions) error {
+			return p.index.Merge(ctx, blockstore.BackgroundReserve, options)
 		}); err != nil {
 			return err
 		}
@@ -188,12 +190,13 @@ func (p *Publisher) RunMerges(ctx context.Context) error {
 }
 
 func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredBatch, change Change) error {
-	return p.retryOnNewRoot(ctx, func(ctx context.Context) error {
+	return p.retryOnNewRoot(ctx, func(options pool.GetOptions) error {
+		change.Index.GetOptions = options
 		for {
 			if err := p.publishOnce(ctx, batches, change); !errors.Is(err, catalog.ErrBelowFloor) {
 				return err
 			}
-			if err := p.renewBatches(ctx, batches); err != nil {
+			if err := p.renewBatches(ctx, batches, options); err != nil {
 				return err
 			}
 		}
@@ -202,10 +205,11 @@ func (p *Publisher) publishUntilAccepted(ctx context.Context, batches []*StoredB
 
 // retryOnNewRoot repeats a failed operation if another node has published in the meantime.
 // That shows as a conflict, as a collected page or block, or as freed log records.
-func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func(context.Context) error) error {
+// operation must use its argument for each get.
+func (p *Publisher) retryOnNewRoot(ctx context.Context, operation func(pool.GetOptions) error) error {
 	for {
 		previous := p.volume // operation may adopt a newer root itself before it fails.
-		err := operation(WithRootCheck(ctx, p.service.config.Catalog, previous))
+		err := operation(pool.GetOptions{AbsenceCheck: NewRootCheck(p.service.config.Catalog, previous)})
 		if err == nil {
 			return nil
 		}

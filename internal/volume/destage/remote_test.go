@@ -19,7 +19,7 @@ type planCounter struct {
 	planCount int
 }
 
-func (c *planCounter) PrefetchLookup(context.Context, timeindex.LookupPlan) bool {
+func (c *planCounter) PrefetchLookup(context.Context, timeindex.LookupPlan, pool.GetOptions) bool {
 	c.planCount++
 	return true
 }
@@ -35,7 +35,7 @@ func TestLookupsOfImportedRootReachRemoteReader(t *testing.T) {
 		change.Entries = append(change.Entries, timeindex.Entry{Block: index, Hash: block.Hash{1}})
 	}
 	require.NoError(t, service.CreateRoot(t.Context(), nil, change, func(root block.Hash, _ catalog.Option) error {
-		index, err := service.OpenIndex(t.Context(), root, []id.Move{1})
+		index, err := service.OpenIndex(t.Context(), root, []id.Move{1}, pool.GetOptions{})
 		require.NoError(t, err)
 		return index.GetView().Lookup(t.Context(), 0, make([]block.Hash, 1))
 	}))

@@ -9,12 +9,13 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 // OpenIndex opens the time index at root. The caller must close it.
-func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.Move) (*timeindex.Index, error) {
-	return s.config.Index.Open(ctx, timeindex.CombineBlocks(s.OpenReader(imports), s.config.Pool), root)
+func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.Move, options pool.GetOptions) (*timeindex.Index, error) {
+	return s.config.Index.WithGetOptions(options).Open(ctx, timeindex.CombineBlocks(s.OpenReader(imports), s.config.Pool), root)
 }
 
 // CreateRoot applies change to an empty index. commit must store the root in a
@@ -22,7 +23,7 @@ func (s *Service) OpenIndex(ctx context.Context, root block.Hash, imports []id.M
 func (s *Service) CreateRoot(
 	ctx context.Context, imports []id.Move, change timeindex.Change, commit func(root block.Hash, requireFloor catalog.Option) error,
 ) error {
-	index, err := s.OpenIndex(ctx, block.Hash{}, imports)
+	index, err := s.OpenIndex(ctx, block.Hash{}, imports, pool.GetOptions{})
 	if err != nil {
 		return err
 	}

@@ -74,10 +74,10 @@ func (s *Service) getPartBytes() int64 {
 }
 
 // storeBatches stores those of consecutive batches whose generation is below minGeneration.
-func (p *Publisher) storeBatches(ctx context.Context, batches []*StoredBatch, minGeneration id.Generation, flow *scheduling.Flow) error {
+func (p *Publisher) storeBatches(ctx context.Context, batches []*StoredBatch, minGeneration id.Generation, flow *scheduling.Flow, options pool.GetOptions) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(StoreConcurrency)
-	image := p.extendImage(nil)
+	image := p.extendImage(nil, options)
 	for _, target := range batches {
 		base := image
 		image.Batches = append(image.Batches, target.batch)
@@ -96,10 +96,10 @@ func (p *Publisher) storeBatches(ctx context.Context, batches []*StoredBatch, mi
 }
 
 // renewBatches stores the batches again whose generation is below the GC floor.
-func (p *Publisher) renewBatches(ctx context.Context, batches []*StoredBatch) error {
+func (p *Publisher) renewBatches(ctx context.Context, batches []*StoredBatch, options pool.GetOptions) error {
 	state, err := p.service.config.Catalog.GetGCState(ctx)
 	if err != nil {
 		return err
 	}
-	return p.storeBatches(ctx, batches, state.Floor, cmp.Or(p.options.RenewalFlow, p.service.config.Scheduler.NewFlow(scheduling.ClassUrgent)))
+	return p.storeBatches(ctx, batches, state.Floor, cmp.Or(p.options.RenewalFlow, p.service.config.Scheduler.NewFlow(scheduling.ClassUrgent)), options)
 }

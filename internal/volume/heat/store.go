@@ -88,9 +88,10 @@ func (s *Store) LoadMap(ctx context.Context, volumeID id.Volume, m *Map) (HotSet
 	return hotSet, err
 }
 
-// ReadHotSet reads the map that is stored under root. The zero root is an empty map.
+// ReadHotSet reads the map that is stored under root, with background gets. The zero root is an empty map.
 func ReadHotSet(ctx context.Context, store *timeindex.Store, reader timeindex.Reader, root block.Hash) (HotSet, error) {
-	view, err := store.OpenView(ctx, reader, root)
+	options := pool.GetOptions{IsBackground: true}
+	view, err := store.WithGetOptions(options).OpenView(ctx, reader, root)
 	if err != nil {
 		return HotSet{}, err
 	}
@@ -103,6 +104,6 @@ func ReadHotSet(ctx context.Context, store *timeindex.Store, reader timeindex.Re
 		return HotSet{}, err
 	}
 	parts, errs := make([][]entry, len(hashes)), make([]error, len(hashes))
-	err = reader.GetMany(ctx, hashes, func(index int, content []byte) { parts[index], errs[index] = decodeEntries(content) })
+	err = reader.GetMany(ctx, hashes, options, func(index int, content []byte) { parts[index], errs[index] = decodeEntries(content) })
 	return HotSet{entries: slices.Concat(parts...)}, errors.Join(err, errors.Join(errs...))
 }

@@ -39,7 +39,7 @@ func (i Image) ListExtents(ctx context.Context, first, end block.Index, visit fu
 		if isAllocated, isWritten := i.getUnpublishedState(first); isWritten {
 			shouldContinue = visit(boundary, isAllocated)
 		} else {
-			err := i.View.ListExtents(ctx, first, uint64(boundary-first), func(start block.Index, count uint64, isAllocated bool) bool {
+			err := i.View.WithGetOptions(i.GetOptions).ListExtents(ctx, first, uint64(boundary-first), func(start block.Index, count uint64, isAllocated bool) bool {
 				shouldContinue = visit(start+block.Index(count), isAllocated)
 				return shouldContinue
 			})

@@ -55,7 +55,7 @@ func (i Image) readPatches(ctx context.Context, first block.Index, isCovered []b
 	if !slices.Contains(isCovered, false) {
 		return patches, nil
 	}
-	if err := i.View.Lookup(ctx, timeindex.GetPatchIndex(first), hashes); err != nil {
+	if err := i.View.WithGetOptions(i.GetOptions).Lookup(ctx, timeindex.GetPatchIndex(first), hashes); err != nil {
 		return nil, err
 	}
 	var indexes []int
@@ -65,7 +65,7 @@ func (i Image) readPatches(ctx context.Context, first block.Index, isCovered []b
 			indexes = append(indexes, index)
 		}
 	}
-	err := i.Reader.GetMany(ctx, hashes[:len(indexes)], func(position int, content []byte) {
+	err := i.Reader.GetMany(ctx, hashes[:len(indexes)], i.GetOptions, func(position int, content []byte) {
 		if len(content) == patchSize && content[0] == patchVersion {
 			patches[indexes[position]] = new(patch(content))
 		}

@@ -27,14 +27,16 @@ type linkReader struct {
 	isDown   bool
 }
 
-func (*linkReader) PrefetchLookup(context.Context, timeindex.LookupPlan) bool { return false }
+func (*linkReader) PrefetchLookup(context.Context, timeindex.LookupPlan, pool.GetOptions) bool {
+	return false
+}
 
-func (r *linkReader) GetMany(ctx context.Context, hashes []block.Hash, deliver func(int, []byte)) error {
+func (r *linkReader) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
 	if r.isDown && slices.ContainsFunc(hashes, func(hash block.Hash) bool { return r.isRemote[hash] }) {
 		<-ctx.Done()
 		return ctx.Err()
 	}
-	return r.Memory.GetMany(ctx, hashes, deliver)
+	return r.Memory.GetMany(ctx, hashes, options, deliver)
 }
 
 // memoryLog has the payload of sequence n at index n-1.

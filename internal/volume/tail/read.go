@@ -17,6 +17,8 @@ import (
 type Image struct {
 	View   *timeindex.View
 	Reader pool.Reader
+	// GetOptions applies to the gets of index pages, patches and data blocks.
+	GetOptions pool.GetOptions
 	// Batches is ordered oldest first.
 	Batches []*Batch
 	// Log is required if a batch may lack its payloads.
@@ -111,7 +113,7 @@ func (r *Read) Start(ctx context.Context, image Image, done func(error)) {
 	r.addBatches(image)
 	isLocated := !r.needsLog() && !image.View.MayHavePatches() && (!r.needsLookup() || image.View.TryLookup(r.offset.Index(), r.hashes))
 	if isLocated {
-		r.startPoolReads(ctx, image.Reader)
+		r.startPoolReads(ctx, image)
 		return
 	}
 	go func() {
@@ -119,7 +121,7 @@ func (r *Read) Start(ctx context.Context, image Image, done func(error)) {
 			r.completeRead(err)
 			return
 		}
-		r.startPoolReads(ctx, image.Reader)
+		r.startPoolReads(ctx, image)
 	}()
 }
 
@@ -143,12 +145,12 @@ func (r *Read) locateBlocks(ctx context.Context, image Image) (err error) {
 	if !r.needsLookup() {
 		return nil
 	}
-	return image.View.Lookup(ctx, r.offset.Index(), r.hashes)
+	return image.View.WithGetOptions(image.GetOptions).Lookup(ctx, r.offset.Index(), r.hashes)
 }
 
 // startPoolReads reads the blocks that the view or a reference names.
-func (r *Read) startPoolReads(ctx context.Context, reader pool.Reader) {
-	pool.StartGetMany(ctx, reader, r.selectPoolBlocks(), r.copyPoolBlock, r.completeRead)
+func (r *Read) startPoolReads(ctx context.Context, image Image) {
+	pool.StartGetMany(ctx, image.Reader, r.selectPoolBlocks(), image.GetOptions, r.copyPoolBlock, r.completeRead)
 }
 
 func (r *Read) completeRead(err error) {

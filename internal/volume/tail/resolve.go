@@ -135,7 +135,7 @@ func (b *Batch) readBaseStates(ctx context.Context, base Image) (blockStates, ma
 			referenced[write.previous] = content
 			hash, _ := previous.GetReference(b.getPayloads()[previous.recordIndex])
 			group.Go(func() error {
-				return base.Reader.GetMany(ctx, []block.Hash{hash}, func(_ int, stored []byte) { copy(content[:], stored) })
+				return base.Reader.GetMany(ctx, []block.Hash{hash}, base.GetOptions, func(_ int, stored []byte) { copy(content[:], stored) })
 			})
 		}
 		if states[write.Block] != nil {
