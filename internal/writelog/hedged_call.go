@@ -9,6 +9,15 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
+// The maximum limits what the latency of an earlier overload adds to a takeover.
+const minCallHedgeDelay, maxCallHedgeDelay = 50 * time.Millisecond, 200 * time.Millisecond
+
+// getCallHedgeDelay returns the callPolicy.hedgeDelay of segment opens and recovery copies.
+// They are too rare for a latency of their own, and wait for the same syncs as appends.
+func (c *Client) getCallHedgeDelay() time.Duration {
+	return min(max(c.trackers[smallBatch].GetHedgeDelay(), minCallHedgeDelay), maxCallHedgeDelay)
+}
+
 // callPolicy configures callHedged.
 type callPolicy struct {
 	// targetCount successes end the operation at once. minCount suffice after

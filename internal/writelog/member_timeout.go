@@ -59,7 +59,7 @@ func (w *Writer) withdrawTimeout(ctx context.Context) (isWithdrawn bool) {
 		return false
 	}
 	w.mutex.Unlock()
-	_ = retry.Sleep(ctx, openHedgeDelay) // The caller's next step fails if ctx has ended.
+	_ = retry.Sleep(ctx, minCallHedgeDelay) // The caller's next step fails if ctx has ended.
 	w.mutex.Lock()
 	isWithdrawn = isTimeoutOnly() && !w.hasTimedOutMemberLocked(time.Now())
 	w.segment.hasTimedOut = !isWithdrawn

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	copyHedgeDelay = 50 * time.Millisecond
 	// The catalog reads of a recovery that waits for members are minCheckInterval to maxCheckInterval apart.
 	minCheckInterval, maxCheckInterval = 125 * time.Millisecond, time.Second
 )
@@ -250,7 +249,7 @@ func (c *Client) copyBatches(ctx context.Context, target *sealedSegment, request
 			nodes = append(nodes, node)
 		}
 	}
-	policy := callPolicy{targetCount: missingCount, minCount: missingCount, hedgeDelay: copyHedgeDelay}
+	policy := callPolicy{targetCount: missingCount, minCount: missingCount, hedgeDelay: c.getCallHedgeDelay()}
 	boots, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
 		return transport.CallTyped[copyRequest, id.Boot](ctx, c.endpoint, node, copyMethod, request)
 	})

@@ -17,9 +17,8 @@ import (
 
 const (
 	maxCandidateCount = 16
-	openHedgeDelay    = 50 * time.Millisecond
-	// fullSegmentTimeout is the time after which a segment may have fewer than five members.
-	fullSegmentTimeout = 250 * time.Millisecond
+	// fullSegmentTimeout is the time after the first hedge at which a segment may have fewer than five members.
+	fullSegmentTimeout = 200 * time.Millisecond
 	// openTimeout is the time after which the candidates are selected again.
 	openTimeout = 10 * time.Second
 )
@@ -98,8 +97,9 @@ func (c *Client) prepareSegment(
 	if c.policy.AvoidLocalCopy && slices.Index(candidates, c.endpoint.GetSelf()) == 0 {
 		candidates = append(candidates[1:], candidates[0])
 	}
+	hedgeDelay := c.getCallHedgeDelay()
 	policy := callPolicy{
-		targetCount: maxMemberCount, minCount: minCount, targetTimeout: fullSegmentTimeout, hedgeDelay: openHedgeDelay,
+		targetCount: maxMemberCount, minCount: minCount, targetTimeout: hedgeDelay + fullSegmentTimeout, hedgeDelay: hedgeDelay,
 	}
 	boots, err := callHedged(ctx, candidates, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
 		return transport.CallTyped[openRequest, id.Boot](ctx, c.endpoint, node, openMethod, request)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,4 +30,29 @@ func TestAvoidLocalCopyRanksWriterNodeLast(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUniformlySlowCandidatesCauseNoFurtherOpens(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+		writers := f.openWriters(1)
+		f.setRoundTrip(150 * time.Millisecond)
+		runCommits(writers, 500, 10*time.Millisecond)
+		f.openWriter("node0")
+		members := f.listMembers()
+		require.Len(t, members, 5)
+		for _, node := range f.Names {
+			require.Equal(t, slices.Contains(members, node), len(f.GetNode(node).Store.ListSegments()) > 0, "segments on %s", node)
+		}
+	})
+}
+
+func TestHungCandidateIsReplacedWhileAllAreSlow(t *testing.T) {
+	runWithNodes(t, 8, func(t *testing.T, f *fixture) {
+		writers := f.openWriters(1)
+		f.setRoundTrip(80 * time.Millisecond)
+		runCommits(writers, 500, 10*time.Millisecond)
+		f.Network.Isolate(writers[0].GetVolume().Segments[0].Members[1].Node)
+		f.openWriter("node0")
+		require.Len(t, f.listMembers(), 5)
+	})
 }
