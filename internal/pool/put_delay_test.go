@@ -13,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -67,7 +68,8 @@ func TestPacedPutsShareOneMessagePerPeer(t *testing.T) {
 		f.startPuts(pacingDuration, 50, "n0", "n0", "n0", "n0")()
 		require.Len(t, f.storeTimes, pacedNodeCount)
 		require.Equal(t, 2*(pacedNodeCount-1), f.GetNode("n0").Endpoint.CountConnections(), "connections for puts and gets")
-		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), 300*time.Millisecond, "the messages are spread")
+		require.Greater(t, f.storeTimes[pacedNodeCount-1].Sub(f.storeTimes[0]), 750*time.Millisecond, "the messages are spread")
+		require.Zero(t, f.countSpareCopies(pooltest.GenerateBlocks(1, 200)), "a message that waits to be sent is not hedged")
 		require.Less(t, time.Since(start), pacingDuration)
 	})
 }
@@ -84,15 +86,18 @@ func TestPacedPutsOfDifferentSendersShareSyncs(t *testing.T) {
 }
 
 func TestExpeditedPutDoesNotWait(t *testing.T) {
-	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
-		f.Network.Isolate("n7")
-		waitForCopies := f.startPuts(pacingDuration, 200, "n0")
-		time.Sleep(100 * time.Millisecond)
-		start := time.Now()
-		defer f.flow.Expedite()()
-		waitForCopies()
-		require.Less(t, time.Since(start), 100*time.Millisecond)
-	})
+	// The larger put fills its messages, so the one for n7 is already in flight and keeps the hedge delay of its lane.
+	for blockCount, maxDuration := range map[int]time.Duration{200: 100 * time.Millisecond, 1000: 2 * time.Second} {
+		runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+			f.Network.Isolate("n7")
+			waitForCopies := f.startPuts(pacingDuration, blockCount, "n0")
+			time.Sleep(100 * time.Millisecond)
+			start := time.Now()
+			defer f.flow.Expedite()()
+			waitForCopies()
+			require.Less(t, time.Since(start), maxDuration, "put of %d blocks", blockCount)
+		})
+	}
 }
 
 func TestPacedPutCompletesDespiteFaults(t *testing.T) {
@@ -101,7 +106,9 @@ func TestPacedPutCompletesDespiteFaults(t *testing.T) {
 		"partition":    func(f *pacingFixture) { f.Network.Isolate("n7") },
 		"table change": func(f *pacingFixture) { f.Members.SetState("n7", membership.Draining) },
 		"empty disk": func(f *pacingFixture) {
-			time.Sleep(3 * time.Second)
+			for initial := f.GetNode("n7").Store.GetUsage().StoredBytes; f.GetNode("n7").Store.GetUsage().StoredBytes == initial; {
+				require.NoError(f.t, retry.Sleep(f.ctx, 10*time.Millisecond))
+			}
 			f.CrashNode("n7")
 			f.StartNode("n7", nil)
 		},
@@ -131,5 +138,16 @@ func TestDeferrablePutOutlastsShortStallWithoutSpares(t *testing.T) {
 		f.delayPuts(func(name id.Node) time.Duration { return map[id.Node]time.Duration{"n3": time.Second}[name] })
 		f.startPuts(0, 200, "n0")()
 		require.Zero(t, f.countSpareCopies(pooltest.GenerateBlocks(1, 200)))
+	})
+}
+
+func TestPacedPutDoesNotCountItsSendDelayAsLatency(t *testing.T) {
+	runWithPacing(t, pacedNodeCount, func(t *testing.T, f *pacingFixture) {
+		f.Network.Isolate("n7")
+		waitForCopies := f.startPuts(pacingDuration, 200, "n0")
+		time.Sleep(3 * time.Second)
+		synctest.Wait()
+		require.Zero(t, f.countSpareCopies(pooltest.GenerateBlocks(1, 200)))
+		waitForCopies()
 	})
 }

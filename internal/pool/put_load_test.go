@@ -86,6 +86,22 @@ func TestOneSlowHolderDoesNotLimitPuts(t *testing.T) {
 	})
 }
 
+func TestNodesWithCommitsDelayPutsByClass(t *testing.T) {
+	for role, busyNode := range map[string]id.Node{"sender": "n0", "receiver": "n1"} {
+		t.Run(role, func(t *testing.T) {
+			runForEachLane(t, func(t *testing.T, f *fixture, class scheduling.Class) {
+				f.GetNode(busyNode).Scheduler.NoteRequests(1)
+				f.GetNode(busyNode).Scheduler.ObserveLatency(scheduling.StageWriter, time.Millisecond)
+				start := time.Now()
+				f.putConcurrently(pooltest.GenerateBlocks(1, 2000), 2000, 1, class)
+				// A receiver delays destage only while it is congested.
+				isDelayExpected := class == scheduling.ClassBulk || class == scheduling.ClassDestage && role == "sender"
+				require.Equal(t, isDelayExpected, time.Since(start) > 0)
+			})
+		})
+	}
+}
+
 func TestSenderAndHoldersChargeTheClassOfAPut(t *testing.T) {
 	runForEachLane(t, func(t *testing.T, f *fixture, class scheduling.Class) {
 		const blockCount = 2000

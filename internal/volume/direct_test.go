@@ -83,8 +83,9 @@ func TestPublishReleasesHoldOfIdleWriter(t *testing.T) {
 
 func TestFailedDirectPutIsLoggedInOrder(t *testing.T) {
 	for name, hook := range map[string]func(context.Context, pool.PutOptions) error{
-		"timeout":   func(ctx context.Context, _ pool.PutOptions) error { <-ctx.Done(); return ctx.Err() },
-		"full pool": func(context.Context, pool.PutOptions) error { return pool.ErrFull },
+		"timeout":             func(ctx context.Context, _ pool.PutOptions) error { <-ctx.Done(); return ctx.Err() },
+		"full pool":           func(context.Context, pool.PutOptions) error { return pool.ErrFull },
+		"unavailable holders": func(context.Context, pool.PutOptions) error { return pool.ErrUnavailable },
 	} {
 		t.Run(name, func(t *testing.T) {
 			options := newDirectOptions()
