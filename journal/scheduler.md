@@ -64,4 +64,7 @@ at a p99 of 6, 16 and 10 ms; the small volume alone had 2, and 0.1.0 had 191 at 
 
 - **Overload.** At 16x the cluster served 14.2x, with 0.9 new segments per node, but volumes with little load had 145 ms. Small writes are never delayed, and a reference
   that was measured under overload permits it. A limit on the heavy volumes' bytes in flight was not tried.
+- **Failures at a peak.** With two of ten machines killed or paused at 10x, p99 rose from about 28 to 61 and 67 ms, and the longest commits took 257 and 428 ms (runs of 24 s).
+  The other eight then do a quarter more work, with their cores 60 to 70% busy.
+- **Capacity.** 0.1.0 had 16 ms at 3x and 28 at 5x, with a growing pool at both. A trial of 160 s at 8x had 52 ms, and its pool grew too. Each trim still published a tail then.
 - Gets carry no class, so their receivers cannot delay them.
