@@ -18,7 +18,7 @@ import (
 
 const (
 	copyCount = 3
-	// maxRoundCount limits the rounds in flight. More of them cost CPU and padding, and shorten no commit.
+	// maxRoundCount limits the rounds in flight. More of them cost CPU and padding. See journal/write-once.md.
 	maxRoundCount     = 1
 	readySegmentCount = 2
 	maxRoundBytes     = 248 << 10
