@@ -47,6 +47,14 @@ The capacity trials had a retention of 10 s, a collection as often, and 30 s of 
 | 10x | 12.1, 12.1 | 334, 334 | 4.5, 4.5 | | | |
 | 12x | 12.4 | 295 | 4.4 | | | |
 
+These fio runs were single and did not alternate. The product polls at depth 1, and the prototype does not.
+
+| Measure | Write once | Product |
+| --- | --- | --- |
+| Write + flush at depth 1: p50, p99 µs | 796, 1,414 | 524, 1,195 |
+| Cold read at depth 1: p50, p99 µs | 228, 375 | 204, 561 |
+| Cold reads/s at depth 32, for about 10 s | 33,800 | 24,500 |
+
 ## What went wrong
 
 - I expected the blocks of two writers never to be equal under new random data, and gave a hash one directory entry. Equal ones appeared at once; only index pages can be the cause.
