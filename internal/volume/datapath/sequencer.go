@@ -20,6 +20,8 @@ type request struct {
 	done         func(error)
 	dataBytes    int
 	isBulk       bool
+	// isShallow is the result of isCommit at the admission.
+	isShallow bool
 	// commitStartTime is the admission of a commit, and zero for any other write.
 	commitStartTime time.Time
 	// reservedBytes is what the tail's account holds for the request, beside its cost.
@@ -53,6 +55,7 @@ type sequencer struct {
 	tail  *logTail
 	hold  *holdKeeper
 	space *spaceGate
+	bulk  *bulkGate
 	// stampPending wakes runCommitWaiter.
 	stampPending signal
 	// queuedBytes is the length of the writes that are admitted and not yet acknowledged.
@@ -128,7 +131,8 @@ func (s *sequencer) applyRequest(request *request) error {
 	if !request.commitStartTime.IsZero() {
 		s.config.Scheduler.ObserveLatency(scheduling.StageWriter, time.Since(request.commitStartTime))
 	}
-	s.queuedBytes.Add(-int64(request.dataBytes))
+	queuedBytes := s.queuedBytes.Add(-int64(request.dataBytes))
+	s.bulk.noteAcknowledgement(request, queuedBytes)
 	if request.group != nil {
 		s.tail.addUsage(record.Cost{Bytes: -int64(request.dataBytes)}, 0)
 		request.group.releaseBuffers()

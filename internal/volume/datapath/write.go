@@ -88,9 +88,10 @@ func (w *Writer) startRequest(client *scheduling.Client, started request, needsP
 	w.mutex.Lock()
 	started.reservedBytes, err = w.admission.admitWrite(arrived)
 	if err == nil {
-		now, isShallow := time.Now(), isCommit(started.dataBytes, w.sequencer.queuedBytes.Load())
-		w.tail.stream.noteWrite(now, started.dataBytes, isShallow)
-		if isShallow && !w.tail.stream.isStreaming(now) {
+		now := time.Now()
+		started.isShallow = isCommit(started.dataBytes, w.sequencer.queuedBytes.Load())
+		w.tail.stream.noteWrite(now, started.dataBytes, started.isShallow)
+		if started.isShallow && !w.tail.stream.isStreaming(now) {
 			started.commitStartTime, w.admission.bulk.lastCommitTime = now, now
 		}
 		w.stager.addRequest(started)

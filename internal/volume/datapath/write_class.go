@@ -32,6 +32,14 @@ func isCommit(dataBytes int, queuedBytes int64) bool {
 	return dataBytes <= maxCommitBytes && queuedBytes < maxCommitBytes
 }
 
+// noteAcknowledgement recognizes the commits of a volume that streams, as a database does that flushes
+// many pages. Unlike the first writes of a deep queue, they also leave the queue shallow.
+func (g *bulkGate) noteAcknowledgement(acknowledged *request, queuedBytes int64) {
+	if acknowledged.isShallow && isCommit(acknowledged.dataBytes, queuedBytes) {
+		g.lastCommitTime = time.Now()
+	}
+}
+
 // selectFlow returns the flow of the volume's bulk writes, or nil while they have the priority of its commits.
 func (g *bulkGate) selectFlow() *scheduling.Flow {
 	if time.Since(g.lastCommitTime) < commitPriorityDuration {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 func TestOnlyAFastAndDeepQueueIsAStream(t *testing.T) {
@@ -24,5 +26,21 @@ func TestOnlyAFastAndDeepQueueIsAStream(t *testing.T) {
 		}
 		require.Equal(t, load.expected, detector.isStreaming(now), name)
 		require.False(t, detector.isStreaming(now.Add(streamWindowDuration)), name)
+	}
+}
+
+func TestOnlyAWriteThatFindsAndLeavesTheQueueShallowGivesAStreamPriority(t *testing.T) {
+	for name, write := range map[string]struct {
+		isShallow   bool
+		queuedBytes int64
+		expected    scheduling.Class
+	}{
+		"commit":                      {true, 0, scheduling.ClassForeground},
+		"first write of a deep queue": {true, 512 << 10, scheduling.ClassBulk},
+		"last write of a deep queue":  {false, 0, scheduling.ClassBulk},
+	} {
+		gate := bulkGate{flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassBulk)}
+		gate.noteAcknowledgement(&request{dataBytes: 4096, isShallow: write.isShallow}, write.queuedBytes)
+		require.Equal(t, write.expected, gate.selectFlow().GetClass(), name)
 	}
 }
