@@ -113,6 +113,20 @@ func TestNextWriterServesBeforeALongTailIsPublished(t *testing.T) {
 	}
 }
 
+func TestScanOfAnInheritedTailMakesItsDestageUrgent(t *testing.T) {
+	l := newLongTail(t)
+	previousFlow := l.flow.Load()
+	successor := l.attachVolume("data", 1)
+	l.waitUntil("the next writer destages", func() bool { return l.flow.Load() != previousFlow })
+	successor.requireData(0, l.content[:block.Size])
+	require.Equal(t, scheduling.ClassDestage, l.flow.Load().GetClass())
+	for offset := 0; offset < longTailBytes; offset += 16 * block.Size {
+		successor.requireData(block.Offset(offset), l.content[offset:][:block.Size])
+	}
+	require.Equal(t, scheduling.ClassUrgent, l.flow.Load().GetClass())
+	l.requireHistory()
+}
+
 func TestLongTailWithLostMembersIsUnhealthyUntilItIsPublished(t *testing.T) {
 	l := newLongTail(t)
 	countProblems := func() int {

@@ -127,8 +127,8 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	w.installSettings(volume)
 	w.space.loadRate(volume)
 	w.tail.image, w.tail.published, w.tail.acknowledged = w.destager.publisher.GetImage(), volume.PublishedSequence, volume.PublishedSequence
-	w.tail.image.Log = w.config.Destage.OpenLogForReads(w.getLogVolume)
 	w.tail.inheritBatches(batches)
+	w.tail.image.Log = &inheritedLog{source: w.config.Destage.OpenLogForReads(w.getLogVolume), tail: &w.tail, lastSequence: w.tail.acknowledged}
 	w.sequencer.sequenced, w.sequencer.durable, w.sequencer.lastStamp = w.tail.acknowledged, w.tail.acknowledged, volume.PublishedTime
 	for _, batch := range batches {
 		w.sequencer.lastStamp = max(w.sequencer.lastStamp, batch.GetLastStamp())
