@@ -78,7 +78,7 @@ func (s *sequencer) sequenceRequest(added request) {
 	for _, payload := range added.payloads {
 		record.SetTime(payload, added.stamp)
 	}
-	cost, class := added.estimateCost(), scheduling.ClassForeground
+	cost, class := added.estimateCost(), s.bulk.selectLogClass()
 	if added.group != nil {
 		class = added.group.flow.GetClass()
 		cost.Bytes += int64(added.dataBytes) // For dataPayloads, until the acknowledgement.

@@ -24,8 +24,8 @@ const (
 // bulkGate separates the commits of a volume, whose latency drives the node's scheduler,
 // from the bulk writes that the scheduler may delay. Its methods require the mutex.
 type bulkGate struct {
-	flow           *scheduling.Flow
-	lastCommitTime time.Time
+	flow                          *scheduling.Flow
+	lastCommitTime, lastGrantTime time.Time
 }
 
 func isCommit(dataBytes int, queuedBytes int64) bool {
@@ -48,6 +48,15 @@ func (g *bulkGate) selectFlow() *scheduling.Flow {
 	return g.flow
 }
 
+// selectLogClass gives the small writes among bulk ones their class. The log would otherwise
+// report them as commits, to which the bulk writes of the same volume then yield.
+func (g *bulkGate) selectLogClass() scheduling.Class {
+	if time.Since(g.lastGrantTime) >= commitPriorityDuration {
+		return scheduling.ClassForeground
+	}
+	return g.selectFlow().GetClass()
+}
+
 // tryPass returns zero, or untilNotified while t waits for t.bulkGrant.
 func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	if t.bulkGrant == nil {
@@ -60,7 +69,7 @@ func (g *bulkGate) tryPass(t *ticket, queuedBytes int64) time.Duration {
 	if !t.bulkGrant.IsGranted() {
 		return untilNotified
 	}
-	t.bulkGrant = nil
+	t.bulkGrant, g.lastGrantTime = nil, time.Now()
 	return 0
 }
 

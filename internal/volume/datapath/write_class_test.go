@@ -2,6 +2,7 @@ package datapath
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -39,8 +40,23 @@ func TestOnlyAWriteThatFindsAndLeavesTheQueueShallowGivesAStreamPriority(t *test
 		"first write of a deep queue": {true, 512 << 10, scheduling.ClassBulk},
 		"last write of a deep queue":  {false, 0, scheduling.ClassBulk},
 	} {
-		gate := bulkGate{flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassBulk)}
-		gate.noteAcknowledgement(&request{dataBytes: 4096, isShallow: write.isShallow}, write.queuedBytes)
-		require.Equal(t, write.expected, gate.selectFlow().GetClass(), name)
+		synctest.Test(t, func(t *testing.T) {
+			gate := bulkGate{flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassBulk)}
+			gate.noteAcknowledgement(&request{dataBytes: 4096, isShallow: write.isShallow}, write.queuedBytes)
+			require.Equal(t, write.expected, gate.selectFlow().GetClass(), name)
+		})
 	}
+}
+
+func TestSmallWritesAmongBulkWritesAreNotLoggedAsCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := bulkGate{flow: scheduling.NewScheduler(nil).NewFlow(scheduling.ClassBulk)}
+		require.Zero(t, gate.tryPass(&ticket{dataBytes: 1 << 20}, 0))
+		require.Equal(t, scheduling.ClassBulk, gate.selectLogClass())
+		time.Sleep(commitPriorityDuration)
+		require.Equal(t, scheduling.ClassForeground, gate.selectLogClass(), "the bulk writes have ended")
+		require.Zero(t, gate.tryPass(&ticket{dataBytes: 1 << 20}, 0))
+		gate.noteAcknowledgement(&request{dataBytes: 4096, isShallow: true}, 0)
+		require.Equal(t, scheduling.ClassForeground, gate.selectLogClass(), "the volume has a commit")
+	})
 }
