@@ -107,7 +107,9 @@ func (d Device) tuneQueue(name, value string) error {
 // above 2 ms, as a network has, for congestion, and then send one buffered write at a time. See journal/device-queue.md.
 func (d Device) disableQueueScheduling() (err error) {
 	for _, setting := range [][2]string{{"scheduler", "none"}, {"wbt_lat_usec", "0"}} {
-		if name, value := setting[0], setting[1]; d.readAttribute("queue/"+name) != "" { // The kernel may lack the feature.
+		name, value := setting[0], setting[1]
+		// The kernel may lack the feature. Even a write of the current value freezes the queue, for tens of milliseconds.
+		if current := d.readAttribute("queue/" + name); current != "" && current != value && !strings.Contains(current, "["+value+"]") {
 			err = errors.Join(err, d.tuneQueue(name, value))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/retry"
@@ -74,8 +75,10 @@ func configureLoop(loop int, request controlRequest) error {
 	if err := errors.Join(unix.IoctlLoopConfigure(loop, &config), unix.Close(file)); err != nil {
 		return fmt.Errorf("LOOP_CONFIGURE: %w", err)
 	}
+	var tuning errgroup.Group // Concurrent changes share one freeze of the queue.
+	tuning.Go(request.disableQueueScheduling)
 	// Every acknowledged write is durable, and a flush would only stall the loop driver's worker.
-	return errors.Join(request.tuneQueue("write_cache", "write through"), request.disableQueueScheduling())
+	return errors.Join(request.tuneQueue("write_cache", "write through"), tuning.Wait())
 }
 
 func useDescriptor(path string, flags int, use func(descriptor int) error) error {
