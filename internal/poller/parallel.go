@@ -8,15 +8,17 @@ import (
 
 const (
 	// A read that misses the caches takes about 40 µs of the loop, so this rate fills a third of it. See journal/one-read-path.md.
-	parallelWindow       = 20 * time.Millisecond
-	minParallelMissCount = 160
+	parallelWindow  = 20 * time.Millisecond
+	minParallelWork = 160
+	// Work is counted in misses. Receiving bytesPerMiss takes the loop about as long as one. See journal/deep-queues.md.
+	bytesPerMiss = 16 << 10
 	// Parallel mode doubles the CPU time of a miss. With fewer cores than this it is no faster.
 	minParallelCoreCount = 16
 	maxExecutorCount     = 64
 )
 
-// missRate detects a rate of misses that one thread would limit.
-type missRate struct {
+// workRate detects a rate of misses and received bytes that one thread would limit.
+type workRate struct {
 	// highUntil is a value of readMonotonic.
 	highUntil atomic.Int64
 
@@ -26,31 +28,36 @@ type missRate struct {
 }
 
 var (
-	// misses is nil unless parallel mode is enabled.
-	misses        atomic.Pointer[missRate]
+	// loopWork is nil unless parallel mode is enabled.
+	loopWork      atomic.Pointer[workRate]
 	executorTasks = make(chan func())
 	executorCount atomic.Int64
 )
 
 // EnableParallelMode lets IsParallel become true, if coreCount suffices. It replaces the effect of an earlier call.
 func EnableParallelMode(coreCount int) {
-	misses.Store(nil)
+	loopWork.Store(nil)
 	if coreCount >= minParallelCoreCount {
-		misses.Store(new(missRate))
+		loopWork.Store(new(workRate))
 	}
 }
 
 // NoteMiss reports a small read that needs a disk or another node.
-func NoteMiss() {
-	if rate := misses.Load(); rate != nil {
-		rate.addMiss(readMonotonic())
+func NoteMiss() { noteWork(1) }
+
+// noteReceivedBytes reports one read of a socket. A short one does not count, because those gain most from sharing the loop.
+func noteReceivedBytes(byteCount int) { noteWork(byteCount / bytesPerMiss) }
+
+func noteWork(missCount int) {
+	if rate := loopWork.Load(); rate != nil && missCount > 0 {
+		rate.addWork(readMonotonic(), missCount)
 	}
 }
 
 // IsParallel reports whether handlers should pass their work to other goroutines. The leader then also gives
 // up its role before it runs any, and Defer fails.
 func IsParallel() bool {
-	rate := misses.Load()
+	rate := loopWork.Load()
 	return rate != nil && rate.isHigh(readMonotonic())
 }
 
@@ -74,19 +81,19 @@ func runExecutor(function func()) {
 	}
 }
 
-func (r *missRate) addMiss(now time.Duration) {
+func (r *workRate) addWork(now time.Duration, missCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if now >= r.windowEnd {
 		r.windowEnd, r.count = now+parallelWindow, 0
 	}
-	r.count++
-	if r.count >= minParallelMissCount {
+	r.count += missCount
+	if r.count >= minParallelWork {
 		r.highUntil.Store(int64(r.windowEnd + parallelWindow))
 	}
 }
 
-func (r *missRate) isHigh(now time.Duration) bool { return int64(now) < r.highUntil.Load() }
+func (r *workRate) isHigh(now time.Duration) bool { return int64(now) < r.highUntil.Load() }
 
 // runParallelIterationLocked is runIterationLocked while IsParallel.
 func (w *worker) runParallelIterationLocked() {

@@ -46,7 +46,7 @@ func runInEachMode(t *testing.T, test func(*testing.T)) {
 	t.Run("polling", test)
 	EnableParallelMode(minParallelCoreCount)
 	defer EnableParallelMode(0)
-	misses.Load().highUntil.Store(int64(never))
+	loopWork.Load().highUntil.Store(int64(never))
 	t.Run("parallel", test)
 }
 

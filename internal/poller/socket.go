@@ -138,6 +138,7 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		s.suspend(struct{}{})
 	}
 	length, err := s.readAfterEvents(func(descriptor int) (int, error) { return s.readDescriptor(descriptor, buffer) })
+	noteReceivedBytes(length)
 	s.isDrained = s.isStream && err == nil && length < len(buffer)
 	return length, err
 }
