@@ -70,7 +70,8 @@ func (p *pipeline) isLoadedLocked() bool { return p.meanInterval < loadedInterva
 // admitBatch takes the share of next, the first unsent batch of w. If that has no room, a later
 // releaseShare resumes w. The caller holds w.mutex.
 func (p *pipeline) admitBatch(w *Writer, next *batch, current *round, now time.Time) (share pipelineShare, isAdmitted bool) {
-	if next.canGrow() && !current.isAdmitted {
+	// A deep queue limits its own batches. It would hold all rounds, and the commits of other volumes would wait for them.
+	if next.canGrow() && !current.isAdmitted && !w.queue.isDeep() {
 		share.roundCount = 1
 	}
 	if next.getKind() == bulkBatch {

@@ -87,6 +87,30 @@ func TestLoadedNodeCommitsInSharedRounds(t *testing.T) {
 	})
 }
 
+func TestDeepQueueSendsLargeBatchesAndLeavesTheRoundsToOtherVolumes(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		const roundTrip, interval, writeCount = 4 * time.Millisecond, 50 * time.Microsecond, 2000
+		writers := f.openWriters(2)
+		f.setRoundTrip(roundTrip)
+		var commit id.Sequence
+		var commitTime time.Time
+		for index := range writeCount {
+			writers[0].startRequest(commitPayload)
+			if index >= writeCount/4 && writers[1].getDurable() == commit && index%7 == 0 {
+				commit, commitTime = writers[1].startRequest(commitPayload), time.Now()
+			}
+			time.Sleep(interval)
+			synctest.Wait()
+			if writers[1].getDurable() < commit {
+				require.Less(t, time.Since(commitTime), roundTrip)
+			}
+		}
+		batches, err := f.GetNode("node0").Store.ReadBatches(writers[0].GetVolume().Segments[0].ID, 1, writeCount, 1<<30)
+		require.NoError(t, err)
+		require.Less(t, len(batches), writeCount/25)
+	})
+}
+
 // The start of each step looks like a pause of two members, and may use the hedge budget.
 func TestUniformSlownessAddsNeitherCopiesNorSegments(t *testing.T) {
 	runWithNodes(t, 8, func(t *testing.T, f *fixture) {

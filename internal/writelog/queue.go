@@ -14,6 +14,9 @@ const (
 	targetBatchSize = 128 << 10
 	// maxBatchesInFlight bounds the batches of one volume that have no quorum yet.
 	maxBatchesInFlight = 16
+	// A queue of more than maxShallowRecordCount records is deep. Its last batch grows while deepPipelineDepth are in flight.
+	maxShallowRecordCount = 32
+	deepPipelineDepth     = 2
 	// maxCommitSize is the largest request that an application probably waits for.
 	maxCommitSize = 33 << 10
 )
@@ -122,11 +125,20 @@ func (q *batchQueue) addBatch() *batch {
 
 // getUnsentBatch returns the next batch to send, or nil if there is none or too many are in flight.
 func (q *batchQueue) getUnsentBatch() *batch {
-	if q.sentCount == len(q.batches) || q.sentCount-q.committedCount >= maxBatchesInFlight {
+	if q.sentCount == len(q.batches) {
 		return nil
 	}
-	return q.batches[q.sentCount]
+	next, maxCount := q.batches[q.sentCount], maxBatchesInFlight
+	if q.isDeep() && next.canGrow() {
+		maxCount = deepPipelineDepth
+	}
+	if q.sentCount-q.committedCount >= maxCount {
+		return nil
+	}
+	return next
 }
+
+func (q *batchQueue) isDeep() bool { return q.next-q.durable-1 > maxShallowRecordCount }
 
 // markSent gives the result of getUnsentBatch its transmission.
 func (q *batchQueue) markSent(started *transmission) {
