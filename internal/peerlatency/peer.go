@@ -61,6 +61,15 @@ func (p *Peer) GetCondition(now time.Time) Condition {
 	}
 }
 
+// GetRecentLatency returns the mean latency, rounded down so that similar peers are equal.
+// It is zero from slowLifetime after the last reply, so a caller that prefers the lowest one tries each peer again.
+func (p *Peer) GetRecentLatency(now time.Time) time.Duration {
+	if now.Sub(p.tracker.origin)-instant(p.sampleTime.Load()) >= slowLifetime {
+		return 0
+	}
+	return time.Duration(p.meanLatency.Load()).Truncate(p.tracker.getResolution())
+}
+
 // MeasureIdleTime returns the time since the last reply or failure, or zero while a request is pending.
 func (p *Peer) MeasureIdleTime(now time.Time) time.Duration {
 	if p.silentSince.Load() != 0 {

@@ -58,21 +58,28 @@ func (c *Client) newActiveSegment(segment catalog.Segment, first id.Sequence, sn
 type rankedMember struct {
 	*member
 	condition peerlatency.Condition
+	latency   time.Duration
 }
 
-// rankMembers appends the members that are not in excluded, in the order in which they should receive a batch of kind.
-func (s *activeSegment) rankMembers(ranked []rankedMember, kind batchKind, excluded memberSet, now time.Time) []rankedMember {
-	for _, candidate := range s.members {
+// rankMembers appends the members that are not in excluded, in the order in which they should receive the batch.
+func (t *transmission) rankMembers(ranked []rankedMember, excluded memberSet, now time.Time) []rankedMember {
+	for _, candidate := range t.segment.members {
 		// The latency of a bulk batch depends too much on its size to make a member slow.
 		condition := candidate.peers[smallBatch].GetCondition(now)
-		if candidate.isSealed || kind == bulkBatch && candidate.peers[bulkBatch].GetCondition(now) == peerlatency.Stalled {
+		if candidate.isSealed || t.kind == bulkBatch && candidate.peers[bulkBatch].GetCondition(now) == peerlatency.Stalled {
 			condition = peerlatency.Stalled
 		}
+		var latency time.Duration
+		if t.isFromDeepQueue { // Its batches have similar sizes, and the slowest of three members sets its rate.
+			latency = candidate.peers[bulkBatch].GetRecentLatency(now)
+		}
 		if excluded&candidate.getBit() == 0 {
-			ranked = append(ranked, rankedMember{candidate, condition})
+			ranked = append(ranked, rankedMember{candidate, condition, latency})
 		}
 	}
-	slices.SortStableFunc(ranked, func(a, b rankedMember) int { return cmp.Compare(a.condition, b.condition) })
+	slices.SortStableFunc(ranked, func(a, b rankedMember) int {
+		return cmp.Or(cmp.Compare(a.condition, b.condition), cmp.Compare(a.latency, b.latency))
+	})
 	return ranked
 }
 

@@ -74,7 +74,7 @@ func (t *transmission) listSpares(now time.Time) []rankedMember {
 	if !now.Before(t.retryTime) {
 		excluded = t.pending | t.acknowledged
 	}
-	return slices.DeleteFunc(t.segment.rankMembers(nil, t.kind, excluded, now), func(spare rankedMember) bool { return spare.isSealed })
+	return slices.DeleteFunc(t.rankMembers(nil, excluded, now), func(spare rankedMember) bool { return spare.isSealed })
 }
 
 // planRetriesLocked replaces the failed calls that a quorum needs. That adds no copy, so it needs no budget.

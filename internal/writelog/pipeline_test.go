@@ -111,6 +111,32 @@ func TestDeepQueueSendsLargeBatchesAndLeavesTheRoundsToOtherVolumes(t *testing.T
 	})
 }
 
+// The two successors are too close to the median to count as slow.
+func TestDeepQueueMovesToTheFastestMembers(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		const roundTrip, depth, writeCount = 8 * time.Millisecond, 128, 1000
+		writer := f.openWriter("node0")
+		f.setRoundTrip(roundTrip)
+		successors := f.listMembers()[1:3]
+		for _, node := range successors {
+			f.Network.SetDelay(node, "node0", 2*roundTrip-time.Millisecond)
+		}
+		var successorBytes [2]int64 // After a warm-up, and after as many writes again.
+		for phase := range successorBytes {
+			for range writeCount {
+				for sequence := writer.startRequest(commitPayload); sequence-writer.getDurable() >= depth; {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			synctest.Wait()
+			for _, node := range successors {
+				successorBytes[phase] += f.GetNode(node).Store.GetUsage().LiveBytes
+			}
+		}
+		require.Less(t, int(successorBytes[1]-successorBytes[0]), writeCount*len(commitPayload)/4)
+	})
+}
+
 // The start of each step looks like a pause of two members, and may use the hedge budget.
 func TestUniformSlownessAddsNeitherCopiesNorSegments(t *testing.T) {
 	runWithNodes(t, 8, func(t *testing.T, f *fixture) {

@@ -21,6 +21,8 @@ type transmission struct {
 	class   scheduling.Class
 	parts   [][]byte
 	share   pipelineShare
+	// isFromDeepQueue is the result of batchQueue.isDeep at startTime.
+	isFromDeepQueue bool
 	// leaseStart is startTime on the clock of leases.
 	leaseStart            clock.Monotonic
 	startTime, quorumTime time.Time
@@ -78,7 +80,7 @@ func (w *Writer) sendBatches(current *round) {
 		}
 		w.queue.markSent(&transmission{
 			segment: w.segment, kind: next.getKind(), class: next.class, parts: next.encodeRequest(position{w.segment.id, w.queue.durable}),
-			share: share, leaseStart: w.client.clock.ReadMonotonic(), startTime: now,
+			share: share, leaseStart: w.client.clock.ReadMonotonic(), startTime: now, isFromDeepQueue: w.queue.isDeep(),
 		})
 		calls = w.planFirstCallsLocked(calls, next.transmission)
 	}
@@ -89,7 +91,7 @@ func (w *Writer) sendBatches(current *round) {
 func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission) []appendCall {
 	var buffer [maxMemberCount]rankedMember
 	now := started.startTime
-	ranked := w.segment.rankMembers(buffer[:0], started.kind, 0, now)
+	ranked := started.rankMembers(buffer[:0], 0, now)
 	sendCount := quorumSize
 	if started.kind == smallBatch {
 		sendCount = w.client.selectSendCount()
