@@ -10,7 +10,7 @@ const (
 	// A read that misses the caches takes about 40 µs of the loop, so this rate fills a third of it. See journal/one-read-path.md.
 	parallelWindow  = 20 * time.Millisecond
 	minParallelWork = 160
-	// Work is counted in misses. Receiving bytesPerMiss takes the loop about as long as one. See journal/deep-queues.md.
+	// Work is counted in misses, so 125 MiB/s of received bytes also suffice. See journal/deep-queues.md.
 	bytesPerMiss = 16 << 10
 	// Parallel mode doubles the CPU time of a miss. With fewer cores than this it is no faster.
 	minParallelCoreCount = 16

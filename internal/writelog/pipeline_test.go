@@ -96,7 +96,7 @@ func TestDeepQueueSendsLargeBatchesAndLeavesTheRoundsToOtherVolumes(t *testing.T
 		var commitTime time.Time
 		for index := range writeCount {
 			writers[0].startRequest(commitPayload)
-			if index >= writeCount/4 && writers[1].getDurable() == commit && index%7 == 0 {
+			if index >= writeCount/2 && writers[1].getDurable() == commit && index%7 == 0 {
 				commit, commitTime = writers[1].startRequest(commitPayload), time.Now()
 			}
 			time.Sleep(interval)
@@ -105,16 +105,16 @@ func TestDeepQueueSendsLargeBatchesAndLeavesTheRoundsToOtherVolumes(t *testing.T
 				require.Less(t, time.Since(commitTime), roundTrip)
 			}
 		}
-		batches, err := f.GetNode("node0").Store.ReadBatches(writers[0].GetVolume().Segments[0].ID, 1, writeCount, 1<<30)
+		batches, err := f.GetNode("node0").Store.ReadBatches(writers[0].GetVolume().Segments[0].ID, writeCount/2, writeCount, 1<<30)
 		require.NoError(t, err)
-		require.Less(t, len(batches), writeCount/25)
+		require.Less(t, len(batches), writeCount/2/25)
 	})
 }
 
 // The two successors are too close to the median to count as slow.
 func TestDeepQueueMovesToTheFastestMembers(t *testing.T) {
 	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
-		const roundTrip, depth, writeCount = 8 * time.Millisecond, 128, 1000
+		const roundTrip, depth, writeCount = 8 * time.Millisecond, 128, 1500
 		writer := f.openWriter("node0")
 		f.setRoundTrip(roundTrip)
 		successors := f.listMembers()[1:3]

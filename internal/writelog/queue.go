@@ -14,9 +14,11 @@ const (
 	targetBatchSize = 128 << 10
 	// maxBatchesInFlight bounds the batches of one volume that have no quorum yet.
 	maxBatchesInFlight = 16
-	// A queue of more than maxShallowRecordCount records is deep. Its last batch grows while deepPipelineDepth are in flight.
+	// A queue of more than maxShallowRecordCount records is deep once its depthScore exceeds minDepthScore, which excludes short bursts.
 	maxShallowRecordCount = 32
-	deepPipelineDepth     = 2
+	minDepthScore         = 512
+	// The last batch of a deep queue grows while deepPipelineDepth batches are in flight.
+	deepPipelineDepth = 2
 	// maxCommitSize is the largest request that an application probably waits for.
 	maxCommitSize = 33 << 10
 )
@@ -70,6 +72,8 @@ type batchQueue struct {
 	durable, next id.Sequence
 	// lastCommit is the last record of a request of at most maxCommitSize bytes.
 	lastCommit id.Sequence
+	// depthScore rises with each request that finds a long queue, and falls with any other.
+	depthScore int
 	batches    []*batch
 	// The first sentCount batches have been sent to the active segment. The first
 	// committedCount have a quorum, but belong to a request that is not yet durable.
@@ -86,6 +90,11 @@ func (q *batchQueue) addRequest(class scheduling.Class, payloads [][]byte) {
 	}
 	if size == 0 {
 		panic("writelog: request has no payload")
+	}
+	if q.isLong() {
+		q.depthScore = min(q.depthScore+1, 2*minDepthScore)
+	} else {
+		q.depthScore = max(q.depthScore-1, 0)
 	}
 	last := q.reserveBatch(size)
 	for index, payload := range payloads {
@@ -138,7 +147,9 @@ func (q *batchQueue) getUnsentBatch() *batch {
 	return next
 }
 
-func (q *batchQueue) isDeep() bool { return q.next-q.durable-1 > maxShallowRecordCount }
+func (q *batchQueue) isDeep() bool { return q.isLong() && q.depthScore > minDepthScore }
+
+func (q *batchQueue) isLong() bool { return q.next-q.durable-1 > maxShallowRecordCount }
 
 // markSent gives the result of getUnsentBatch its transmission.
 func (q *batchQueue) markSent(started *transmission) {
