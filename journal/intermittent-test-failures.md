@@ -17,6 +17,9 @@ on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating 
 `TestResumedRecordCompletesAnInterruptedMove` kills the recorder at a move's offer and expects the clusters to finish that move. A quarter of the recorder's moves raced with an abort.
 Once the abort won, and the recorder had prepared a second move when it was killed, which nobody committed. The race is now the separate action `abort`.
 
+The race detector itself crashed in 2 of 5 runs of `internal/writelog`, in `runtime.(*timer).maybeRunChan`. Go 1.26 gives all timers of a `synctest` bubble one detector context,
+which two threads can use at once. Packages that mostly run in virtual time now use `-cpu 1` with `-race`. That does not suit `internal/volume`: it took over 6 minutes, and two tests timed out.
+
 Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and
 `TestCommitsApplyExactlyOnceUnderRandomFaults` needed over 90 s at a load average of 280 on 8 cores.
 
