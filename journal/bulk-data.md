@@ -18,7 +18,7 @@ stored. In the first round, fio's rates were within 3 MiB/s of those.
 | Direct | 97, 106, 107 | 22, 17, 19 | |
 | Logged | 64, 65 | 34, 29 | 59, 42 |
 
-Depth 128 is below the threshold of direct writes, and was slower than in 0.1.0; the cause was not found. Making it direct does not help: on one machine
+Depth 128 is below the threshold of direct writes, and was slower than in 0.1.0; [deep-queues.md](deep-queues.md) has the cause. Making it direct does not help: on one machine
 that gave 11,200 writes/s instead of 20,900 (one run of 16 s each).
 
 With all five nodes on one machine, CPU and disk include the drain. Its disk held only 20 s of incompressible data.

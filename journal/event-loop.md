@@ -33,7 +33,7 @@ Five separate four-core machines, one run of 20 s each, with four copies in both
 
 With fio on one eight-core machine, depth 1 was unchanged (p50 634 µs for both). Depth 8 went from 6,500 writes/s at 497 µs of CPU to 7,400 at 325.
 
-**One thread is a limit.** Cold reads at depth 32 were level with 0.1.0 on eight cores, but halved on 32.
+**One thread is a limit.** Cold reads at depth 32 were level with 0.1.0 on eight cores, but halved on 32. It also limited [deep queues of writes](deep-queues.md).
 
 ## Trials at 10x
 
