@@ -36,6 +36,8 @@ and 1,000 in 6.7 s. Writes resumed on the same connection 0.4 s after another pr
 
 **A discard could follow a refused write**, and so could any write once 500 ms had passed. The NBD server now fences by stream position: after it has written the reply, it adds `SIOCINQ` to the bytes read,
 and refuses every change that starts below that sum. Those refusals do not move the fence, or a full queue would never resume. The reply is withheld for 20 ms, so that a client that sends before it reads is covered too.
+On an overloaded machine, a small write behind a refused 32 MiB one once succeeded. The server had been paused during that payload, so the volume's 500 ms had probably ended, and the client
+was over 20 ms late. The reply is now withheld for as long as the refused payload took, up to 1 s. A write that is still inside the client after that cannot be told from a new one.
 The write and the count are two system calls, so one error is unavoidable. Counting first can miss a request, which leaves a gap. Counting second can refuse a request that answers the reply:
 64 of 300 immediate discards, with a load of about 100 on 32 cores. The second error loses nothing, so it was chosen.
 

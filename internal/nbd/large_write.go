@@ -34,10 +34,11 @@ func (c *connection) receiveLargeWrite(r *request) error {
 		}
 		release, err := c.backend.ReserveWrite(c.client, int(r.length))
 		if err != nil {
+			refusalTime := time.Now()
 			if err := c.skipPayload(r, len(write.retained)); err != nil {
 				return err
 			}
-			c.refusals.refuseChange(r, err)
+			c.refusals.refuseChange(r, err, time.Since(refusalTime))
 			return nil
 		}
 		isStarted, err := write.receivePayload()

@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// refusalDelay is how long the replies of a refusal are withheld, so that the client sends the rest of its queue first.
-const refusalDelay = 20 * time.Millisecond
+// The replies of a refusal are withheld, so that the client sends the rest of its queue first.
+// Within these bounds, it gets as long as it needed for the refused payload.
+const (
+	minRefusalDelay = 20 * time.Millisecond
+	maxRefusalDelay = time.Second
+)
 
 // refusalFence extends an ENOSPC of the Backend to every change that the client began to send before that
 // reply was in the socket. Those refusals do not move the fence, or a queue that is never empty would never resume.
@@ -22,8 +26,8 @@ type refusalFence struct {
 	withheld []*request
 }
 
-// refuseChange answers r, which the Backend has failed with cause.
-func (f *refusalFence) refuseChange(r *request, cause error) {
+// refuseChange answers r, which the Backend has failed with cause. transferDuration is how long its payload took to arrive after that.
+func (f *refusalFence) refuseChange(r *request, cause error, transferDuration time.Duration) {
 	if getErrorCode(cause) != ErrNoSpace {
 		r.sendError(cause)
 		return
@@ -33,7 +37,7 @@ func (f *refusalFence) refuseChange(r *request, cause error) {
 	f.endPosition.Store(math.MaxInt64)
 	f.cause, f.withheld = cause, append(f.withheld, r)
 	if len(f.withheld) == 1 {
-		time.AfterFunc(refusalDelay, f.sendWithheldReplies)
+		time.AfterFunc(min(max(transferDuration, minRefusalDelay), maxRefusalDelay), f.sendWithheldReplies)
 	}
 }
 

@@ -4,10 +4,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/scheduling"
 )
 
 // startRefusingServer refuses only the first write.
@@ -60,4 +63,24 @@ func TestRefusalEndsAlthoughTheQueueIsNeverEmpty(t *testing.T) {
 		startWrite()
 		return <-results == nil
 	})
+}
+
+// largeWriteRefuser accepts only the writes that need no reservation.
+type largeWriteRefuser struct{ *nbdtest.Memory }
+
+func (largeWriteRefuser) ReserveWrite(*scheduling.Client, int) (func(), error) {
+	return nil, syscall.ENOSPC
+}
+
+func TestRefusalOfASlowPayloadIsWithheldAsLong(t *testing.T) {
+	const length, transferDuration = 16 << 20, 10 * minRefusalDelay
+	socketPath := startServer(t, largeWriteRefuser{nbdtest.NewMemory(length)})
+	client := dialSimpleClient(t, socketPath)
+	request := appendRequest(nil, requestHeader{command: commandWrite, length: length})
+	client.writeBytes(request[:len(request)-1]) // This exceeds the socket's buffers, so the write has been refused.
+	time.Sleep(transferDuration)
+	payloadEnd := time.Now()
+	client.writeBytes(request[len(request)-1:])
+	client.requireSimpleReply(0, ErrNoSpace)
+	require.GreaterOrEqual(t, time.Since(payloadEnd), transferDuration)
 }

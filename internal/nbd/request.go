@@ -81,7 +81,7 @@ func (r *request) SendResult(payload []byte, err error) {
 func (r *request) completeChange(err error) {
 	remainingWrites := r.connection.addPendingWrites(-1)
 	if err != nil {
-		r.connection.refusals.refuseChange(r, err)
+		r.connection.refusals.refuseChange(r, err, 0)
 		return
 	}
 	r.sendEmptyReply(remainingWrites < maxInlineDepth)
