@@ -56,3 +56,8 @@ These changes were not timed separately. No other function exceeded 4% of the pr
 - A catalog restore can return a drained node's record.
 - A scrub read no log files. Bits flipped there stayed unnoticed through a healthy status and a clean scrub, and a later restart made the node the third
   with a lost log (2 of 2,000 seeds). The recovery reported the loss. That was a fault of the product after all: a scrub now reads the log files, and rewrites the corrupt ones as an erasure does.
+
+## Runs with long log tails
+
+Two runs of new seeds with `-faults 80` found nothing: 1,260 seeds with 109,024 faults on `f25aa4b`, and 1,200 with 103,864 on `3feb4c6`.
+Each took about 15 minutes on 48 cores. Reviews of the same code did find faults, so a clean run does not replace them.
