@@ -196,8 +196,20 @@ The last two causes follow from the code and the logs' timing. Each of the three
 
 ## Separate machines for release 0.2.0
 
-Three runs of 350 s had [one schedule of faults](../docs/guarantees.md#on-separate-machines). Three of the seven recorders used a retention of 20 s and 2,000 shared contents.
+Three runs of 350 s had one schedule of faults. Three of the seven recorders used a retention of 20 s and 2,000 shared contents.
 The same two machines had all losses of data, because repair did not finish between faults. No clock was stepped.
+
+Seven 4-core virtual machines with ext4 each ran one node of each of two paired clusters, and a recorder. In six minutes of load that saturated their CPUs:
+
+| Fault | Extent |
+| --- | --- |
+| Power loss | Two machines twice, and all machines three times. Two voters of both clusters returned with empty disks. |
+| Partition | Two machines for 15 s, and three in one direction for 13 s |
+| Pause | The nodes of two machines for 12 s, and all processes for 8 s |
+| Full disk | Two voters for 26 s, of which one also lost power |
+| Other ports | Three machines, two of them voters, after a power loss of all. The next one reverted this and the swap below. |
+| Swapped host names | Two pairs of machines. Their nodes restarted with the wrong names, and 15 s later with the right ones. |
+| Cloned disk | Older copies of two voters started on other machines. One exited, because its original ran. The other replaced its paused original. |
 
 | Commit | Seeds from | Acknowledged writes | Moves | Restores | Violations at 15 ms | Healthy after the last start | Scrubbed blocks, none repaired |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -216,6 +228,27 @@ The same two machines had all losses of data, because repair did not finish betw
 | --- | --- | --- | --- | --- | --- |
 | 0.1.0 | 96,828 | 2.6 s | 411 ms | 6.0 and 40 ms | 17 |
 | `aebe467` | 97,627 | 2.9 s | 339 ms | 9.2 and 42 ms | 7 |
+
+## Long log tails at peak load
+
+The volumes of `varve verify` are too small for a long tail, and `varve bench` forgets its writes at a power loss. So a second checker, with its own NBD client, journaled
+1,100 writes/s per machine to two volumes of 128 MiB, 30% of them not aligned to blocks. One volume failed over between machines. After each attach or restore, the whole content had to equal a legal prefix,
+within 25 ms. It reported restores as wrong while clocks were 47 to 84 ms off, and no longer after their alignment. It is not in the repository.
+
+| Commit | Runs | Violations | Healthy after the load | Copies that the scrub repaired |
+| --- | --- | --- | --- | --- |
+| `f25aa4b` | Zone faults and power losses in a peak of two minutes | 0 | Not within 2 minutes; the pool was full, and the run was stopped | Not run |
+| `f25aa4b` | Two erased disks and swapped addresses | 0 | 79 s | 2,400, beside a collection. Later scrubs followed one. |
+| `78c1f53`, `dca1d37` | Upgrade; power, without other addresses | 0 | 60 s; 81 s | 0 |
+| `3feb4c6` | Power; zones | 0 | 64 s; 170 s, with a full store | 0 |
+| `1ac02e0` | [Zones, power and upgrade](../docs/guarantees.md#on-separate-machines) | 0 | 48 to 77 s | 0 |
+
+None of these findings was fixed:
+
+- Destage reads the base of a partial write from an earlier, evicted batch. If that is published meanwhile, the store logs a warning and starts over, about 50 to 150 times a run.
+  Restores took up to 16 s on the last commit, and up to 50 s with a nearly full pool. The share of those repetitions was not measured.
+- Empty log files are kept for five minutes. They took 1.1 to 1.6 GiB of each disk while repair waited for pool space.
+- With nearly full disks, writes waited for pool space and log budget instead of failing: one for 26 s, and the open loop's queue for 55 s (`3feb4c6`).
 
 ## Mistakes in the fixture
 
