@@ -46,6 +46,3 @@ func ConfigureProcess(busyPollDuration time.Duration) {
 		poller.EnableBusyPolling(busyPollDuration, coreCount)
 	})
 }
-
-// CountCores returns the number of cores that the process may use.
-func CountCores() int { return coreCount }
