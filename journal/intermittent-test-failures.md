@@ -20,6 +20,8 @@ Once the abort won, and the recorder had prepared a second move when it was kill
 The race detector itself crashed in 2 of 5 runs of `internal/writelog`, in `runtime.(*timer).maybeRunChan`. Go 1.26 gives all timers of a `synctest` bubble one detector context,
 which two threads can use at once. Packages that mostly run in virtual time now use `-cpu 1` with `-race`. That does not suit `internal/volume`: it took over 6 minutes, and two tests timed out.
 
+A node once exited with status 1 during `TestDirectWritesUnderRandomFaultsAndGarbageCollection`, before the changes above. Its log was not kept, and the exit was not reproduced. The cause is unknown.
+
 Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and
 `TestCommitsApplyExactlyOnceUnderRandomFaults` needed over 90 s at a load average of 280 on 8 cores.
 
