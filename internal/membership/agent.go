@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,12 +78,16 @@ type Agent struct {
 	catalogID  id.Catalog
 	claimLog   rate.Sometimes
 	registered chan struct{}
+	// restoreTime is the catalog.Restore.Time of the catalog that has all nodes of the view.
+	restoreTime atomic.Int64
 }
 
 // cacheFile lets a restarted node name its peers before the catalog is available.
 type cacheFile struct {
 	CatalogID id.Catalog
 	Nodes     []Node
+	// RestoreTime is Agent.restoreTime.
+	RestoreTime int64 `cbor:",omitempty"`
 }
 
 func getCacheFile(fileSystem vfs.FS, directory string) catalog.CacheFile {
@@ -125,6 +130,7 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		config: config, publisher: publisher, catalogID: cmp.Or(config.CatalogID, cache.CatalogID), registered: make(chan struct{}),
 		claimLog: rate.Sometimes{Interval: nameConflictTimeout},
 	}
+	agent.restoreTime.Store(cache.RestoreTime)
 	agent.updateEndpoint(publisher.GetSnapshot(), viewRevisions{})
 	return agent, nil
 }
@@ -146,6 +152,9 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	if err := a.verifyCatalogID(ctx); err != nil {
 		return err
 	}
+	if err := a.addNodesToRestoredCatalog(ctx); err != nil {
+		return err
+	}
 	if err := a.registerNode(ctx); err != nil {
 		return err
 	}
@@ -157,6 +166,7 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	group.Go(func() error { return a.sendHeartbeats(ctx) })
 	group.Go(func() error { return a.maintainLivenessRecord(ctx, needsLivenessRestore) })
 	group.Go(func() error { return a.watchNodes(ctx, needsLivenessRestore) })
+	group.Go(func() error { return a.watchRestores(ctx) })
 	group.Go(func() error { return a.saveChanges(ctx) })
 	group.Go(func() error { return a.maintainClusterVersion(ctx) })
 	return group.Wait()
@@ -169,6 +179,13 @@ func (a *Agent) watchNodes(ctx context.Context, needsLivenessRestore chan<- stru
 	snapshot, isRegistered := NewSnapshot(nil), false
 	var revisions viewRevisions
 	err := a.records.Watch(ctx, "", func(records map[string]catalog.Record[nodeRecord]) {
+		switch isOutdated, err := a.recoverDroppedNodes(ctx, snapshot, records); {
+		case err != nil:
+			cancel(err)
+			return
+		case isOutdated:
+			return
+		}
 		adopted, err := a.adoptClusterVersion(ctx, buildSnapshot(records, snapshot))
 		if err != nil {
 			cancel(err)
@@ -260,5 +277,5 @@ func (a *Agent) saveChanges(ctx context.Context) error {
 }
 
 func (a *Agent) saveCache() error {
-	return getCacheFile(a.config.FS, a.config.Directory).Save(cacheFile{CatalogID: a.catalogID, Nodes: a.GetSnapshot().nodes})
+	return getCacheFile(a.config.FS, a.config.Directory).Save(cacheFile{CatalogID: a.catalogID, RestoreTime: a.restoreTime.Load(), Nodes: a.GetSnapshot().nodes})
 }

@@ -1,0 +1,49 @@
+package membership_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+func TestRestoredCatalogListsANodeThatJoinedAfterTheBackup(t *testing.T) {
+	for _, restartsObserver := range []bool{true, false} {
+		t.Run(fmt.Sprintf("restart=%t", restartsObserver), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store, directory := startMonitoredStore(t), t.TempDir()
+				observer := startAgent(t, store.NewClient(), "observer", "host-0", directory)
+				backup, err := catalog.New(store).CreateBackup(t.Context(), clock.FromTime(time.Now()))
+				require.NoError(t, err)
+				subject := startAgent(t, store.NewClient(), "subject", "host-1", t.TempDir())
+				subject.store.SetUnavailable(true)
+				observer.store.SetUnavailable(true)
+				if restartsObserver {
+					observer.stop()
+				}
+				time.Sleep(time.Minute)
+				require.NoError(t, store.RestoreBackup(backup, clock.FromTime(time.Now())))
+				observer.store.SetUnavailable(false)
+				if restartsObserver {
+					observer = startAgent(t, observer.store, "observer", "host-0", directory)
+				}
+				time.Sleep(time.Minute)
+				require.Equal(t, "host-1", observer.getSubject().Address)
+				require.False(t, observer.getSubject().Up)
+
+				subject.store.SetUnavailable(false)
+				time.Sleep(time.Minute)
+				require.True(t, observer.getSubject().Up)
+				require.NoError(t, observer.RemoveNode(t.Context(), "subject"))
+				require.ErrorIs(t, <-subject.result, membership.ErrRemoved)
+				require.Empty(t, observer.getSubject().Name)
+			})
+		})
+	}
+}
