@@ -14,13 +14,15 @@ type backupService struct {
 	Config
 }
 
-func (s *backupService) CreateBackup(ctx context.Context, _ *varvev1.CreateBackupRequest) (*varvev1.Backup, error) {
-	backup, err := s.Volumes.CreateBackup(ctx)
+func (s *backupService) CreateBackup(ctx context.Context, request *varvev1.CreateBackupRequest) (*varvev1.Backup, error) {
+	backup, incompleteNames, err := s.Volumes.CreateBackup(ctx, request.AcceptIncomplete)
 	if err != nil {
 		return nil, err
 	}
 	content, err := catalog.EncodeBackup(backup)
-	return &varvev1.Backup{CreatedAt: FormatTimestamp(backup.CreatedAt), VolumeCount: uint32(backup.CountVolumes()), Content: content}, err
+	return &varvev1.Backup{
+		CreatedAt: FormatTimestamp(backup.CreatedAt), VolumeCount: uint32(backup.CountVolumes()), Content: content, IncompleteVolumes: incompleteNames,
+	}, err
 }
 
 func (s *backupService) ReleaseBackups(ctx context.Context, request *varvev1.ReleaseBackupsRequest) (*varvev1.ReleaseBackupsResponse, error) {

@@ -35,6 +35,7 @@ var errorCodes = []struct {
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed, gc.ErrPaused,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
+		volume.ErrBackupIncomplete,
 	}},
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},

@@ -38,13 +38,14 @@ The cluster retains the data that it names until the backup is released.`,
 	path := addBackupOutputFlag(command)
 	var keep time.Duration
 	addRetentionFlag(command, &keep, "keep", "1d", "release the backups that are older than this")
+	acceptIncomplete := command.Flags().Bool("accept-incomplete", false, "save a volume whose write log cannot be published as of its last publish")
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, _ []string) error {
 		// A backup that cannot be saved would pin data for nothing.
 		if err := checkWritableFile(*path); err != nil {
 			return err
 		}
 		service := varvev1.NewBackupServiceClient(cluster)
-		backup, err := service.CreateBackup(ctx, &varvev1.CreateBackupRequest{}, grpc.MaxCallRecvMsgSize(maxBackupBytes))
+		backup, err := service.CreateBackup(ctx, &varvev1.CreateBackupRequest{AcceptIncomplete: *acceptIncomplete}, grpc.MaxCallRecvMsgSize(maxBackupBytes))
 		if err != nil {
 			return err
 		}
@@ -56,7 +57,8 @@ The cluster retains the data that it names until the backup is released.`,
 		if _, err := service.ReleaseBackups(ctx, &varvev1.ReleaseBackupsRequest{Before: timestamppb.New(horizon.Time())}); err != nil {
 			return err
 		}
-		return app.printBackup(*path, createdAt, int(backup.VolumeCount), fmt.Sprintf("Backups from before %s are no longer restorable.", horizon))
+		return app.printBackup(*path, createdAt, int(backup.VolumeCount), fmt.Sprintf("Backups from before %s are no longer restorable.", horizon),
+			backup.IncompleteVolumes...)
 	})
 	return command
 }
@@ -197,8 +199,12 @@ func readBackupFile(path string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-func (app *application) printBackup(path string, createdAt clock.Timestamp, volumeCount int, note string) error {
+func (app *application) printBackup(path string, createdAt clock.Timestamp, volumeCount int, note string, incompleteNames ...string) error {
 	result := map[string]any{"file": path, "created_at": createdAt.String(), "volume_count": volumeCount}
+	if len(incompleteNames) > 0 {
+		result["incomplete_volumes"] = incompleteNames
+		note = fmt.Sprintf("The volumes %q are saved without their unpublished writes.\n%s", incompleteNames, note)
+	}
 	return app.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "File:\t%s\nCreated:\t%s\nVolumes:\t%d\n\n%s\n", path, createdAt, volumeCount, note)
 	})

@@ -217,7 +217,7 @@ func (c *testCluster) startNodes() {
 }
 
 func (c *testCluster) createBackup() catalog.Backup {
-	backup, err := c.Volumes.CreateBackup(c.fleet.ctx)
+	backup, _, err := c.Volumes.CreateBackup(c.fleet.ctx, false)
 	require.NoError(c.fleet.t, err)
 	return backup
 }

@@ -23,9 +23,11 @@ const (
 )
 
 type CreateBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, the call fails with FAILED_PRECONDITION if the write log of a volume cannot be published.
+	AcceptIncomplete bool `protobuf:"varint,1,opt,name=accept_incomplete,json=acceptIncomplete,proto3" json:"accept_incomplete,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateBackupRequest) Reset() {
@@ -58,14 +60,23 @@ func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
 	return file_varve_v1_backup_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *CreateBackupRequest) GetAcceptIncomplete() bool {
+	if x != nil {
+		return x.AcceptIncomplete
+	}
+	return false
+}
+
 type Backup struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	CreatedAt   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	VolumeCount uint32                 `protobuf:"varint,2,opt,name=volume_count,json=volumeCount,proto3" json:"volume_count,omitempty"`
 	// About 500 bytes per volume or snapshot. It can exceed gRPC's default message limit.
-	Content       []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Content []byte `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	// The volumes that are saved as of their last publish, and may lack acknowledged writes.
+	IncompleteVolumes []string `protobuf:"bytes,4,rep,name=incomplete_volumes,json=incompleteVolumes,proto3" json:"incomplete_volumes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -115,6 +126,13 @@ func (x *Backup) GetVolumeCount() uint32 {
 func (x *Backup) GetContent() []byte {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *Backup) GetIncompleteVolumes() []string {
+	if x != nil {
+		return x.IncompleteVolumes
 	}
 	return nil
 }
@@ -212,13 +230,15 @@ var File_varve_v1_backup_proto protoreflect.FileDescriptor
 
 const file_varve_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/backup.proto\x12\bvarve.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
-	"\x13CreateBackupRequest\"\x80\x01\n" +
+	"\x15varve/v1/backup.proto\x12\bvarve.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"B\n" +
+	"\x13CreateBackupRequest\x12+\n" +
+	"\x11accept_incomplete\x18\x01 \x01(\bR\x10acceptIncomplete\"\xaf\x01\n" +
 	"\x06Backup\x129\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12!\n" +
 	"\fvolume_count\x18\x02 \x01(\rR\vvolumeCount\x12\x18\n" +
-	"\acontent\x18\x03 \x01(\fR\acontent\"K\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent\x12-\n" +
+	"\x12incomplete_volumes\x18\x04 \x03(\tR\x11incompleteVolumes\"K\n" +
 	"\x15ReleaseBackupsRequest\x122\n" +
 	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"L\n" +
 	"\x16ReleaseBackupsResponse\x122\n" +
