@@ -208,6 +208,8 @@ type progress struct {
 	IsRecountPending bool `cbor:",omitempty"`
 	// HasRecount means that Degraded includes the partitions that this node has yet to recount.
 	HasRecount bool `cbor:",omitempty"`
+	// HasStrays means that the node may store copies which no get finds.
+	HasStrays bool `cbor:",omitempty"`
 	// LossTransferAge is the time since backlog.lastLossTransfer, if there was one.
 	LossTransferAge *time.Duration `cbor:",omitempty"`
 
@@ -238,6 +240,7 @@ func (b *backlog) getProgress() (current progress) {
 		item := b.items[partition]
 		// After a catalog restore, all copies of a block can be on nodes that no get asks.
 		hasStrays := areOffersConfirmed && item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
+		current.HasStrays = current.HasStrays || hasStrays
 		if item.isDegraded || item.isUncounted || hasStrays {
 			current.Degraded = append(current.Degraded, partition)
 		}
