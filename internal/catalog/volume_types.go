@@ -56,6 +56,8 @@ type Volume struct {
 	LostTail *LostTail `cbor:",omitempty"`
 	// ExpiredTimes are the sorted, disjoint ranges that an administrator has removed from Root.
 	ExpiredTimes []clock.OpenInterval `cbor:",omitempty"`
+	// RetentionGaps are the ranges that did not count toward Retention in the clusters that the volume has left.
+	RetentionGaps []clock.Interval `cbor:",omitempty"`
 	// Usage is nil until Root is measured at cluster version 2.
 	Usage *VolumeUsage `cbor:",omitempty"`
 	// LastExpiry is the last expiry that had an age as a bound, or nil.

@@ -122,7 +122,7 @@ func (t *maintainer) scanVolumes(ctx context.Context, members *membership.Snapsh
 		})
 	}
 	for _, volume := range volumes {
-		horizon := state.GetHorizon(volume.Retention)
+		horizon := state.GetVolumeHorizon(volume)
 		trimDelay := min(volume.Retention/trimDelayDivisor, maxTrimDelay)
 		switch {
 		case hasOrphanedLog(volume, members):

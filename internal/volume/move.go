@@ -49,7 +49,7 @@ func (w *Writers) drainTail(ctx context.Context, target writerID) error {
 	return writer.DrainTail(ctx, 3*DrainInterval)
 }
 
-// GetRecordForMove returns the record of a volume with the hold and the ambiguous instants
+// GetRecordForMove returns the record of a volume with the hold, the retention gaps and the ambiguous instants
 // that apply to all volumes of this cluster, so that they still apply in another.
 func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (catalog.Volume, error) {
 	// An ambiguity moves from this state to the volume record, so the state is read first.
@@ -58,7 +58,7 @@ func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (ca
 		return catalog.Volume{}, err
 	}
 	volume, err := r.config.Catalog.GetVolume(ctx, volumeID)
-	volume.Hold = volume.Hold || state.Hold
+	volume.Hold, volume.RetentionGaps = volume.Hold || state.Hold, state.ListVolumeGaps(volume)
 	for _, ambiguous := range state.ListAmbiguousTimes(volume.PublishedTime) {
 		volume.AddAmbiguousTimes(ambiguous)
 	}

@@ -88,7 +88,7 @@ func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volum
 	}
 	return runForEach(volumes, func(volume catalog.Volume) error {
 		for _, snapshot := range deleted[volume.ID] {
-			if snapshot.DeletedAt >= state.GetHorizon(volume.Retention) {
+			if snapshot.DeletedAt >= state.GetVolumeHorizon(volume) {
 				continue
 			}
 			if err := s.expireSnapshot(ctx, volume, snapshot); err != nil {

@@ -41,7 +41,7 @@ func (t *Trimmer) ApplyRetention(ctx context.Context) error {
 	err = runForEach(volumes, func(volume catalog.Volume) error {
 		ctx, cancel := context.WithTimeout(ctx, volumeRetentionTimeout)
 		defer cancel()
-		return t.applyVolumeRetention(ctx, volume, state.GetHorizon(volume.Retention))
+		return t.applyVolumeRetention(ctx, volume, state.GetVolumeHorizon(volume))
 	})
 	return errors.Join(err, t.snapshots.expireSnapshots(ctx, volumes, state), t.views.removeLeakedViews(ctx))
 }
