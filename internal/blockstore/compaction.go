@@ -27,6 +27,8 @@ const (
 	maxSmallPackCount = 16
 )
 
+var errPackNotRemoved = errors.New("a pack was not removed")
+
 // Compact is ReclaimSpace, and then rewrites the other packs that contain garbage, the active
 // one included, for as long as the node is idle. It returns when that space is back with the file system.
 func (s *Store) Compact(ctx context.Context) error {
@@ -120,6 +122,7 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 
 	var emptied, damaged []*pack
 	var copiedBytes uint64
+	var removalError error
 	for _, p := range selected {
 		if !shouldContinue() {
 			break
@@ -127,7 +130,9 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 		// Removing emptied packs in batches bounds both the checkpoints and the temporary space.
 		liveBytes := e.getLiveTotals(p).StoredBytes
 		if liveBytes > 0 && copiedBytes+liveBytes > min(4*e.limits.packBytes, e.getAvailableBytes(e.limits.reserveBytes)) {
-			if err := e.removePacks(task, emptied); err != nil {
+			if err := e.removePacks(task, emptied); errors.Is(err, errPackNotRemoved) {
+				removalError = err
+			} else if err != nil {
 				return err
 			}
 			emptied, copiedBytes = nil, 0
@@ -148,7 +153,7 @@ func (e *engine) rewritePacks(task *backgroundTask, toleratedGarbageBytes uint64
 	}
 	// The remaining copies gave an I/O error. A later compaction relocates them, unless repair has replaced them.
 	damaged = slices.DeleteFunc(damaged, func(p *pack) bool { return e.getLiveTotals(p).BlockCount > 0 })
-	return e.removePacks(task, append(emptied, damaged...))
+	return cmp.Or(e.removePacks(task, append(emptied, damaged...)), removalError)
 }
 
 // selectPacks returns the packs to rewrite: the emptiest first, then small, missing and truncated ones.
@@ -221,7 +226,7 @@ func (e *engine) visitReferences(task *backgroundTask, packs []*pack, visit func
 	})
 }
 
-// removePacks deletes sealed packs that the index no longer references.
+// removePacks deletes sealed packs that the index no longer references. After errPackNotRemoved, it has attempted all of them.
 func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 	if len(packs) == 0 {
 		return nil
@@ -231,12 +236,16 @@ func (e *engine) removePacks(task *backgroundTask, packs []*pack) error {
 			return err
 		}
 	}
+	var failure error
 	for _, p := range packs {
-		if err := errors.Join(e.removePackGradually(task, p), task.yield()); err != nil {
+		if err := e.removePackGradually(task, p); err != nil && failure == nil {
+			failure = fmt.Errorf("%w: %w", errPackNotRemoved, err)
+		}
+		if err := task.yield(); err != nil {
 			return err
 		}
 	}
-	return nil
+	return failure
 }
 
 // removePackGradually frees the space only after the removal is durable and the readers' files are closed.
@@ -255,6 +264,7 @@ func (e *engine) removePackGradually(task *backgroundTask, p *pack) error {
 // removePackFile keeps the pack in checkpoints until its removal is durable, because recovery replays an unknown pack.
 // If the file remains, so does the pack, and the next compaction repeats its removal.
 func (e *engine) removePackFile(p *pack) (err error) {
+	p.isObsolete.Store(true)
 	if p.disk != nil {
 		if err := p.disk.fs.Remove(p.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -35,8 +35,15 @@ type disk struct {
 	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
 	reservedBytes uint64
 	spares        sparePacks
-	// readmissionCount belongs to Store.rereadSkippedData.
+	// readmissionCount and readmissionTime belong to Store.rereadSkippedData.
 	readmissionCount int
+	readmissionTime  time.Time
+	// stalledOperationCount is guarded by Store.mutex.
+	stalledOperationCount int
+	// hasLabel is false if the last recovery could not create the label, as on a full disk.
+	hasLabel atomic.Bool
+	// probeLock serializes the writers of the probe file.
+	probeLock chan struct{}
 
 	mutex sync.Mutex
 	// readFailure excludes the disk until it is readmitted, no disk is left, or the next Open.
@@ -88,6 +95,12 @@ func (d *disk) readHeaderFile(name string) (fileHeader, error) {
 	fileio.EvictRange(file, 0, 0)
 	header, err := readFileHeader(file)
 	return header, errors.Join(err, file.Close())
+}
+
+func (d *disk) writeProbe() error {
+	d.probeLock <- struct{}{}
+	defer func() { <-d.probeLock }()
+	return d.writeHeaderFile(probeName, fileHeader{})
 }
 
 func (d *disk) writeLabel(header fileHeader) error { return d.writeHeaderFile(labelName, header) }

@@ -44,6 +44,7 @@ type engine struct {
 	unreadable          *unreadableCopies
 	serial              *serialState
 	recordLoss          func()
+	trackOperation      func(*disk) (endOperation func())
 	// isReplayed is set when the index has all records and minimumStamp is final.
 	isReplayed, recoveredWithLoss bool
 	recoveryLossOnce              sync.Once
@@ -94,6 +95,7 @@ func newEngine(s *Store) *engine {
 		unreadable:       &s.unreadable,
 		serial:           &s.serial,
 		recordLoss:       s.recordLoss,
+		trackOperation:   s.trackOperation,
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},

@@ -19,8 +19,8 @@ const (
 	// scanChunkSize bounds each read of a sequential scan. It exceeds the largest record.
 	scanChunkSize = 256 << 10
 	sectorSize    = 4096
-	// maxBadSectorCount is the number of unreadable sectors in one chunk above which the disk counts as failed.
-	maxBadSectorCount = 64
+	// badSectorsPerProbe is the number of unreadable sectors after which a scan tests whether the whole disk has failed.
+	badSectorsPerProbe = 16
 )
 
 var errPackRemoved = errors.New("pack was removed")
@@ -36,6 +36,8 @@ type pack struct {
 	size atomic.Uint32
 	// allocatedBytes is the size up to which a former spare pack grows without free space.
 	allocatedBytes atomic.Uint64
+	// isObsolete is set before the store removes the file.
+	isObsolete atomic.Bool
 
 	// state is guarded by engine.stateMutex.
 	state packState

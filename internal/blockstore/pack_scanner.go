@@ -115,7 +115,7 @@ func (s *packScanner) appendBytes(offset uint32, length int) error {
 	return s.readSectors(s.buffer[len(s.buffer)-length:], offset)
 }
 
-// readSectors fills data from offset. Isolated unreadable sectors read as zeros.
+// readSectors fills data from offset. Unreadable sectors read as zeros, for as long as the label of the disk is readable.
 func (s *packScanner) readSectors(data []byte, offset uint32) error {
 	if s.pack.readAt(data, offset) == nil {
 		return nil
@@ -128,8 +128,13 @@ func (s *packScanner) readSectors(data []byte, offset uint32) error {
 		sector := data[:min(len(data), int(sectorSize-offset%sectorSize))]
 		clear(sector)
 		if err := s.pack.readAt(sector, offset); err != nil && !errors.Is(err, io.EOF) {
-			if badSectorCount++; badSectorCount > maxBadSectorCount || !isDiskFault(err) {
+			if !isDiskFault(err) {
 				return err
+			}
+			if badSectorCount++; badSectorCount%badSectorsPerProbe == 0 {
+				if _, err := s.pack.disk.readLabel(); err != nil {
+					return err
+				}
 			}
 			s.unreadableOffset = cmp.Or(s.unreadableOffset, offset)
 		}

@@ -34,7 +34,7 @@ func (e *engine) recoverState(discardIndex bool) error {
 	var metadata checkpointMetadata
 	found, err := e.loadDisks()
 	if err == nil {
-		e.serial.loadOnce.Do(func() { e.serial.initial = readLowestSerial(e.disks) })
+		e.serial.loadOnce.Do(func() { e.serial.initial, e.serial.wasLeftOpen = readLowestSerial(e.disks) })
 		e.limits = computeSpaceLimits(e.config, e.disks)
 		metadata, err = e.openIndex(found.indexDisks, discardIndex)
 	}
@@ -78,10 +78,13 @@ func (e *engine) verifyIndex() error {
 // checkpoint, because a missing label is the only evidence of an emptied disk.
 func (e *engine) repairLabels(found map[*disk]fileHeader) {
 	for _, d := range e.disks {
-		if label, exists := found[d]; exists && label == *e.label.Load() {
+		label, exists := found[d]
+		d.hasLabel.Store(true)
+		if exists && label == *e.label.Load() {
 			continue
 		}
 		if err := d.writeLabel(*e.label.Load()); err != nil {
+			d.hasLabel.Store(exists)
 			e.config.Logger.Warn("disk label was not written", "error", e.recordWriteFailure(d, err))
 		}
 	}

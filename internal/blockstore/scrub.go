@@ -21,6 +21,7 @@ func (s *Store) ScrubUrgently(ctx context.Context) (ScrubResult, error) {
 }
 
 func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result ScrubResult, err error) {
+	overflowCount := s.unreadable.overflowCount.Load()
 	err = s.runTaskWithFloor(ctx, getFloor, func(e *engine, task *backgroundTask) error {
 		for _, d := range e.disks { // A disk without packs can fail too.
 			if err := e.probeDisk(d); err != nil {
@@ -46,6 +47,9 @@ func (s *Store) scrubPacks(ctx context.Context, getFloor func() float64) (result
 		}
 		return e.resolveReferences(task, damaged, scannedPages, &result)
 	})
+	if err == nil {
+		s.unreadable.scrubbedOverflowCount.Store(overflowCount)
+	}
 	return result, err
 }
 

@@ -8,16 +8,23 @@ import (
 	"sync/atomic"
 )
 
-const serialName = "SERIAL"
+const (
+	serialName = "SERIAL"
+	// openMarker is the stamp field of the serial file from WriteSerial until Close.
+	openMarker = 1
+)
 
 // serialState belongs to the serial on the disks. A caller that keeps a rising serial elsewhere too can
 // recognize an older image of a disk, and a store that was closed before the caller knew of a loss.
 type serialState struct {
-	loadOnce  sync.Once
-	initial   uint64
-	lossCount atomic.Uint64
+	loadOnce    sync.Once
+	initial     uint64
+	wasLeftOpen bool
+	lossCount   atomic.Uint64
 
 	mutex sync.Mutex
+	// written is the last serial that WriteSerial has stored.
+	written uint64
 	// isReset is set from a loss until the next WriteSerial.
 	isReset atomic.Bool
 }
@@ -25,6 +32,10 @@ type serialState struct {
 // GetInitialSerial returns the lowest serial of the readable disks that had one before Open.
 // It returns zero if none had, or one was corrupt.
 func (s *Store) GetInitialSerial() uint64 { return s.serial.initial }
+
+// WasLeftOpen reports whether Open found a disk in the state of a running store. A crash leaves that
+// state, but so does an image that was taken under the current serial and lacks the later puts.
+func (s *Store) WasLeftOpen() bool { return s.serial.wasLeftOpen }
 
 // CountLosses returns a number that rises before a lost copy disappears, and before Config.OnLoss reports it.
 func (s *Store) CountLosses() uint64 { return s.serial.lossCount.Load() }
@@ -42,11 +53,24 @@ func (s *Store) WriteSerial(serial, lossCount uint64) (isWritten bool, err error
 	if lossCount != s.CountLosses() {
 		return false, nil
 	}
-	if err := s.replaceFileOnDisks(serialName, fileHeader{checkpointNumber: serial}); err != nil {
+	if err := s.writeSerialFiles(fileHeader{highestStamp: openMarker, checkpointNumber: serial}); err != nil {
 		return false, err
 	}
+	s.serial.written = serial
 	s.serial.isReset.Store(false)
 	return true, nil
+}
+
+// clearOpenMarker must follow the last put.
+func (s *Store) clearOpenMarker() {
+	s.serial.mutex.Lock()
+	defer s.serial.mutex.Unlock()
+	if s.serial.written == 0 || s.serial.isReset.Load() {
+		return
+	}
+	if err := s.writeSerialFiles(fileHeader{checkpointNumber: s.serial.written}); err != nil {
+		s.config.Logger.Warn("the next start will treat this stop as a crash", "error", err)
+	}
 }
 
 // recordLoss resets the serial to zero, so that a crash does not hide the loss.
@@ -58,34 +82,38 @@ func (s *Store) recordLoss() {
 	if wasReset {
 		return
 	}
-	if err := s.replaceFileOnDisks(serialName, fileHeader{}); err != nil {
+	if err := s.writeSerialFiles(fileHeader{}); err != nil {
 		s.config.Logger.Warn("the serial was not reset after a loss", "error", err)
 	}
 }
 
-func readLowestSerial(disks []*disk) uint64 {
+func readLowestSerial(disks []*disk) (serial uint64, wasLeftOpen bool) {
 	var serials []uint64
 	for _, d := range disks {
 		switch header, err := d.readHeaderFile(serialName); {
 		case err == nil:
-			serials = append(serials, header.checkpointNumber)
+			serials, wasLeftOpen = append(serials, header.checkpointNumber), wasLeftOpen || header.highestStamp == openMarker
 		case !errors.Is(err, fs.ErrNotExist):
-			return 0
+			return 0, false
 		}
 	}
 	if len(serials) == 0 {
-		return 0
+		return 0, false
 	}
-	return slices.Min(serials)
+	return slices.Min(serials), wasLeftOpen
 }
 
-// replaceFileOnDisks fails only if no readable disk accepts the file.
-func (s *Store) replaceFileOnDisks(name string, header fileHeader) error {
+func (s *Store) writeSerialFiles(header fileHeader) error {
+	return s.writeToDisks(func(d *disk) error { return d.writeHeaderFile(serialName, header) })
+}
+
+// writeToDisks fails only if write succeeds on no readable disk.
+func (s *Store) writeToDisks(write func(*disk) error) error {
 	var failures []error
 	for _, d := range s.disks {
 		err := d.getReadFailure()
 		if err == nil {
-			err = d.writeHeaderFile(name, header)
+			err = write(d)
 		}
 		if err != nil {
 			failures = append(failures, err)

@@ -146,6 +146,10 @@ func (s *Store) GetUsage() Usage {
 	for _, d := range s.disks {
 		usage.Disks = append(usage.Disks, d.getStatus())
 	}
+	if err := s.getStallError(); err != nil { // A query of the free space could block too.
+		usage.Failure = err.Error()
+		return usage
+	}
 	e, err := s.acquireEngine()
 	if err != nil {
 		usage.Failure = err.Error()

@@ -26,6 +26,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -75,7 +76,9 @@ type Store struct {
 	engine  *engine // nil while failure is set
 	failure error
 	// isUnwritable is set while no disk accepts writes. Reads continue.
-	isUnwritable        bool
+	isUnwritable bool
+	// stallError is set while an operation on some disk exceeds stallTimeout.
+	stallError          error
 	availabilityChanged chan struct{}
 }
 
@@ -104,7 +107,7 @@ func Open(config Config) (*Store, error) {
 	s.hasWriteFailure = make(chan struct{}, 1)
 	s.unreadable.failureTimes = map[block.Hash]time.Time{}
 	for _, directory := range config.Directories {
-		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory})
+		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory, probeLock: make(chan struct{}, 1)})
 	}
 	s.metrics = newMetrics(config.Registerer, s.GetUsage)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
@@ -114,6 +117,9 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open block store: %w", err), s.unlockDisks())
 	}
 	s.probes.Go(s.probeWrites)
+	for _, d := range s.disks {
+		s.probes.Go(func() { s.monitorDisk(d) })
+	}
 	go s.superviseEngine(opened)
 	return s, nil
 }
@@ -153,7 +159,7 @@ func (s *Store) signalAvailabilityChange() {
 func (s *Store) GetAvailability() (isAvailable bool, changed <-chan struct{}) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.engine != nil && !s.isUnwritable, s.availabilityChanged
+	return s.engine != nil && !s.isUnwritable && s.stallError == nil, s.availabilityChanged
 }
 
 // startEngine recovers from cause, which has stopped the previous engine, if there was one.
@@ -162,19 +168,24 @@ func (s *Store) startEngine(cause error) (*engine, error) {
 	var indexFaultTime time.Time
 	for {
 		e := newEngine(s)
+		e.recoveredWithLoss = errors.Is(cause, fs.ErrNotExist) // A deleted pack can be newer than the checkpoint.
 		err := e.recoverState(discardIndex)
 		if err == nil && !discardIndex && errors.Is(cause, errIndexFault) {
 			err = e.verifyIndex()
 		}
 		if err == nil {
+			hadSkippedData := !s.skippedDataDeadline.IsZero()
 			e.skippedDataDeadline = s.findSkippedDataDeadline(e)
 			e.users.Go(func() { s.rereadSkippedData(e) })
 			e.users.Go(func() { e.runOnSignal(e.checkpointSignal, "index checkpoint", e.writeCheckpointIfDue) })
 			e.users.Go(func() { e.runOnSignal(e.mergeSignal, "index merge", e.mergeIndex) })
 			e.users.Go(func() { e.runOnSignal(e.reserveSignal, "reserve allocation", e.resizeReserveFiles) })
 			e.users.Go(e.runCompactions)
+			if hadSkippedData { // Comparisons and handoffs have missed the blocks that may have returned.
+				s.recordLoss()
+			}
 			s.setEngine(e, nil)
-			if e.recoveredWithLoss {
+			if e.recoveredWithLoss || hadSkippedData {
 				s.config.OnLoss(AllHashes)
 			}
 			return e, nil
@@ -218,6 +229,7 @@ func (s *Store) superviseEngine(e *engine) {
 	}
 	s.setEngine(nil, ErrClosed)
 	s.probes.Wait()
+	s.clearOpenMarker()
 	s.closeError = errors.Join(s.closeError, s.unlockDisks())
 }
 

@@ -140,7 +140,7 @@ type Usage struct {
 	CapacityBytes, AvailableBytes uint64
 	// NearlyFull is the early warning. Full means that ordinary puts fail with ErrFull.
 	NearlyFull, Full bool
-	// Failure is empty unless calls fail with ErrUnavailable.
+	// Failure is empty unless calls fail with ErrUnavailable, or a disk has stalled.
 	Failure string
 	Disks   []DiskStatus
 }

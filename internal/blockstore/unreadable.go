@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -19,8 +20,9 @@ const (
 	// maxUnreadableCopyCount is the number of unreadable copies above which their disk counts as failed.
 	maxUnreadableCopyCount = 1 << 16
 	rereadInterval         = time.Second
-	// maxReadmissionCount bounds the recoveries that a disk with intermittent errors causes in one process.
-	maxReadmissionCount = 3
+	// The least time between two readmissions of a disk doubles from rereadInterval up to maxBackoffExponent times,
+	// which bounds the recoveries that intermittent errors cause. It is reset after unreadableTimeout without one.
+	maxBackoffExponent = 8
 )
 
 var (
@@ -33,6 +35,8 @@ type unreadableCopies struct {
 	mutex sync.Mutex
 	// failureTimes has the time of the first failed read.
 	failureTimes map[block.Hash]time.Time
+	// overflowCount counts the copies that did not fit, and scrubbedOverflowCount those before the last complete scrub.
+	overflowCount, scrubbedOverflowCount atomic.Uint64
 }
 
 // addCopy returns how long the copy has been unreadable. It fails if the set is full.
@@ -60,12 +64,33 @@ func (s *Store) ListUnreadable() []block.Hash {
 	return slices.Collect(maps.Keys(s.unreadable.failureTimes))
 }
 
+// IsUnreadable reports whether ListUnreadable has hash.
+func (s *Store) IsUnreadable(hash block.Hash) bool {
+	s.unreadable.mutex.Lock()
+	defer s.unreadable.mutex.Unlock()
+	_, exists := s.unreadable.failureTimes[hash]
+	return exists
+}
+
+// NeedsScrub reports whether more copies were unreadable than ListUnreadable can hold, and no later scrub has completed.
+func (s *Store) NeedsScrub() bool {
+	return s.unreadable.overflowCount.Load() > s.unreadable.scrubbedOverflowCount.Load()
+}
+
+// HasSkippedData reports whether the disks may have blocks that Scan omits, because a disk or a sector is unreadable.
+func (s *Store) HasSkippedData() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.engine == nil || !s.engine.skippedDataDeadline.IsZero()
+}
+
 // recordFailedRead returns the error to report for an I/O error on a copy, while the rest of its disk works.
 func (e *engine) recordFailedRead(p *pack, entry *indexEntry, cause error) error {
 	cause = fmt.Errorf("read %s at offset %d: %w", p.getPath(), entry.location.offset, cause)
 	duration, isAdded := e.unreadable.addCopy(entry.Hash)
 	switch {
 	case !isAdded:
+		e.unreadable.overflowCount.Add(1)
 		e.fail(p.disk.markUnreadable(cause))
 		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	case duration >= unreadableTimeout:
@@ -102,8 +127,12 @@ func (s *Store) findSkippedDataDeadline(e *engine) time.Time {
 func (s *Store) rereadSkippedData(e *engine) {
 	for e.checkAbsence() != nil && retry.Sleep(e.lifetime, rereadInterval) == nil {
 		for _, d := range s.disks {
-			if d.readmissionCount < maxReadmissionCount && e.isReadableAgain(d) {
-				d.readmissionCount++
+			elapsed := time.Since(d.readmissionTime)
+			if elapsed >= unreadableTimeout {
+				d.readmissionCount = 0
+			}
+			if elapsed >= rereadInterval<<min(d.readmissionCount, maxBackoffExponent) && e.isReadableAgain(d) {
+				d.readmissionCount, d.readmissionTime = d.readmissionCount+1, time.Now()
 				d.setReadFailure(nil)
 				e.fail(fmt.Errorf("%w: %s", errReadableAgain, d.directory))
 			}
@@ -114,7 +143,7 @@ func (s *Store) rereadSkippedData(e *engine) {
 func (e *engine) isReadableAgain(d *disk) bool {
 	if !slices.Contains(e.disks, d) {
 		_, err := d.readLabel()
-		return err == nil && d.writeHeaderFile(probeName, fileHeader{}) == nil
+		return err == nil && d.writeProbe() == nil
 	}
 	for p, offset := range e.skippedSectors {
 		if p.disk == d && p.readAt(make([]byte, 1), offset) == nil {

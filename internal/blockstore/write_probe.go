@@ -29,7 +29,7 @@ func (s *Store) probeWrites() {
 }
 
 func (s *Store) updateWritability() (isUnwritable bool) {
-	err := s.replaceFileOnDisks(probeName, fileHeader{})
+	err := s.writeToDisks((*disk).writeProbe)
 	isUnwritable = err != nil && isDiskFault(err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -128,9 +128,15 @@ func (c *Collector) Collect(ctx context.Context, identifier RequestID) (report R
 			return Report{}, cmp.Or(retentionError, ctx.Err())
 		}
 	}
+	key := uint64(coordinatorKey)
 	err = retry.UntilSuccess(ctx, func() error {
-		coordinator := c.config.Members.GetSnapshot().SelectOwner(coordinatorKey)
-		report, err = callWhileUp[Report](ctx, c.config, coordinator, collectMethod, identifier)
+		coordinator := c.config.Members.GetSnapshot().SelectOwner(key)
+		ctx, cancel := bindToNode(ctx, c.config, coordinator)
+		defer cancel(nil)
+		report, err = callNode[Report](ctx, c.config, coordinator, collectMethod, identifier)
+		if errors.Is(err, transport.ErrUnreachable) { // A node that accepts no connection can stay up.
+			key++
+		}
 		if isTransient(err) {
 			return err
 		}

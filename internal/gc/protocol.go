@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/transport"
 )
 
@@ -80,10 +81,17 @@ type compactResponse struct {
 	LacksSpace bool `cbor:",omitempty"`
 }
 
-// callWhileUp is a call without a deadline that ends early if the node is declared down.
+// callWhileUp is a call to a participant. It has no deadline, and ends early if the node
+// is declared down or its block store becomes unavailable, as it does when a disk stalls.
 func callWhileUp[Response, Request any](ctx context.Context, config *Config, to id.Node, method transport.Method, request Request) (Response, error) {
-	ctx, cancel := bindToNode(ctx, config, to)
+	cause := fmt.Errorf("%w: node %q is down or has restarted, or its block store is unavailable", errInterrupted, to)
+	ctx, cancel := membership.BindToNode(ctx, config.Members, to, membership.Node.IsStoreUp, cause)
 	defer cancel(nil)
+	return callNode[Response](ctx, config, to, method, request)
+}
+
+// callNode returns the cause of ctx if that has ended the call.
+func callNode[Response, Request any](ctx context.Context, config *Config, to id.Node, method transport.Method, request Request) (Response, error) {
 	response, err := transport.CallTyped[Request, Response](ctx, config.Endpoint, to, method, request)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -92,20 +100,8 @@ func callWhileUp[Response, Request any](ctx context.Context, config *Config, to 
 }
 
 // bindToNode returns a context that ends with errInterrupted when name is declared down or restarts.
+// It ignores the block store, which a coordinator does not need.
 func bindToNode(ctx context.Context, config *Config, name id.Node) (context.Context, context.CancelCauseFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	initial, _ := config.Members.GetSnapshot().GetNode(name)
-	go func() {
-		for ctx.Err() == nil {
-			changed := config.Members.Changed()
-			if node, _ := config.Members.GetSnapshot().GetNode(name); !node.Up || node.Boot != initial.Boot {
-				cancel(fmt.Errorf("%w: node %q is down or has restarted", errInterrupted, name))
-			}
-			select {
-			case <-changed:
-			case <-ctx.Done():
-			}
-		}
-	}()
-	return ctx, cancel
+	cause := fmt.Errorf("%w: node %q is down or has restarted", errInterrupted, name)
+	return membership.BindToNode(ctx, config.Members, name, func(node membership.Node) bool { return node.Up }, cause)
 }

@@ -69,6 +69,28 @@ type workItem struct {
 	mayHaveStrays bool
 	// awaitsDrop means that the owners have all that was offered, and that the handoff resumes after the pause of drops.
 	awaitsDrop bool
+	// predecessors are the previous owners, whose copies count until this owner has completed the item.
+	predecessors []id.Node
+}
+
+func (w *workItem) addPredecessors(before, after []holder) {
+	for _, owner := range before[:placement.OwnerCount] {
+		if findHolder(after, owner.name).role != roleOwner && !slices.Contains(w.predecessors, owner.name) {
+			w.predecessors = append(w.predecessors, owner.name)
+		}
+	}
+}
+
+// listDependentPartitions returns the partitions that this owner has yet to take over from one of names.
+func (b *backlog) listDependentPartitions(names []id.Node) (partitions []id.Partition) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for partition, item := range b.items {
+		if slices.ContainsFunc(item.predecessors, func(name id.Node) bool { return slices.Contains(names, name) }) {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
 }
 
 func newBacklog(self id.Node, tables *placement.Cache, members membership.View, isStoreEmpty bool) *backlog {
@@ -117,8 +139,10 @@ func (b *backlog) lockAndRefresh() {
 
 func (b *backlog) applyChange(previous *view, partition id.Partition) {
 	holders := b.view.listHolders(partition)
-	// Anything may have happened before the start, or under a table that was skipped.
-	needsWork, isDegraded := true, findHolder(holders, b.self).role == roleOwner
+	// Anything may have happened before the start, or under a table that was skipped. A spare or
+	// former holder of the first view may have been an owner when it lost its copies.
+	selfRole := findHolder(holders, b.self).role
+	needsWork, isDegraded := true, selfRole == roleOwner || previous == nil && selfRole != roleNone
 	if previous != nil && b.view.table.Version <= previous.table.Version+1 {
 		needsWork, isDegraded = classifyChange(previous.listHolders(partition), holders, b.self)
 	}
@@ -128,6 +152,9 @@ func (b *backlog) applyChange(previous *view, partition id.Partition) {
 	item := b.requestWork(partition, isDegraded, 0)
 	item.notBefore, item.retryDelay, item.awaitsDrop = time.Time{}, 0, false
 	item.mayHaveStrays = item.mayHaveStrays || previous == nil && !b.isStoreEmpty
+	if previous != nil && selfRole == roleOwner {
+		item.addPredecessors(previous.listHolders(partition), holders)
+	}
 	if item.cancel != nil {
 		item.cancel()
 	}
@@ -229,7 +256,11 @@ func (b *backlog) getProgress() (current progress) {
 		current.ViewDigest, current.HasRecount = b.view.digest, b.recount.stage != catalog.RecountComplete
 		current.IsRecountPending = b.recount.isPending(b.view.members)
 	}
-	current.HasUnnotified = len(b.unnotified) > 0
+	for name := range b.unnotified {
+		// The copies of a node that is down do not count. It is notified if it returns.
+		member, _ := b.view.members.GetNode(name)
+		current.HasUnnotified = current.HasUnnotified || member.Up
+	}
 	if !b.lastLossTransfer.IsZero() {
 		current.LossTransferAge = new(time.Since(b.lastLossTransfer))
 	}

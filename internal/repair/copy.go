@@ -96,7 +96,7 @@ func (s *Service) raiseStamps(ctx context.Context, source copySource, entries []
 	var outdated []blockstore.Entry
 	for _, entry := range entries {
 		switch stored, err := s.config.Store.GetEntry(entry.Hash); {
-		case errors.Is(err, blockstore.ErrNotFound):
+		case errors.Is(err, blockstore.ErrNotFound), err == nil && s.config.Store.IsUnreadable(entry.Hash):
 			missing = append(missing, entry.Hash)
 		case err != nil:
 			return nil, err

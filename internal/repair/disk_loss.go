@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/retry"
@@ -27,7 +28,7 @@ const (
 	partialWalkInterval = time.Minute
 )
 
-// diskLosses is the set, kept in the catalog, of the nodes that lost a disk or a copy, or were
+// diskLosses is the set, kept in the catalog, of the nodes that lost a disk or a copy, crashed, or were
 // destroyed with possibly the last one, since the pool was last repaired. Three of them may have
 // had all copies of a block, which no comparison can show.
 type diskLosses struct {
@@ -167,6 +168,9 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 	if !status.isRepaired && (time.Now().Before(s.nextPartialWalk) || !s.backlog.getView().isReleaseBlockedBy(record.Value)) {
 		return nil
 	}
+	if time.Now().Before(s.nextPartialWalk) && len(s.backlog.getView().listAwaitedNodes(record.Value)) > 0 {
+		return nil
+	}
 	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
 		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
 		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
@@ -181,6 +185,20 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 			"nodes", record.Value, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	}
 	return s.diskLosses.clearRecord(ctx, record.Revision)
+}
+
+// listAwaitedNodes returns the delisted nodes that are down and not destroyed, if losses may have
+// cost a block all its copies. Their disks still have the blocks that they held.
+func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
+	if !mayLackAllCopies(nil, losses) {
+		return nil
+	}
+	for _, node := range v.members.ListNodes() {
+		if _, isListed := v.table.FindNode(node.Name); !isListed && !node.IsStoreUp() && node.State != membership.Destroyed {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.

@@ -2,11 +2,13 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 	"time"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
@@ -47,8 +49,13 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	if len(partitions) == 0 {
 		return placement.Release{}, nil
 	}
+	hasSkippedData := s.config.HasMissingDisk || s.config.Store.HasSkippedData() // Its return is a loss, so this is read first.
 	// This follows the transfers, so it has every loss that they have met.
 	losses, err := s.diskLosses.fetchNodes(ctx)
+	if err != nil {
+		return placement.Release{}, err
+	}
+	mayReleaseSelf, err := s.mayReleaseSelf(ctx, losses, hasSkippedData)
 	if err != nil {
 		return placement.Release{}, err
 	}
@@ -57,6 +64,9 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	for _, partition := range partitions {
 		holders := current.listHolders(partition)
 		for _, name := range listReleasable(holders, s.self, losses) {
+			if name == s.self && !mayReleaseSelf {
+				continue
+			}
 			release.Partitions[name] = append(release.Partitions[name], partition)
 			if name != s.self && mayLackAllCopies(holders, losses) && !slices.Contains(losses, name) {
 				destroyed = append(destroyed, name)
@@ -67,6 +77,19 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 		err = s.diskLosses.recordNodes(ctx, destroyed...)
 	}
 	return release, err
+}
+
+// mayReleaseSelf reports whether the pool is known not to need the copies that this node's handoffs could not see:
+// its loss is resolved, and no retained block is missing that an unreadable disk may have.
+func (s *Service) mayReleaseSelf(ctx context.Context, losses []id.Node, hasSkippedData bool) (bool, error) {
+	if isUnresolved := slices.Contains(losses, s.self); isUnresolved || !hasSkippedData {
+		return !isUnresolved, nil
+	}
+	damage, err := s.openDamageCollection().Get(ctx, damageKey)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return false, fmt.Errorf("read the result of the last scrub: %w", err)
+	}
+	return damage.Value.LostBlockCount == 0, nil
 }
 
 // listCompletedTransfers returns the partitions that have former holders and no work for this node.

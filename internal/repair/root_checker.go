@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 const (
@@ -28,6 +29,8 @@ const (
 	readConcurrency  = 16
 	// readAttemptTimeout is how often a waiting read checks whether a holder has gone down.
 	readAttemptTimeout = 5 * time.Second
+	// unreachableHolderTimeout is how long a walk treats a holder that it did not reach as down.
+	unreachableHolderTimeout = 30 * time.Second
 )
 
 var (
@@ -45,6 +48,8 @@ type rootChecker struct {
 	result        rootScrubResult
 	options       walkOptions
 	sourceFailure atomic.Pointer[error]
+	// unreachableHolders maps an id.Node to the time.Time at which a lookup did not reach it.
+	unreachableHolders sync.Map
 }
 
 func (s *Service) checkRoots(ctx context.Context, roots []block.Hash, imports []id.Move, options walkOptions) rootScrubResult {
@@ -106,7 +111,7 @@ func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map
 	current, hashesByHolder := c.backlog.getView(), map[id.Node][]block.Hash{}
 	for _, hash := range hashes {
 		for _, index := range current.table.GetHolders(current.table.GetPartition(hash)) {
-			if node := current.nodes[index]; node.isUp {
+			if node := current.nodes[index]; node.isUp && !c.isUnreachable(node) {
 				hashesByHolder[node.name] = append(hashesByHolder[node.name], hash)
 			}
 		}
@@ -116,7 +121,12 @@ func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map
 	copyCounts := make(map[block.Hash]int, len(hashes))
 	for name, requested := range hashesByHolder {
 		calls.Go(func() error {
-			present, err := callPeer[[]block.Hash](ctx, c.Service, name, lookupMethod, requested)
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			present, err := callWhileStoreIsUp[[]block.Hash](ctx, c.Service, name, lookupMethod, requested)
+			if errors.Is(err, transport.ErrUnreachable) {
+				c.unreachableHolders.Store(name, time.Now())
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, hash := range present {
@@ -128,7 +138,12 @@ func (c *rootChecker) countCopies(ctx context.Context, hashes []block.Hash) (map
 	return copyCounts, calls.Wait()
 }
 
-// handleLookup returns the hashes that are in this node's index.
+func (c *rootChecker) isUnreachable(node holder) bool {
+	failureTime, exists := c.unreachableHolders.Load(node.name)
+	return exists && !node.isDestroyed && time.Since(failureTime.(time.Time)) < unreachableHolderTimeout
+}
+
+// handleLookup returns the hashes that are in this node's index, and not known to be unreadable.
 func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Hash) ([]block.Hash, error) {
 	if err := s.throttle.waitForBytes(ctx, s.throttle.scrubFlow, uint64(len(hashes))*scrubLookupCost); err != nil {
 		return nil, err
@@ -136,7 +151,7 @@ func (s *Service) handleLookup(ctx context.Context, _ id.Node, hashes []block.Ha
 	// A store that is unavailable has no copy that counts. Only a get can prove a loss.
 	return slices.DeleteFunc(hashes, func(hash block.Hash) bool {
 		_, err := s.config.Store.GetEntry(hash)
-		return err != nil
+		return err != nil || s.config.Store.IsUnreadable(hash)
 	}), nil
 }
 
@@ -193,14 +208,24 @@ func (c *rootChecker) readBlocks(ctx context.Context, hashes []block.Hash, deliv
 }
 
 func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, deliver func(int, []byte)) error {
-	if current := c.backlog.getView(); slices.ContainsFunc(current.listHolders(current.table.GetPartition(hash)), holder.mayReturn) {
+	current := c.backlog.getView()
+	holders := current.listHolders(current.table.GetPartition(hash))
+	if slices.ContainsFunc(holders, holder.mayReturn) {
 		return retry.Permanent(errUnavailableBlock)
 	}
-	ctx, cancel := context.WithTimeout(ctx, readAttemptTimeout)
+	getContext, cancel := context.WithTimeout(ctx, readAttemptTimeout)
 	defer cancel()
-	err := c.config.Client.GetMany(ctx, []block.Hash{hash}, pool.GetOptions{IsBackground: true}, deliver)
-	if errors.Is(err, pool.ErrNotFound) {
+	err := c.config.Client.GetMany(getContext, []block.Hash{hash}, pool.GetOptions{IsBackground: true}, deliver)
+	switch {
+	case errors.Is(err, pool.ErrNotFound) && len(current.listAwaitedNodes(c.diskLosses.getRecord().Value)) > 0:
+		return retry.Permanent(errUnavailableBlock)
+	case errors.Is(err, pool.ErrNotFound):
 		return retry.Permanent(err)
+	case err != nil:
+		_, _ = c.countCopies(ctx, []block.Hash{hash}) // It updates unreachableHolders.
+		if slices.ContainsFunc(holders, c.isUnreachable) {
+			return retry.Permanent(errUnavailableBlock)
+		}
 	}
 	return err
 }

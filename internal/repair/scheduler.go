@@ -110,7 +110,11 @@ func (b *backlog) fillQueue() (deadline time.Time) {
 		case item.cancel != nil || item.blockedIn == b.view || item.awaitsDrop && areDropsPaused:
 		case !item.notBefore.After(now):
 			b.queue = append(b.queue, partition)
-			urgencies[partition] = computeUrgency(b.view.listHolders(partition), item.isDegraded)
+			holders := b.view.listHolders(partition)
+			if findHolder(holders, b.self).role != roleOwner {
+				holders = nil // Only an owner replaces the copies of holders that are down.
+			}
+			urgencies[partition] = computeUrgency(holders, item.isDegraded)
 		case deadline.IsZero() || item.notBefore.Before(deadline):
 			deadline = item.notBefore
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
@@ -39,7 +41,7 @@ type ScrubReport struct {
 	UnavailableBlockCount uint64
 	// RemoteBlockCount counts the blocks that a move has not yet brought to this cluster.
 	RemoteBlockCount uint64
-	// Problems names each root with blocks that are lost, unavailable or could not be repaired.
+	// Problems names each root with blocks that are lost, unavailable or could not be repaired, and each node whose scrub failed.
 	Problems []string
 	// Warnings names the nodes and roots that were not completely checked.
 	Warnings []string
@@ -108,21 +110,41 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 }
 
 func (c *clusterScrub) scrubNode(ctx context.Context, name id.Node) {
-	var result nodeScrubResult
-	err := errNodeDown
-	if member, _ := c.config.Members.GetSnapshot().GetNode(name); member.Up {
-		result, err = transport.CallTyped[struct{}, nodeScrubResult](ctx, c.config.Endpoint, name, scrubNodeMethod, struct{}{})
-	}
+	result, err := callWhileStoreIsUp[nodeScrubResult](ctx, c.Service, name, scrubNodeMethod, struct{}{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err != nil {
-		c.report.Warnings = append(c.report.Warnings, fmt.Sprintf("the disks of node %s were not verified: %v", name, err))
+		findings := &c.report.Problems
+		if isNodeAbsent(err) { // The walk does not count its copies.
+			findings = &c.report.Warnings
+		}
+		*findings = append(*findings, fmt.Sprintf("the disks of node %s were not verified: %v", name, err))
 	}
 	c.report.CorruptCopyCount += result.CorruptCopyCount
 	c.report.RepairedCopyCount += result.CopiedBlockCount
 }
 
-var errNodeDown = errors.New("node is down")
+var errNodeDown = errors.New("node is down, or its block store is unavailable")
+
+// isNodeAbsent reports whether a call has failed because its node is down, cut off or starting.
+func isNodeAbsent(err error) bool {
+	return errors.Is(err, errNodeDown) || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod)
+}
+
+// callWhileStoreIsUp is a call without a deadline. It ends with errNodeDown when peer fails or its disk stalls.
+func callWhileStoreIsUp[Response, Request any](
+	ctx context.Context, s *Service, peer id.Node, method transport.Method, request Request,
+) (response Response, err error) {
+	if member, _ := s.config.Members.GetSnapshot().GetNode(peer); !member.IsStoreUp() {
+		return response, errNodeDown
+	}
+	ctx, cancel := membership.BindToNode(ctx, s.config.Members, peer, membership.Node.IsStoreUp, errNodeDown)
+	defer cancel(nil)
+	if response, err = transport.CallTyped[Request, Response](ctx, s.config.Endpoint, peer, method, request); err != nil {
+		err = cmp.Or(context.Cause(ctx), err)
+	}
+	return response, err
+}
 
 func (c *clusterScrub) scrubRoots(ctx context.Context, concurrency int) error {
 	roots, err := c.config.Catalog.ListRoots(ctx)
@@ -163,11 +185,12 @@ func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootR
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := c.config.Members.GetSnapshot()
 		worker := cmp.Or(members.SelectOwner(shard), c.self)
+		shard++ // A retry selects anew, because a worker that is cut off or stalled can stay up.
 		err = c.walkSlot.RunOperation(ctx, members.CountNodes(), func() (err error) {
-			result, err = transport.CallTyped[rootReference, rootScrubResult](ctx, c.config.Endpoint, worker, scrubRootMethod, root)
+			result, err = callWhileStoreIsUp[rootScrubResult](ctx, c.Service, worker, scrubRootMethod, root)
 			return err
 		})
-		if err == nil || errors.Is(err, transport.ErrUnreachable) || errors.Is(err, transport.ErrUnknownMethod) || errors.Is(err, errPinExpired) {
+		if err == nil || isNodeAbsent(err) || errors.Is(err, errPinExpired) {
 			return err // An error means that the worker has failed, is starting or was paused.
 		}
 		return retry.Permanent(fmt.Errorf("%s on node %s: %w", root.Description, worker, err))
@@ -218,6 +241,7 @@ func (s *Service) openDamageCollection() *catalog.Collection[damageRecord] {
 func (s *Service) watchDamage(ctx context.Context) error {
 	return s.openDamageCollection().Watch(ctx, damageKey, func(records map[string]catalog.Record[damageRecord]) {
 		s.damage.Store(new(records[damageKey].Value))
+		notify.Send(s.backlog.hasProgress)
 	})
 }
 

@@ -79,7 +79,7 @@ func (s *Service) scrubPeriodically(ctx context.Context) error {
 // scrubAfterLosses does not wait for the periodic scrub, because a disk with one bad copy usually has more.
 func (s *Service) scrubAfterLosses(ctx context.Context) error {
 	return runPeriodically(ctx, lossScrubInterval, func() {
-		if s.hasUnscrubbedLoss.Load() && s.runningScrubCount.Load() == 0 {
+		if (s.hasUnscrubbedLoss.Load() || s.config.Store.NeedsScrub()) && s.runningScrubCount.Load() == 0 {
 			s.scrubUntilComplete(ctx, s.config.Store.Scrub, lossScrubInterval)
 		}
 	})

@@ -30,7 +30,7 @@ func (s *Service) openSerialCollection() *catalog.Collection[uint64] {
 }
 
 // maintainSerial counts a store as lost if a node of this name has run before, and the store
-// is empty or outdated. It scrubs an outdated store.
+// is empty, outdated, or was not closed and so may be a recent image. It scrubs an outdated store.
 func (s *Service) maintainSerial(ctx context.Context) error {
 	recorded, err := s.openSerialCollection().Get(ctx, string(s.self))
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
@@ -38,7 +38,7 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 	}
 	storeSerial := s.config.Store.GetInitialSerial()
 	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
-	if isOutdated {
+	if isOutdated || s.config.Store.WasLeftOpen() {
 		if err := s.diskLosses.recordNodes(ctx, s.self); err != nil {
 			return err
 		}

@@ -10,7 +10,8 @@
 //     copy with at least its GC stamp, under the table that is still the node's
 //     own during the drop, and only if the stamp has not risen since.
 //   - A former holder releases itself only after it has installed a table that
-//     sends it no puts, and then found the partition empty.
+//     sends it no puts, and then found the partition empty. After a loss it also waits until the pool
+//     is repaired and, while it has an unreadable disk, until no retained block is missing.
 //   - An owner releases an unreachable former holder only after it has copied
 //     from all reachable holders under such a table, and only if the unreachable
 //     holders and the nodes with unresolved losses are at most two, or all unreachable
@@ -68,6 +69,8 @@ type Config struct {
 	Server   *pool.Server
 	Client   *pool.Client
 	Index    *timeindex.Store
+	// HasMissingDisk means that the node has started without one of its disks, of which Store does not know.
+	HasMissingDisk bool
 	// BytesPerSecond limits what this node copies while it serves foreground
 	// requests. An idle node copies idleRateFactor times as fast.
 	BytesPerSecond int

@@ -112,12 +112,16 @@ func (s *Service) collectReports(ctx context.Context, current *view) []*nodeRepo
 }
 
 func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (nodeReport, error) {
-	usage, isUnverified := s.config.Store.GetUsage(), !s.isStoreVerified.Load() || s.diskLosses.hasUnrecordedLoss()
+	usage, isUnverified := s.config.Store.GetUsage(), !s.isStoreVerified.Load() || s.diskLosses.hasUnrecordedLoss() || s.config.Store.NeedsScrub()
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
 		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified,
 	}
+	// A previous owner of an older release can leave without passing its loss on.
+	report.Progress.Degraded = append(report.Progress.Degraded, s.backlog.listDependentPartitions(report.DiskLosses)...)
+	slices.Sort(report.Progress.Degraded)
+	report.Progress.Degraded = slices.Compact(report.Progress.Degraded)
 	current := s.backlog.getView()
 	if current == nil || !report.IsStoreAvailable {
 		return report, nil
@@ -187,6 +191,9 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	status.areTargetsRepaired = len(status.Problems) == downFormerCount
 	if len(hasLostDisk) >= placement.OwnerCount {
 		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasLostDisk))
+	}
+	for _, name := range current.listAwaitedNodes(status.diskLosses) {
+		status.addProblem("node %s may have the last copy of a block; start it, or declare it destroyed", name)
 	}
 	if isRecountPending {
 		status.addProblem("the copies are being recounted, because release 0.1.0 may have stored too few; this ends with a check of all retained blocks")

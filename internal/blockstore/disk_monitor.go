@@ -1,0 +1,95 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	diskCheckInterval = 5 * time.Second
+	// stallTimeout is how long one disk operation may take before the store reports itself as unavailable.
+	stallTimeout = 20 * time.Second
+)
+
+// monitorDisk finds the faults of d that no request reveals: those of an idle disk, and deleted packs,
+// which stay readable through their descriptors until the process ends.
+func (s *Store) monitorDisk(d *disk) {
+	for hasFailed := false; retry.Sleep(s.lifetime, diskCheckInterval) == nil; {
+		endOperation := s.trackOperation(d)
+		hasFailed = s.checkDisk(d, hasFailed) != nil
+		endOperation()
+	}
+}
+
+// checkDisk excludes d only if hasFailed, the result of the previous check, so a single error costs no recovery.
+func (s *Store) checkDisk(d *disk, hasFailed bool) error {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return err
+	}
+	defer e.release()
+	if !slices.Contains(e.disks, d) {
+		return nil
+	}
+	if err := e.checkPackFiles(d); err != nil {
+		e.fail(err)
+		return err
+	}
+	_ = d.writeProbe() // It reveals a stall of writes. The next put reports a write error.
+	if hasFailed && d.hasLabel.Load() {
+		return e.probeDisk(d)
+	}
+	_, err = d.readLabel()
+	return err
+}
+
+// checkPackFiles returns an error if another program has deleted a pack of d.
+func (e *engine) checkPackFiles(d *disk) error {
+	for _, p := range e.listPacks() {
+		if p.disk != d {
+			continue
+		}
+		if _, err := d.fs.Stat(p.getPath()); errors.Is(err, fs.ErrNotExist) && !p.isObsolete.Load() {
+			return err
+		}
+	}
+	return nil
+}
+
+// trackOperation makes the store unavailable from stallTimeout after the call until endOperation. A stall
+// discards nothing and stops no engine: the copies are unknown, and an engine could not close before it ends.
+func (s *Store) trackOperation(d *disk) (endOperation func()) {
+	timer := time.AfterFunc(stallTimeout, func() {
+		s.addStalledOperations(d, 1)
+		s.config.Logger.Error("a disk operation has stalled", "directory", d.directory, "timeout", stallTimeout)
+	})
+	return func() {
+		if !timer.Stop() {
+			s.addStalledOperations(d, -1)
+		}
+	}
+}
+
+func (s *Store) addStalledOperations(d *disk, count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d.stalledOperationCount += count
+	s.stallError = nil
+	for _, candidate := range s.disks {
+		if candidate.stalledOperationCount > 0 {
+			s.stallError = fmt.Errorf("an operation on disk %s has not completed within %s", candidate.directory, stallTimeout)
+		}
+	}
+	s.signalAvailabilityChange()
+}
+
+func (s *Store) getStallError() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stallError
+}
