@@ -175,6 +175,7 @@ func TestRestartsJoinsAndRepairedLossesNeedNoWalk(t *testing.T) {
 		_, blocks := f.createVolume()
 		f.deleteAllCopies(blocks[0].Hash) // A walk would report this block.
 		for _, node := range f.ListNodes() {
+			require.NoError(t, node.Store.Close()) // A crash counts as a loss, and would undo the deletion.
 			f.StartNode(node.Name, f.CrashNode(node.Name))
 			f.StartNode(node.Name+"-new", nil)
 		}
