@@ -45,9 +45,14 @@ func AnalyzeTimeline(ctx context.Context, timeline Timeline, from, to clock.Time
 	if err != nil {
 		return Analysis{}, err
 	}
-	runs, omittedCount := selectRuns(series)
+	runs, omitted := reader.selectRuns(series)
 	for round := range maxRoundCount {
 		indexes := listCoarseEdges(series, runs)
+		for _, r := range omitted {
+			if reader.hasRestoreTargetIn(series[r.firstIndex]) { // The exact start decides whether r is reverted.
+				indexes = append(indexes, listCoarseEdges(series, []run{r})...)
+			}
+		}
 		if round < probeRoundCount {
 			indexes = slices.Concat(indexes, listProbes(series, computeIncompressibleExcess), listProbes(series, computeWrittenExcess))
 		}
@@ -57,10 +62,10 @@ func AnalyzeTimeline(ctx context.Context, timeline Timeline, from, to clock.Time
 		if series, err = reader.subdivideBuckets(ctx, series, indexes); err != nil {
 			return Analysis{}, err
 		}
-		runs, omittedCount = selectRuns(series)
+		runs, omitted = reader.selectRuns(series)
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
-	analysis := Analysis{OmittedCount: omittedCount, End: to, LastRestoreTime: reader.getLastRestoreTime()}
+	analysis := Analysis{OmittedCount: len(omitted), End: to, LastRestoreTime: reader.getLastRestoreTime()}
 	for index, score := range rules {
 		_, analysis.Tests[index].Baseline = findRuns(series, score)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // maxRestoreCount bounds the requests, because each restore divides a read. Earlier restores are ignored.
-const maxRestoreCount = 16
+const maxRestoreCount = 1024
 
 // restore replaced the state of a volume, at time, with the state at target.
 type restore struct{ time, target clock.Timestamp }
@@ -38,6 +38,10 @@ func (reader seriesReader) getLastRestoreTime() clock.Timestamp {
 		return 0
 	}
 	return reader.restores[len(reader.restores)-1].time
+}
+
+func (reader seriesReader) hasRestoreTargetIn(b bucket) bool {
+	return slices.ContainsFunc(reader.restores[b.restoreCount:], func(r restore) bool { return b.start <= r.target && r.target < b.end })
 }
 
 // findRevertingRestore returns the time of the restore that has removed all writes of r from the

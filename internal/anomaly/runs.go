@@ -1,10 +1,6 @@
 package anomaly
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 // The reasons for these thresholds are in journal/anomaly-detection.md.
 const (
@@ -32,6 +28,7 @@ type run struct {
 	bucket
 	firstIndex, lastIndex int
 	kind                  Kind
+	baseline              totals
 }
 
 // rule returns the bytes by which current exceeds the allowance that baseline
@@ -61,32 +58,6 @@ func scoreWriteRate(baseline, current totals) (excessBytes, thresholdBytes float
 	return current.WrittenBytes - rateFactor*rate*current.Seconds, max(minBurstExcess, rate*min(baseline.Seconds, burstWindow.Seconds()))
 }
 
-// selectRuns returns the most severe runs, and the number of the others.
-func selectRuns(series []bucket) (runs []run, omittedCount int) {
-	runs, _ = findRuns(series, scoreIncompressibleShare)
-	for index, r := range runs {
-		runs[index].kind = KindIncompressibleData
-		if r.getOverwrittenShare() >= minEncryptionOverwrittenShare {
-			runs[index].kind = KindPossibleEncryption
-		}
-	}
-	bursts, _ := findRuns(series, scoreWriteRate)
-	for _, burst := range bursts {
-		burst.kind = KindWriteBurst
-		isSameIncident := func(r run) bool {
-			return r.kind != KindWriteBurst && r.start < burst.end && burst.start < r.end && r.start.Sub(burst.start) < writebackDelay
-		}
-		if !slices.ContainsFunc(runs, isSameIncident) {
-			runs = append(runs, burst)
-		}
-	}
-	slices.SortStableFunc(runs, func(a, b run) int {
-		return cmp.Or(cmp.Compare(kinds[b.kind].severity, kinds[a.kind].severity), cmp.Compare(b.WrittenBytes, a.WrittenBytes))
-	})
-	count := min(len(runs), maxFindingCount)
-	return runs[:count], len(runs) - count
-}
-
 // findRuns is a cumulative-sum (CUSUM) test. The baseline is all earlier buckets outside runs.
 func findRuns(series []bucket, score rule) (runs []run, baseline totals) {
 	for index := 0; index < len(series); index++ {
@@ -95,11 +66,11 @@ func findRuns(series []bucket, score rule) (runs []run, baseline totals) {
 			baseline.addTotals(series[index].totals)
 			continue
 		}
+		r := run{bucket: series[index], firstIndex: index, baseline: baseline}
 		if count := len(runs); count > 0 && canContinueRun(runs[count-1].bucket, series[index]) {
-			index, runs = runs[count-1].firstIndex, runs[:count-1]
+			r, runs = runs[count-1], runs[:count-1]
 		}
-		r := run{bucket: series[index], firstIndex: index, lastIndex: lastIndex}
-		r.end, r.totals = series[lastIndex].end, sumBuckets(series[index:lastIndex+1])
+		r.lastIndex, r.end, r.totals = lastIndex, series[lastIndex].end, sumBuckets(series[r.firstIndex:lastIndex+1])
 		runs, index = append(runs, r), lastIndex
 	}
 	return runs, baseline
