@@ -5,7 +5,7 @@
 //     outcome, so one that a crash or power loss interrupts still appears.
 //   - The log consists of streams of bounded size, each of which drops its oldest records first.
 //     Only requests of the same role that were not rejected can evict the record of a change.
-//   - A failure to write never blocks a request: the process log has every record too.
+//   - A failed or stalled write never blocks a request: the process log has every record too.
 package audit
 
 import (
@@ -25,6 +25,7 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logoutput"
 	"github.com/varve-storage/varve/internal/pki"
 )
 
@@ -35,6 +36,10 @@ const (
 	formatVersion    = 1
 	maxFileMegabytes = 16
 	maxOldFileCount  = 7
+
+	// stallTimeout exceeds the sync time of any disk on which the catalog works.
+	stallTimeout           = 3 * time.Second
+	maxDeferredRecordCount = 256
 
 	// deniedStream has the requests that never ran. It is the only stream that is not synced.
 	deniedStream = "denied"
@@ -122,7 +127,8 @@ func (l *Log) writeRecord(streamName string, record Record) {
 		return
 	}
 	record.FormatVersion = formatVersion
-	if err := l.getStream(streamName).appendRecord(record, streamName != deniedStream); err != nil {
+	stream := l.getStream(streamName)
+	if err := stream.writes.RunWrite(func() error { return stream.appendRecord(record, streamName != deniedStream) }); err != nil {
 		l.logger.Error("cannot write the audit log", "stream", streamName, "error", err)
 	}
 }
@@ -132,7 +138,10 @@ func (l *Log) getStream(name string) *stream {
 	defer l.mutex.Unlock()
 	if l.streams[name] == nil {
 		path := filepath.Join(l.directory, name+".jsonl")
-		l.streams[name] = &stream{file: &lumberjack.Logger{Filename: path, MaxSize: l.maxFileMegabytes, MaxBackups: maxOldFileCount}}
+		l.streams[name] = &stream{
+			file:   &lumberjack.Logger{Filename: path, MaxSize: l.maxFileMegabytes, MaxBackups: maxOldFileCount},
+			writes: logoutput.Runner{StallTimeout: stallTimeout, MaxDeferredCount: maxDeferredRecordCount},
+		}
 	}
 	return l.streams[name]
 }
@@ -158,11 +167,13 @@ func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
 	return newest, nil
 }
 
-// insertRecord adds record to sorted, replacing the earlier line of the same request.
+// insertRecord adds record to sorted, replacing the start of the same request.
 func insertRecord(sorted []Record, record Record) []Record {
 	index, found := slices.BinarySearchFunc(sorted, record, func(a, b Record) int { return a.Time.Compare(b.Time) })
 	if found {
-		sorted[index] = record
+		if record.Outcome != OutcomeStarted { // After a stall, the outcome can precede the start.
+			sorted[index] = record
+		}
 		return sorted
 	}
 	return slices.Insert(sorted, index, record)
@@ -194,7 +205,7 @@ func (l *Log) Close() (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, stream := range l.streams {
-		err = errors.Join(err, stream.file.Close())
+		err = errors.Join(err, stream.writes.RunWrite(stream.closeFile))
 	}
 	return err
 }

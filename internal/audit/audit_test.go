@@ -2,7 +2,12 @@ package audit
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,4 +87,33 @@ func TestRequestFloodDoesNotEvictChanges(t *testing.T) {
 			require.Equal(t, "change:OK", listOutcomes(t, log, endTime, 2*floodCount)[0])
 		})
 	}
+}
+
+func TestDirectoryIsPrivate(t *testing.T) {
+	log := newTestLog(t)
+	log.directory = filepath.Join(log.directory, "audit")
+	log.StartRequest(Record{Time: startTime})
+	info, err := os.Stat(log.directory)
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
+}
+
+func TestRequestsContinueDuringAStallAndAreRecordedAfterIt(t *testing.T) {
+	log := newTestLog(t)
+	stream := log.getStream(attemptsStream)
+	stream.mutex.Lock() // A write to a hung disk holds it.
+	resume := sync.OnceFunc(stream.mutex.Unlock)
+	defer resume()
+	var isFinished atomic.Bool
+	go func() {
+		for range 20 {
+			log.StartRequest(Record{Time: startTime, Method: "delete"})(codes.NotFound)
+		}
+		isFinished.Store(true)
+	}()
+	require.Eventually(t, isFinished.Load, 30*time.Second, 10*time.Millisecond)
+	resume()
+	require.Eventually(t, func() bool {
+		return slices.Equal(slices.Repeat([]string{"delete:NotFound"}, 20), listOutcomes(t, log, endTime, 100))
+	}, time.Minute, 10*time.Millisecond)
 }

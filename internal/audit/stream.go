@@ -11,12 +11,16 @@ import (
 	"gopkg.in/natefinch/lumberjack.v2"
 
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/logoutput"
 )
 
 // stream is a bounded series of rotated files.
 type stream struct {
-	mutex sync.Mutex
-	file  *lumberjack.Logger
+	writes logoutput.Runner
+
+	mutex    sync.Mutex
+	isClosed bool
+	file     *lumberjack.Logger
 	// currentFile is the file whose directory entry is synced. It is nil if the file may end in a torn line.
 	currentFile os.FileInfo
 }
@@ -41,8 +45,15 @@ func (s *stream) appendRecord(record Record, isSynced bool) error {
 func (s *stream) writeLine(line []byte) (*os.File, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	previous := s.currentFile
+	if s.isClosed {
+		return nil, os.ErrClosed
+	}
+	directory, previous := filepath.Dir(s.file.Filename), s.currentFile
 	if s.currentFile = nil; previous == nil {
+		// Closing makes lumberjack reopen a file that was deleted. It would create the directory with mode 0755.
+		if err := errors.Join(s.file.Close(), os.MkdirAll(directory, 0o700)); err != nil {
+			return nil, err
+		}
 		line = append([]byte{'\n'}, line...)
 	}
 	if _, err := s.file.Write(line); err != nil {
@@ -50,7 +61,6 @@ func (s *stream) writeLine(line []byte) (*os.File, error) {
 	}
 	current, err := os.Stat(s.file.Filename)
 	if err == nil && !os.SameFile(current, previous) {
-		directory := filepath.Dir(s.file.Filename)
 		err = errors.Join(fileio.SyncDirectory(vfs.Default, directory), fileio.SyncDirectory(vfs.Default, filepath.Dir(directory)))
 	}
 	if err != nil {
@@ -58,4 +68,12 @@ func (s *stream) writeLine(line []byte) (*os.File, error) {
 	}
 	s.currentFile = current
 	return os.Open(s.file.Filename)
+}
+
+// closeFile also fails the deferred writes, which would otherwise reopen the file.
+func (s *stream) closeFile() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	return s.file.Close()
 }

@@ -1,0 +1,41 @@
+package logoutput
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStalledOutputDelaysOneLineAndKeepsTheOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		var droppedCount atomic.Int64
+		writer := NewWriter(output, func(lineCount int64) { droppedCount.Add(lineCount) })
+		start := time.Now()
+		for index := range maxDeferredLineCount + 7 {
+			fmt.Fprintln(writer, index)
+		}
+		require.Equal(t, writerStallTimeout, time.Since(start))
+		require.True(t, writer.IsStalled())
+
+		lines := bufio.NewScanner(reader)
+		for index := range maxDeferredLineCount {
+			require.True(t, lines.Scan())
+			require.Equal(t, strconv.Itoa(index), lines.Text())
+		}
+		synctest.Wait()
+		require.False(t, writer.IsStalled())
+		require.EqualValues(t, 7, droppedCount.Load())
+
+		require.NoError(t, reader.Close())
+		_, err := fmt.Fprintln(writer, "last")
+		require.ErrorIs(t, err, io.ErrClosedPipe, "a write is synchronous again")
+	})
+}
