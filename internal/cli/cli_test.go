@@ -32,7 +32,11 @@ func startTestCluster(t *testing.T) testRunner {
 
 func (r testRunner) splitArguments(line string) []string {
 	isSeparator := func(character rune) bool { return character == ' ' || character == '\n' }
-	return append([]string{"--config=" + r.configPath}, strings.FieldsFunc(line, isSeparator)...)
+	arguments := strings.FieldsFunc(line, isSeparator)
+	if r.configPath == "" {
+		return arguments
+	}
+	return append([]string{"--config=" + r.configPath}, arguments...)
 }
 
 func (r testRunner) executeCommand(line string) (exitStatus int, stdout, stderr string) {

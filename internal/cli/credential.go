@@ -79,7 +79,7 @@ func newCredentialIssueCommand(app *application) *cobra.Command {
 	}
 	addParsedFlag(command, parsedFlag[pki.Role]{target: &role, parse: pki.ParseClientRole, typeName: "ROLE"},
 		"role", "", "administrator, operator, csi or read-only")
-	addDurationFlag(command, &validity, "validity", "365d", "time until the credential expires")
+	addValidityFlag(command, &validity, "time until the credential expires")
 	command.Flags().StringVar(&outputPath, "out", "", "`FILE` to create")
 	requireFlags(command, "role", "out")
 	return command
@@ -131,7 +131,7 @@ file again on SIGHUP, without interrupting I/O.`,
 	command.Flags().StringVar(&joinPath, "join", "", "rotate the node credential in this join `FILE`")
 	command.Flags().StringVar(&clientPath, "client", "", "rotate the credential in this client configuration `FILE`")
 	command.MarkFlagsMutuallyExclusive("join", "client")
-	addDurationFlag(command, &validity, "validity", "365d", "time until the new credential expires")
+	addValidityFlag(command, &validity, "time until the new credential expires")
 	return command
 }
 

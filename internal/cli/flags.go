@@ -53,6 +53,10 @@ func addRetentionFlag(command *cobra.Command, target *time.Duration, name, defau
 	addParsedFlag(command, parsedFlag[time.Duration]{target: target, parse: units.ParseRetention, typeName: "DURATION"}, name, defaultText, usage)
 }
 
+func addValidityFlag(command *cobra.Command, target *time.Duration, usage string) {
+	addParsedFlag(command, parsedFlag[time.Duration]{target: target, parse: units.ParseValidity, typeName: "DURATION"}, "validity", "365d", usage)
+}
+
 func addInstantFlag(command *cobra.Command, target *units.Instant, name, usage string) {
 	parse := func(text string) (units.Instant, error) { return units.ParseInstant(text, units.LoadLocalZone) }
 	addParsedFlag(command, parsedFlag[units.Instant]{target: target, parse: parse, typeName: "TIME"}, name, "", usage)

@@ -114,11 +114,3 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 	requireFlags(command, "join", "data-dir", "advertise")
 	return command
 }
-
-func (app *application) newLogger(level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if app.jsonOutput {
-		return slog.New(slog.NewJSONHandler(app.stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(app.stderr, options))
-}

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
 
+	"github.com/varve-storage/varve/internal/logoutput"
 	"github.com/varve-storage/varve/internal/version"
 )
 
@@ -33,6 +34,8 @@ type application struct {
 	configPath     string
 	clusterName    string
 	jsonOutput     bool
+	// logOutput is set by newLogger.
+	logOutput *logoutput.Writer
 }
 
 // Run executes one command line, without the program name, and returns its exit status.
@@ -64,6 +67,8 @@ func newRootCommand(app *application) *cobra.Command {
 		Version:       version.Get(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+
+		PersistentPreRunE: checkParsedFlags,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&app.configPath, "config", os.Getenv("VARVE_CONFIG"), "client configuration `FILE` (or VARVE_CONFIG)")
@@ -95,6 +100,7 @@ func wrapCommands(command *cobra.Command, started *bool) {
 	for _, child := range command.Commands() {
 		wrapCommands(child, started)
 	}
+	wrapScalarFlags(command)
 	run := command.RunE
 	if run == nil {
 		command.Args, command.SuggestionsMinimumDistance, run = cobra.ArbitraryArgs, 2, rejectSubcommand

@@ -12,7 +12,7 @@ const Day = 24 * time.Hour
 
 var (
 	durationTermPattern = regexp.MustCompile(`^` + numberPattern + ` ?(\pL+) ?`)
-	monthPattern        = regexp.MustCompile(`^\s*` + numberPattern + `\s*M\s*$`)
+	unitPattern         = regexp.MustCompile(`\pL+`)
 
 	durationUnits = map[string]time.Duration{
 		"ns": time.Nanosecond, "us": time.Microsecond, "µs": time.Microsecond, "ms": time.Millisecond,
@@ -49,8 +49,26 @@ func ParseDuration(text string) (time.Duration, error) {
 
 // ParseRetention is ParseDuration without "3M": minutes in place of months would discard history.
 func ParseRetention(text string) (time.Duration, error) {
-	if monthPattern.MatchString(text) {
-		return 0, fmt.Errorf("retention %q could mean minutes or months; write minutes as 15m, and months in days, such as 90d", text)
+	return parseWithoutMonths("retention", text)
+}
+
+// ParseValidity is ParseDuration without "12M": minutes in place of months would lock out a credential's holders.
+func ParseValidity(text string) (time.Duration, error) {
+	return parseWithoutMonths("validity", text)
+}
+
+// parseWithoutMonths refuses the unit "M", unless a smaller unit follows it or it is the last unit and follows hours.
+func parseWithoutMonths(subject, text string) (time.Duration, error) {
+	names := unitPattern.FindAllString(text, -1)
+	getUnit := func(index int) time.Duration { return durationUnits[strings.ToLower(names[index])] }
+	for index, name := range names {
+		isMinutes := index > 0 && getUnit(index-1) == time.Hour
+		if index+1 < len(names) {
+			isMinutes = getUnit(index+1) < time.Minute
+		}
+		if name == "M" && !isMinutes {
+			return 0, fmt.Errorf("%s %q could mean minutes or months; write minutes as 15m, and months in days, such as 90d", subject, text)
+		}
 	}
 	return ParseDuration(text)
 }

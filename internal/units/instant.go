@@ -44,8 +44,9 @@ var (
 // is an error if a clock change in that zone skips or repeats it.
 func ParseInstant(text string, loadZone func() (*time.Location, error)) (Instant, error) {
 	normalized := normalizeText(text)
-	if duration, found := strings.CutSuffix(normalized, " ago"); found {
-		age, err := ParseDuration(duration)
+	if strings.HasSuffix(normalized, " ago") {
+		words := strings.Fields(text) // The letter case of the units matters.
+		age, err := parseWithoutMonths("age", strings.Join(words[:len(words)-1], " "))
 		return Instant{Kind: InstantRelative, Age: age}, err
 	}
 	if match := unixTimePattern.FindStringSubmatch(normalized); match != nil {

@@ -50,7 +50,8 @@ func TestParseDuration(t *testing.T) {
 }
 
 func TestParseRetentionRefusesPossibleMonths(t *testing.T) {
-	checkParser(t, ParseRetention, map[string]time.Duration{"3m": 3 * time.Minute, "3MIN": 3 * time.Minute, "1H30M": 90 * time.Minute, "7D": 7 * Day}, "3M", " 1.5 M ")
+	checkParser(t, ParseRetention, map[string]time.Duration{"3m": 3 * time.Minute, "3MIN": 3 * time.Minute, "1H30M": 90 * time.Minute, "1M30S": 90 * time.Second, "7D": 7 * Day},
+		"3M", " 1.5 M ", "3M 2w", "1M15d", "2w 3M", "1M12h", "1d 1h 2M 3d")
 }
 
 func TestParseInstant(t *testing.T) {
