@@ -46,6 +46,8 @@ type Restore struct {
 	HasMergedMoves bool `cbor:",omitempty"`
 	// UnpairedPeers are the clusters that an administrator has unpaired since.
 	UnpairedPeers []string `cbor:",omitempty"`
+	// DestroyedPeers are declared destroyed and not waited for, but stay paired until the volumes that lack their blocks are purged.
+	DestroyedPeers []string `cbor:",omitempty"`
 
 	// IsUnconfirmed means that volumes may have UnconfirmedMove.
 	IsUnconfirmed bool `cbor:"-"`
@@ -101,6 +103,17 @@ func SetRestore(restore Restore) Option {
 		}
 		return tx.deleteKey(unconfirmedKey)
 	}
+}
+
+// RestartMerge is a transaction step that makes Restore.IsMerging true, and RequireRestore fail for every earlier state.
+func RestartMerge(tx *Transaction) error {
+	record, exists, err := tx.catalog.restores.Read(tx, latestRestoreKey)
+	if !exists {
+		return err
+	}
+	restore := record.Value
+	restore.Revision, restore.IsUnconfirmed, restore.HasMergedMoves = record.Revision, true, false
+	return SetRestore(restore)(tx)
 }
 
 // MarkVolumesUnconfirmed gives every volume UnconfirmedMove. restore.IsMerging must be true.

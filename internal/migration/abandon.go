@@ -24,9 +24,24 @@ func (s *Service) AbandonMoves(ctx context.Context, peer string) error {
 		return fmt.Errorf("%w: cluster %q answers, so it is not destroyed", ErrWrongState, peer)
 	}
 	moves, err := s.Registry.ListMoves(ctx, false)
+	var hydrations []registry.Move
 	for _, move := range moves {
-		if err == nil && move.Peer == peer && move.State.NeedsSource() {
+		switch {
+		case err != nil || move.Peer != peer || !move.State.NeedsSource():
+		case move.Direction == registry.Incoming && move.State == registry.Hydrating:
+			hydrations = append(hydrations, move) // The volumes that the other moves return may read through it.
+		default:
 			err = s.abandonMove(ctx, move)
+		}
+	}
+	if err != nil || len(hydrations) == 0 {
+		return err
+	}
+	// An unconfirmed volume cannot be purged, so a restore must not wait for the unpair.
+	err = s.Registry.StopWaitingForPeer(ctx, peer)
+	for _, move := range hydrations {
+		if err == nil {
+			err = s.abandonHydration(ctx, move)
 		}
 	}
 	return err
@@ -34,8 +49,6 @@ func (s *Service) AbandonMoves(ctx context.Context, peer string) error {
 
 func (s *Service) abandonMove(ctx context.Context, move registry.Move) error {
 	switch {
-	case move.Direction == registry.Incoming && move.State == registry.Hydrating:
-		return s.abandonHydration(ctx, move)
 	case move.Direction == registry.Incoming:
 		if _, err := s.refuseMove(ctx, move.Peer, move.ID, reasonDestroyed); err != nil {
 			return err
@@ -108,7 +121,7 @@ func formatRecoveredName(name string, moveID id.Move) string {
 	return fmt.Sprintf("%.*s-%s", maxRecoveredPrefixLength, name, moveID)
 }
 
-// createRecoveredVolume stores record without the imports whose hydration has ended since its departure.
+// createRecoveredVolume stores record without the imports whose hydration has completed since its departure.
 func (s *Service) createRecoveredVolume(ctx context.Context, record catalog.Volume, steps ...catalog.Option) error {
 	departedImports := record.Imports
 	record.Imports = nil
@@ -119,6 +132,8 @@ func (s *Service) createRecoveredVolume(ctx context.Context, record catalog.Volu
 		}
 		if earlier.State == registry.Hydrating {
 			record.Imports, steps = append(record.Imports, moveID), append(steps, s.Registry.RequireState(moveID, registry.Hydrating))
+		} else if earlier.State == registry.Aborted {
+			record.Imports = append(record.Imports, moveID)
 		}
 	}
 	_, err := s.Catalog.CreateVolume(ctx, record, steps...)
@@ -127,21 +142,28 @@ func (s *Service) createRecoveredVolume(ctx context.Context, record catalog.Volu
 
 // abandonHydration requires that no root still lacks the source's blocks, since such a root stops garbage collection.
 func (s *Service) abandonHydration(ctx context.Context, move registry.Move) error {
-	roots, err := s.Catalog.ListLiveRoots(ctx)
+	all, err := s.listDependents(ctx)
 	if err != nil {
 		return err
 	}
-	for _, record := range roots.Volumes {
-		if slices.Contains(record.Imports, move.ID) || slices.ContainsFunc(roots.Snapshots, func(snapshot catalog.Snapshot) bool {
-			return snapshot.Volume == record.ID && slices.Contains(snapshot.Imports, move.ID)
-		}) {
+	selected, steps := all.selectForMove(move)
+	for _, record := range all.Volumes {
+		if slices.Contains(record.Imports, move.ID) || slices.ContainsFunc(selected.Snapshots, func(snapshot catalog.Snapshot) bool { return snapshot.Volume == record.ID }) {
 			return fmt.Errorf("%w: volume %q lacks blocks of cluster %q; copy what is readable, then delete and purge it and its snapshots",
 				ErrWrongState, record.Name, move.Peer)
 		}
 	}
+	if len(selected.moves) > 0 {
+		later := selected.moves[0]
+		return fmt.Errorf("%w: volume %q lacks blocks of cluster %q, and its move to cluster %q is %s; "+
+			"there, purge it with its snapshots and clones and release the backups, or abort the move", ErrWrongState, later.Name, move.Peer, later.Peer, later.State)
+	}
+	if slices.ContainsFunc(selected.Pins, mayCopyImports) {
+		return fmt.Errorf("%w: a clone, restore or snapshot of volume %q is in progress; run the command again after it", ErrWrongState, move.Name)
+	}
 	if err := s.Catalog.ReleaseBackupImport(ctx, move.ID); err != nil {
 		return err
 	}
-	_, err = s.Catalog.Transact(ctx, s.abortHydration(move.ID, reasonDestroyed))
-	return err
+	_, err = s.Catalog.Transact(ctx, append(steps, s.abortHydration(move.ID, reasonDestroyed))...)
+	return ignoreUnchanged(err)
 }

@@ -50,6 +50,25 @@ type claim struct {
 	IsHydrating bool `cbor:",omitempty"`
 	// IsIncomplete means that the record lacks blocks which no source retains.
 	IsIncomplete bool `cbor:",omitempty"`
+	// ArrivedAt is when Cluster created or imported the record. Earlier releases send neither it nor AmbiguousTimes.
+	ArrivedAt clock.Timestamp `cbor:",omitempty"`
+	// AmbiguousTimes are the newest maxClaimedRangeCount of the record.
+	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
+}
+
+// maxClaimedRangeCount keeps the claims of lineagesPerRequest volumes within transport.MaxMessageSize.
+const maxClaimedRangeCount = 16
+
+// descendsFrom reports whether the copy of c has all writes of record, which last left this cluster at departureTime, or zero.
+// That needs a later arrival, and no loss of earlier writes that record does not share.
+func (c claim) descendsFrom(record catalog.Volume, departureTime clock.Timestamp) bool {
+	for _, lost := range c.AmbiguousTimes {
+		isShared := slices.ContainsFunc(record.AmbiguousTimes, func(own clock.Interval) bool { return own.Contains(lost.Earliest) })
+		if !isShared && lost.Earliest <= record.PublishedTime && lost.Latest >= record.EarliestTime {
+			return false
+		}
+	}
+	return cmp.Or(c.ArrivedAt, departureTime) >= record.PublishedTime
 }
 
 // hasPrecedenceOver prefers a complete copy, and then the newer one.
@@ -137,9 +156,11 @@ func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, 
 	for _, record := range volumes {
 		local := claim{
 			Lineage: getLineage(record), Kind: claimUndecided, Cluster: s.Cluster, Volume: record.ID,
-			Time:         max(record.PublishedTime, imports[record.ID].ImportedAt),
-			IsIncomplete: imports[record.ID].IsIncomplete,
-			IsHydrating:  slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }),
+			Time:           max(record.PublishedTime, imports[record.ID].ImportedAt),
+			ArrivedAt:      max(record.CreatedAt, imports[record.ID].ImportedAt),
+			AmbiguousTimes: record.AmbiguousTimes[max(0, len(record.AmbiguousTimes)-maxClaimedRangeCount):],
+			IsIncomplete:   imports[record.ID].IsIncomplete,
+			IsHydrating:    slices.ContainsFunc(record.Imports, func(moveID id.Move) bool { return needsSource[moveID] }),
 		}
 		switch {
 		case record.Root.IsZero(): // It is purged.
@@ -159,7 +180,7 @@ func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, 
 
 // fetchClaims returns the claims of peer. If that gives none, it derives them from the moves with peer.
 func (s *Service) fetchClaims(ctx context.Context, peer string, request claimsRequest, last lastMoves) []claim {
-	claims, err := callPeer[[]claim](ctx, s, peer, claimsMethod, request)
+	claims, err := s.requestClaims(ctx, peer, request)
 	if err == nil {
 		return claims
 	}
@@ -179,6 +200,14 @@ func (s *Service) fetchClaims(ctx context.Context, peer string, request claimsRe
 		return []claim{derived}, nil
 	})
 	return slices.Concat(derived...)
+}
+
+// requestClaims treats a peer that a restore no longer waits for as unpaired.
+func (s *Service) requestClaims(ctx context.Context, peer string, request claimsRequest) ([]claim, error) {
+	if restore, err := s.Catalog.GetRestore(ctx); err != nil || restore.IsUnconfirmed && slices.Contains(restore.DestroyedPeers, peer) {
+		return nil, cmp.Or[error](err, registry.ErrNotPaired)
+	}
+	return callPeer[[]claim](ctx, s, peer, claimsMethod, request)
 }
 
 // traceMove asks a destination of release 0.1.0 whether it still has volume.

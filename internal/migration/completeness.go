@@ -31,12 +31,12 @@ func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Man
 	return &remaining, nil
 }
 
-// isRootStored fails, so that the merge is repeated, while only holders that are down can have root. A catalog
-// restore follows the loss of disks, so those can have the last copy.
+// isRootStored fails, so that the merge is repeated, while only nodes that are down or are not asked can have root.
+// A catalog restore follows the loss of disks, so those can have the last copy.
 func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
 	_, err := m.Pool.Get(ctx, root, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
 	if errors.Is(err, pool.ErrNotFound) {
-		return false, nil
+		return false, m.straysErr
 	}
 	return err == nil, err
 }
@@ -64,7 +64,7 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 		checkBatch()
 		switch err := cmp.Or(context.Cause(ctx), walkErr); {
 		case errors.Is(err, pool.ErrNotFound):
-			return root, nil
+			return root, m.straysErr
 		case err != nil:
 			return block.Hash{}, err
 		}

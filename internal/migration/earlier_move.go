@@ -70,16 +70,21 @@ func (m *merger) deriveMoveID(moveID id.Move) id.Move {
 // findHydratingSource returns the peer that serves the pulls of moveID, or "".
 func (m *merger) findHydratingSource(ctx context.Context, moveID id.Move) (string, error) {
 	states, err := mapConcurrently(m.peers, func(peer registry.Peer) (registry.State, error) {
-		current, err := callPeer[offer](ctx, m.Service, peer.Name, offerMethod, moveID)
-		if errors.Is(err, registry.ErrUnknownMove) || errors.Is(err, ErrWrongState) { // A merging peer lists all its moves.
-			err = nil
-		}
-		return current.State, err
+		return m.fetchSourceState(ctx, peer.Name, moveID)
 	})
 	if index := slices.Index(states, registry.Hydrating); index >= 0 {
 		return m.peers[index].Name, nil
 	}
 	return "", err
+}
+
+// fetchSourceState returns the state of peer's outgoing move moveID, or "" if peer has none or is merging.
+func (m *merger) fetchSourceState(ctx context.Context, peer string, moveID id.Move) (registry.State, error) {
+	current, err := callPeer[offer](ctx, m.Service, peer, offerMethod, moveID)
+	if errors.Is(err, registry.ErrUnknownMove) || errors.Is(err, ErrWrongState) { // A merging peer lists all its moves.
+		err = nil
+	}
+	return current.State, err
 }
 
 // reopenAtRestoredSource returns the move that replaces lost, or the zero Move if no peer serves one.

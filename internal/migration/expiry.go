@@ -24,6 +24,9 @@ const (
 
 func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
 	for retry.Sleep(ctx, outcomeExpiryInterval) == nil {
+		if err := s.Registry.ExpireRecordedMoves(ctx, s.readTime()); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot expire this node's records of moves", "error", err)
+		}
 		if !s.isCoordinator() {
 			continue
 		}

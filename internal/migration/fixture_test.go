@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -81,6 +82,15 @@ type testCluster struct {
 	clusterVersion version.Cluster
 	// These apply from the next start.
 	hasOnlyBaseMethods, isHydrationDisabled bool
+	// hasStrays replaces the report of repair, which the fixture does not run.
+	hasStrays atomic.Bool
+}
+
+func (c *testCluster) checkNoStrays(context.Context) error {
+	if c.hasStrays.Load() {
+		return errors.New("a node has not offered its blocks")
+	}
+	return nil
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -173,7 +183,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	service := newService(Config{
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
-		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{} }, Logger: logger,
+		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 	})
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))

@@ -99,9 +99,12 @@ func (s *Service) markRestored(ctx context.Context, move registry.Move, restoreT
 	return err
 }
 
-// fetchManifest returns nil if the peer of move has no manifest of it.
-func (s *Service) fetchManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
-	manifest, err := callPeer[*registry.Manifest](ctx, s, move.Peer, manifestMethod, move.ID)
+// fetchManifest returns nil if the peer of move has no manifest of it, or is unpaired.
+func (m *merger) fetchManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
+	if !m.isPaired(move.Peer) {
+		return nil, nil
+	}
+	manifest, err := callPeer[*registry.Manifest](ctx, m.Service, move.Peer, manifestMethod, move.ID)
 	if errors.Is(err, transport.ErrUnknownMethod) {
 		return nil, nil
 	}

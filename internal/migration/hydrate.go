@@ -114,14 +114,17 @@ func (s *Service) removeImport(ctx context.Context, moveID id.Move) error {
 		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 			return err
 		}
-		if slices.ContainsFunc(roots.Pins, func(pin catalog.Pin) bool {
-			return slices.Contains([]catalog.PinPurpose{catalog.PinClone, catalog.PinRestore, catalog.PinSnapshot}, pin.Purpose)
-		}) {
+		if slices.ContainsFunc(roots.Pins, mayCopyImports) {
 			_ = retry.Sleep(ctx, commandPollInterval) // The next listing fails if ctx has ended.
 		} else if changeCount == 0 {
 			return nil
 		}
 	}
+}
+
+// mayCopyImports reports whether pin belongs to a command that stores pin.Imports in a volume or snapshot.
+func mayCopyImports(pin catalog.Pin) bool {
+	return pin.Purpose == catalog.PinClone || pin.Purpose == catalog.PinRestore || pin.Purpose == catalog.PinSnapshot
 }
 
 func (s *Service) removeImportFromRoots(ctx context.Context, moveID id.Move, roots catalog.Roots) (changeCount int, err error) {

@@ -79,7 +79,7 @@ func (s *Service) pinAndListImportingRoots(ctx context.Context, moveID id.Move) 
 // that is restored to before the import can then repeat it, although the source was released.
 func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move) error {
 	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
-	if err != nil || backupTimes.Latest == 0 {
+	if err != nil || backupTimes.Latest == 0 || backupTimes.Earliest > move.ImportedAt && !s.mayHaveImportedVolume(ctx, move) {
 		return err
 	}
 	retainRoot := func(root block.Hash, requireRoot catalog.Option) error {

@@ -194,6 +194,7 @@ func TestVolumeWrittenBeforeALatePeerReportIsRenamed(t *testing.T) {
 		replica, err := a.database.List(m.ctx, catalog.ListRequest{})
 		require.NoError(m.t, err)
 		for _, node := range a.nodes.ListNodes() {
+			require.NoError(m.t, node.Disk.RemoveAll("/membership/moves"))
 			require.NoError(m.t, catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}.Save(map[string]int{}))
 		}
 		a.crashAndRestore(backup)

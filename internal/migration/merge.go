@@ -21,6 +21,10 @@ type merger struct {
 	peers   []registry.Peer
 	// local holds this cluster's moves at the start of the attempt.
 	local map[id.Move]registry.Move
+	// recorded holds the moves that this cluster's nodes have reported.
+	recorded map[id.Move]registry.RecordedMove
+	// straysErr is the result of CheckNoStrays before the first read of the attempt. A block counts as absent only if it is nil.
+	straysErr error
 }
 
 // mergeMoves merges the moves of the peers that answer, and fails unless all have.
@@ -28,6 +32,7 @@ func (s *Service) mergeMoves(ctx context.Context, restore catalog.Restore) error
 	moves, movesErr := s.Registry.ListMoves(ctx, true)
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)
+	peers = slices.DeleteFunc(peers, func(peer registry.Peer) bool { return slices.Contains(restore.DestroyedPeers, peer.Name) })
 	m := &merger{Service: s, restore: restore, peers: peers, local: map[id.Move]registry.Move{}}
 	for _, move := range moves {
 		m.local[move.ID] = move
@@ -44,6 +49,10 @@ func (s *Service) mergeMoves(ctx context.Context, restore catalog.Restore) error
 		return history, err
 	})
 	remote := slices.Concat(histories...)
+	if fetchErr == nil {
+		remote, fetchErr = m.addRecordedMoves(ctx, remote, missingPeers)
+	}
+	m.straysErr = s.checkNoStraysInTime(ctx)
 	// An outgoing move reads through the incoming ones, so those come first.
 	if err := errors.Join(fetchErr, m.applyToMoves(ctx, remote, m.repeatImport), m.applyToMoves(ctx, remote, m.adoptImport)); err != nil {
 		return err
@@ -109,18 +118,24 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if err := cmp.Or(requireState(&local, "", registry.Warming), id.ValidateName(remote.Name)); err != nil {
 		return err
 	}
-	manifest, err := m.fetchManifest(ctx, remote)
-	if manifest != nil && !remote.State.NeedsSource() {
-		manifest, err = m.removeCollectedRoots(ctx, *manifest)
-	}
-	if manifest == nil || err != nil {
+	handedOver, err := m.fetchManifest(ctx, remote)
+	recorded := m.recorded[remote.ID]
+	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil || handedOver == nil && remote.State.NeedsSource() {
 		return err
 	}
-	var incompleteRoot block.Hash
-	if !remote.State.NeedsSource() {
-		if incompleteRoot, err = m.findIncompleteRoot(ctx, *manifest); err != nil {
+	manifest, incompleteRoot := handedOver, block.Hash{}
+	if manifest != nil && !remote.State.NeedsSource() {
+		if manifest, err = m.removeCollectedRoots(ctx, *manifest); manifest != nil {
+			incompleteRoot, err = m.findIncompleteRoot(ctx, *manifest)
+		}
+		if err != nil {
 			return err
 		}
+	}
+	// A volume that was never hydrated would stop garbage collection, as in abandonHydration.
+	wasNeverHydrated := !m.isPaired(remote.Peer) && recorded.Move.State.NeedsSource()
+	if manifest == nil || !incompleteRoot.IsZero() && wasNeverHydrated {
+		return m.reportLostImport(ctx, remote)
 	}
 	move, err := m.createIncomingMove(ctx, remote.Peer, remote.Proposal, catalog.RequireRestore(m.restore))
 	if err != nil {
@@ -136,13 +151,27 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 		move.IsSourceReleased, move.IsIncomplete = !remote.State.NeedsSource(), incompleteRoot == record.Root
 	}
 	acceptMove := m.acceptMove(move, record.Root, editMove)
-	if !incompleteRoot.IsZero() { // No cluster has the absent blocks, so a hydration would never end.
-		m.Logger.Warn("a volume that arrived after the backup, or one of its snapshots, lacks blocks", "volume", move.Name, "move", move.ID, "root", incompleteRoot)
+	isPartlyLost := !incompleteRoot.IsZero() || handedOver.IsTruncated || len(manifest.Snapshots) < len(handedOver.Snapshots)
+	if isPartlyLost {
+		m.Logger.Warn("a volume that arrived after the backup lacks blocks or snapshots", "volume", move.Name, "move", move.ID, "root", incompleteRoot)
+	}
+	if !incompleteRoot.IsZero() || !m.isPaired(remote.Peer) { // No source serves the absent blocks, so a hydration would never end.
 		acceptMove = m.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
 			editMove(move)
 			return newTransition(registry.Releasing, registry.Warming)(move)
 		})
 	}
-	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), acceptMove)
+	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), acceptMove,
+		m.Registry.SetImportLost(m.restore, move, isPartlyLost))
+	return err
+}
+
+// reportLostImport ignores a move that the catalog lacks only because its record had expired before the backup.
+func (m *merger) reportLostImport(ctx context.Context, remote registry.Move) error {
+	backupTimes, err := m.Catalog.GetBackupTimes(ctx)
+	if err != nil || remote.EndedAt != 0 && remote.EndedAt < cmp.Or(backupTimes.Earliest, m.restore.Time) {
+		return err
+	}
+	_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.Registry.SetImportLost(m.restore, remote, true))
 	return err
 }

@@ -8,7 +8,7 @@
 //   - An offered root has every acknowledged write, and no read lease is left on it.
 //   - The source's pins have no timeout once the volume is leaving. Only the destination ends them.
 //   - A restored catalog decides no move until it has merged those of its peers. It removes a
-//     volume only after some cluster has shown another copy, which is confirmed or newer.
+//     volume only after some cluster has shown another copy that descends from it.
 //   - Every step can be repeated by any node, also concurrently. Which node drives a move affects only speed.
 package migration
 
@@ -61,8 +61,10 @@ type Config struct {
 	Link        *link.Link
 	Gateway     *gateway.Gateway
 	MeasurePool func(context.Context) PoolUsage
-	Disabled    gateway.Optimizations
-	Logger      *slog.Logger
+	// CheckNoStrays fails while Pool may report a stored block as absent.
+	CheckNoStrays func(context.Context) error
+	Disabled      gateway.Optimizations
+	Logger        *slog.Logger
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.
@@ -95,6 +97,7 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
 	group.Go(func() error { return s.driveMoves(ctx) })
 	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
+	group.Go(func() error { return s.endUnneededHydrationsPeriodically(ctx) })
 	group.Go(func() error { return s.followGateways(ctx) })
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })

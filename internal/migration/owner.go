@@ -143,7 +143,8 @@ func (s *Service) applyDecision(ctx context.Context, decided decision, restore c
 	record, name := decided.record, getLineage(decided.record).Name
 	// A volume can have had a writer before a node reported a peer. And if no cluster
 	// remembers its departure, no move retains the blocks that the owner has yet to pull.
-	mayHaveUniqueData := record.Epoch > restore.GetEpoch() || decided.cause.IsHydrating && departed.timeByName[name] < record.PublishedTime
+	mayHaveUniqueData := record.Epoch > restore.GetEpoch() || decided.cause.IsHydrating && departed.timeByName[name] < record.PublishedTime ||
+		!decided.cause.descendsFrom(record, departed.timeByName[name])
 	switch {
 	case decided.verdict == verdictWait:
 		return fmt.Errorf("%w: cluster %q has not said whether it owns volume %q", ErrWrongState, decided.cause.Cluster, name)

@@ -13,7 +13,13 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-const reconcileInterval = time.Second
+const (
+	reconcileInterval = time.Second
+	// strayCheckTimeout limits how long a silent node delays a merge that finds all its blocks.
+	strayCheckTimeout = 5 * time.Second
+	// maxLostNameCount bounds the volumes that the status names.
+	maxLostNameCount = 50
+)
 
 // reconcileRestores brings a restored catalog into agreement with the other clusters, until ctx ends.
 // The first stage merges the moves that the peers know. The second selects one owner for each volume.
@@ -59,11 +65,14 @@ func (s *Service) runRestoreStage(ctx context.Context, restore catalog.Restore) 
 	return err
 }
 
-// DescribeRestoreWait says what restored volumes wait for. It returns "" if none does.
+// DescribeRestoreWait says what restored volumes wait for, or else which ones the restore has lost. It returns "" if there are none.
 func (s *Service) DescribeRestoreWait(ctx context.Context) (string, error) {
 	restore, err := s.Catalog.GetRestore(ctx)
-	if !restore.IsUnconfirmed {
+	if err != nil || restore.Time == 0 {
 		return "", err
+	}
+	if !restore.IsUnconfirmed {
+		return s.describeLostImports(ctx, restore)
 	}
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)
@@ -71,8 +80,33 @@ func (s *Service) DescribeRestoreWait(ctx context.Context) (string, error) {
 	if len(missingPeers) > 0 {
 		condition = fmt.Sprintf("the clusters %q, which were paired after the backup, have answered; run `varve cluster pair` for each", missingPeers)
 	}
-	return "restored volumes do not attach, and no garbage is collected, until " + condition + ", and `varve cluster unpair` for one that is gone",
-		errors.Join(peersErr, missingErr)
+	description := "restored volumes do not attach, and no garbage is collected, until " + condition + ", and `varve cluster unpair` for one that is gone"
+	if restore.IsMerging() {
+		description += "; a volume that arrived after the backup and lacks blocks also waits until every node has offered its blocks or is removed"
+	}
+	return description, errors.Join(peersErr, missingErr)
+}
+
+// describeLostImports returns "" from the first backup after restore.
+func (s *Service) describeLostImports(ctx context.Context, restore catalog.Restore) (string, error) {
+	names, err := s.Registry.ListLostImports(ctx, restore)
+	if len(names) == 0 {
+		return "", err
+	}
+	if backupTimes, err := s.Catalog.GetBackupTimes(ctx); err != nil || backupTimes.Latest > restore.Time {
+		return "", err
+	}
+	return fmt.Sprintf("the catalog restore could not recover %d volumes that arrived after its backup, or some of their blocks or snapshots, including %q; "+
+		"the next backup ends this warning", len(names), names[:min(len(names), maxLostNameCount)]), nil
+}
+
+func (s *Service) checkNoStraysInTime(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, strayCheckTimeout)
+	defer cancel()
+	if err := s.CheckNoStrays(ctx); err != nil {
+		return fmt.Errorf("a volume that arrived after the backup may lack blocks: %w", err)
+	}
+	return nil
 }
 
 // checkMovesMerged must precede any decision about a move.

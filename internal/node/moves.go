@@ -27,7 +27,8 @@ func (p *process) openMoves() error {
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
 		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Link: peerLink, Gateway: pulls,
-		MeasurePool: p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
+		CheckNoStrays: func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
+		MeasurePool:   p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
 	})
 	return nil
 }

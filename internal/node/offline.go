@@ -24,7 +24,7 @@ func UseCatalogDirectory(dataDirectory string, use func(catalogDirectory string)
 	return errors.Join(use(filepath.Join(dataDirectory, catalogDirectoryName)), lock.Close())
 }
 
-// AddKnownPeers makes a stopped node report the clusters to which replica shows a move of a volume in backup.
+// AddKnownPeers makes a stopped node report the moves that replica has since backup, and their destinations.
 // The caller holds the lock of dataDirectory.
 func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	peers, listErr := registry.ListLaterDestinations(backup, replica)
@@ -32,5 +32,5 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	if err := errors.Join(listErr, openErr); err != nil {
 		return err
 	}
-	return known.AddPeers(peers)
+	return errors.Join(known.AddPeers(peers), known.AddMovesOfReplica(backup, replica))
 }

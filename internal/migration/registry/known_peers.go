@@ -13,8 +13,8 @@ import (
 	"github.com/varve-storage/varve/internal/id"
 )
 
-// KnownPeers is a node's durable record of every cluster that was ever paired with its own.
-// It outlives the catalog, whose backup lacks later pairings. It is not safe for concurrent use.
+// KnownPeers is a node's durable record of every cluster that was ever paired with its own, and of its moves.
+// It outlives the catalog, whose backup lacks later pairings and moves. AddPeers is not safe for concurrent use.
 type KnownPeers struct {
 	file   catalog.CacheFile
 	logger *slog.Logger
@@ -65,15 +65,17 @@ func ListLaterDestinations(backup, replica catalog.Backup) (peers []catalog.Reco
 // backup, and makes Run keep known current. A node calls it before it serves volumes.
 func (r *Registry) UseKnownPeers(ctx context.Context, known *KnownPeers) error {
 	r.knownPeers = known
-	for len(known.revisions) > 0 {
-		if err := r.expectKnownPeers(ctx); !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrNotFound) {
+	for {
+		if err := errors.Join(r.expectKnownPeers(ctx), r.reportRecordedMoves(ctx)); !errors.Is(err, catalog.ErrConflict) && !errors.Is(err, catalog.ErrNotFound) {
 			return err
 		}
 	}
-	return nil
 }
 
 func (r *Registry) expectKnownPeers(ctx context.Context) error {
+	if len(r.knownPeers.revisions) == 0 {
+		return nil
+	}
 	restore, restoreErr := r.catalog.GetRestore(ctx)
 	peers, peersErr := r.ListPeers(ctx)
 	expected, expectedErr := r.ListMissingPeers(ctx, peers)

@@ -18,12 +18,14 @@ const maxManifestSnapshotCount = 8192
 type Manifest struct {
 	Volume    catalog.Volume
 	Snapshots []catalog.Snapshot `cbor:",omitempty"`
+	// IsTruncated means that Snapshots lacks the oldest ones.
+	IsTruncated bool `cbor:",omitempty"`
 }
 
 // NewManifest keeps the newest maxManifestSnapshotCount snapshots.
 func NewManifest(record catalog.Volume, snapshots []catalog.Snapshot) *Manifest {
 	snapshots = slices.SortedFunc(slices.Values(snapshots), func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
-	return &Manifest{Volume: record, Snapshots: snapshots[:min(len(snapshots), maxManifestSnapshotCount)]}
+	return &Manifest{Volume: record, Snapshots: snapshots[:min(len(snapshots), maxManifestSnapshotCount)], IsTruncated: len(snapshots) > maxManifestSnapshotCount}
 }
 
 // GetManifest returns nil for a move that has none.

@@ -63,11 +63,26 @@ func (r *Registry) RemovePeer(ctx context.Context, name string) error {
 			return err
 		}
 		steps := []catalog.Option{r.expectedPeers.DeleteRecord(name)}
-		if restore.Time != 0 && !slices.Contains(restore.UnpairedPeers, name) {
-			restore.UnpairedPeers = append(restore.UnpairedPeers, name)
+		if restore.Time != 0 {
+			restore.UnpairedPeers = slices.Compact(slices.Sorted(slices.Values(append(restore.UnpairedPeers, name))))
+			restore.DestroyedPeers = slices.DeleteFunc(restore.DestroyedPeers, func(other string) bool { return other == name })
 			steps = append(steps, catalog.SetRestore(restore))
 		}
 		if err := r.peers.Delete(ctx, name, steps...); !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// StopWaitingForPeer adds name to the DestroyedPeers of an unconfirmed restore, if there is one.
+func (r *Registry) StopWaitingForPeer(ctx context.Context, name string) error {
+	for {
+		restore, err := r.catalog.GetRestore(ctx)
+		if err != nil || !restore.IsUnconfirmed || slices.Contains(restore.DestroyedPeers, name) {
+			return err
+		}
+		restore.DestroyedPeers = append(restore.DestroyedPeers, name)
+		if _, err := r.catalog.Transact(ctx, catalog.SetRestore(restore)); !errors.Is(err, catalog.ErrConflict) {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ const (
 	Aborting State = "aborting"
 	// Hydrating means that the destination owns the volume and still needs the source's blocks.
 	Hydrating State = "hydrating"
-	// Releasing means that the destination has three copies of every block.
+	// Releasing means that the destination has three copies of every block that it needs.
 	Releasing State = "releasing"
 	Completed State = "completed"
 	Aborted   State = "aborted"
@@ -89,7 +89,7 @@ type Move struct {
 	IsAdopted bool `cbor:",omitempty"`
 	// IsSourceReleased means that a restored destination repeats a completed hydration, which only verifies its own blocks.
 	IsSourceReleased bool `cbor:",omitempty"`
-	// IsIncomplete means that such a destination lacks blocks of Root.
+	// IsIncomplete means that the destination has released the source without all blocks of Root, which are lost or not needed.
 	IsIncomplete bool `cbor:",omitempty"`
 }
 

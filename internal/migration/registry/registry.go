@@ -32,8 +32,9 @@ var (
 )
 
 const (
-	openCollection   = "move"
-	closedCollection = "move-outcome"
+	openCollection     = "move"
+	closedCollection   = "move-outcome"
+	manifestCollection = "move-manifest"
 )
 
 // Registry is safe for concurrent use.
@@ -45,6 +46,8 @@ type Registry struct {
 	progress      *catalog.Collection[Progress]
 	manifests     *catalog.Collection[*Manifest]
 	expiryCounts  *catalog.Collection[uint64]
+	recordedMoves *catalog.Collection[RecordedMove]
+	lostImports   *catalog.Collection[lostImport]
 	// knownPeers is nil before UseKnownPeers.
 	knownPeers *KnownPeers
 
@@ -52,20 +55,25 @@ type Registry struct {
 	cachedPeers map[string]catalog.Record[Peer]
 	cachedMoves map[id.Move]Move
 	changed     chan struct{}
+	// unrecordedMoves is the queue of recordMoves.
+	unrecordedMoves map[id.Move]bool
 }
 
 // New returns the registry in a catalog.
 func New(metadata *catalog.Catalog) *Registry {
 	return &Registry{
-		catalog:       metadata,
-		peers:         catalog.NewCollection[Peer](metadata, catalog.PeerCollection),
-		expectedPeers: catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
-		open:          catalog.NewCollection[Move](metadata, openCollection),
-		closed:        catalog.NewCollection[Move](metadata, closedCollection),
-		progress:      catalog.NewCollection[Progress](metadata, "move-progress"),
-		manifests:     catalog.NewCollection[*Manifest](metadata, "move-manifest"),
-		expiryCounts:  catalog.NewCollection[uint64](metadata, "move-expiries"),
-		changed:       make(chan struct{}),
+		catalog:         metadata,
+		peers:           catalog.NewCollection[Peer](metadata, catalog.PeerCollection),
+		expectedPeers:   catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
+		open:            catalog.NewCollection[Move](metadata, openCollection),
+		closed:          catalog.NewCollection[Move](metadata, closedCollection),
+		progress:        catalog.NewCollection[Progress](metadata, "move-progress"),
+		manifests:       catalog.NewCollection[*Manifest](metadata, manifestCollection),
+		expiryCounts:    catalog.NewCollection[uint64](metadata, "move-expiries"),
+		recordedMoves:   catalog.NewCollection[RecordedMove](metadata, "restore-move"),
+		lostImports:     catalog.NewCollection[lostImport](metadata, "restore-lost-import"),
+		changed:         make(chan struct{}),
+		unrecordedMoves: map[id.Move]bool{},
 	}
 }
 
@@ -88,10 +96,12 @@ func (r *Registry) Run(ctx context.Context) error {
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
+			r.queueChangedMoves(moves)
 			close(r.changed)
 			r.cachedMoves, r.changed = moves, make(chan struct{})
 		})
 	})
+	group.Go(func() error { return r.recordMoves(ctx) })
 	return group.Wait()
 }
 
@@ -115,6 +125,11 @@ func (r *Registry) GetCachedMove(ctx context.Context, moveID id.Move) (Move, err
 
 // GetMove returns the current record of a move, or ErrUnknownMove.
 func (r *Registry) GetMove(ctx context.Context, moveID id.Move) (Move, error) {
+	record, err := r.getMoveRecord(ctx, moveID)
+	return record.Value, err
+}
+
+func (r *Registry) getMoveRecord(ctx context.Context, moveID id.Move) (catalog.Record[Move], error) {
 	record, err := r.open.Get(ctx, moveID.String())
 	if errors.Is(err, catalog.ErrNotFound) {
 		record, err = r.closed.Get(ctx, moveID.String())
@@ -122,7 +137,7 @@ func (r *Registry) GetMove(ctx context.Context, moveID id.Move) (Move, error) {
 	if errors.Is(err, catalog.ErrNotFound) {
 		err = fmt.Errorf("%w %s", ErrUnknownMove, moveID)
 	}
-	return record.Value, err
+	return record, err
 }
 
 // ListMoves returns the open moves, and with includeClosed all others too.

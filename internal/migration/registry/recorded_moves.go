@@ -1,0 +1,208 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+const (
+	// movesDirectoryName is beside the file of KnownPeers.
+	movesDirectoryName = "moves"
+	moveFileExtension  = ".move"
+	recordRetryDelay   = time.Minute
+	// recordExpiryMargin exceeds the time from Move.ImportedAt to the commit that stores it.
+	recordExpiryMargin = time.Hour
+)
+
+// RecordedMove is a node's durable copy of a move that has passed its cut-over. It replaces the
+// history of a peer that cannot give one to a restored catalog. Field names are part of the stored format.
+type RecordedMove struct {
+	Move Move
+	// Manifest is nil for an outgoing move, and for an import by release 0.1.0.
+	Manifest *Manifest `cbor:",omitempty"`
+	// Revision is that of the record of Move.
+	Revision id.Revision
+}
+
+func (k *KnownPeers) getMovesDirectory() string {
+	return filepath.Join(filepath.Dir(k.file.Path), movesDirectoryName)
+}
+
+func (k *KnownPeers) getMoveFile(name string) catalog.CacheFile {
+	return catalog.CacheFile{FS: k.file.FS, Path: filepath.Join(k.getMovesDirectory(), name)}
+}
+
+// saveMove ignores a move without a cut-over.
+func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest) error {
+	if record.Value.ImportedAt == 0 {
+		return nil
+	}
+	recorded := RecordedMove{Move: record.Value, Revision: record.Revision}
+	if recorded.Move.Departed = nil; recorded.Move.Direction == Incoming {
+		recorded.Manifest = manifest
+	}
+	return errors.Join(fileio.CreateDirectory(k.file.FS, k.getMovesDirectory()), k.getMoveFile(record.Key+moveFileExtension).Save(recorded))
+}
+
+// visitMoves continues after a failure, and returns all errors.
+func (k *KnownPeers) visitMoves(visit func(RecordedMove) error) error {
+	names, err := k.file.FS.List(k.getMovesDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if filepath.Ext(name) != moveFileExtension {
+			continue
+		}
+		var recorded RecordedMove
+		if loadErr := k.getMoveFile(name).Load(&recorded, k.logger); loadErr != nil { // Every other node has a copy.
+			k.logger.Warn("cannot read the record of a move", "error", loadErr)
+		} else if recorded.Revision != 0 {
+			err = errors.Join(err, visit(recorded))
+		}
+	}
+	return err
+}
+
+// AddMovesOfReplica durably records the moves that have changed in replica since backup.
+func (k *KnownPeers) AddMovesOfReplica(backup, replica catalog.Backup) error {
+	open, openErr := catalog.ListBackupRecords[Move](replica, openCollection)
+	closed, closedErr := catalog.ListBackupRecords[Move](replica, closedCollection)
+	manifests, manifestsErr := catalog.ListBackupRecords[*Manifest](replica, manifestCollection)
+	manifestsByKey := map[string]*Manifest{}
+	for _, record := range manifests {
+		manifestsByKey[record.Key] = record.Value
+	}
+	err := errors.Join(openErr, closedErr, manifestsErr)
+	for _, record := range slices.Concat(open, closed) {
+		if err == nil && (record.Value.EndedAt == 0 || record.Value.EndedAt >= backup.CreatedAt) {
+			err = k.saveMove(record, manifestsByKey[record.Key])
+		}
+	}
+	return err
+}
+
+// queueChangedMoves requires r.mutex. It selects the moves that were imported or closed between r.cachedMoves and current.
+func (r *Registry) queueChangedMoves(current map[id.Move]Move) {
+	if r.knownPeers == nil {
+		return
+	}
+	for moveID, move := range current {
+		if move.State.IsImported() && !r.cachedMoves[moveID].State.IsImported() {
+			r.unrecordedMoves[moveID] = true
+		}
+	}
+	for moveID := range r.cachedMoves {
+		if _, isOpen := current[moveID]; !isOpen {
+			r.unrecordedMoves[moveID] = true
+		}
+	}
+}
+
+// recordMoves saves the queued moves until ctx ends. A slow disk thus delays no update of the cache.
+func (r *Registry) recordMoves(ctx context.Context) (err error) {
+	for pending := map[id.Move]bool{}; err == nil; {
+		r.mutex.Lock()
+		maps.Copy(pending, r.unrecordedMoves)
+		clear(r.unrecordedMoves)
+		changed := r.changed
+		r.mutex.Unlock()
+		var saveErr error
+		for _, moveID := range slices.Sorted(maps.Keys(pending)) {
+			if err := r.recordMove(ctx, moveID); err != nil {
+				saveErr = err
+			} else {
+				delete(pending, moveID)
+			}
+		}
+		if saveErr != nil && ctx.Err() == nil {
+			r.knownPeers.logger.Warn("cannot save the records of moves", "move_count", len(pending), "error", saveErr)
+			err = retry.Sleep(ctx, recordRetryDelay)
+		} else {
+			err = notify.Wait(ctx, changed)
+		}
+	}
+	return err
+}
+
+func (r *Registry) recordMove(ctx context.Context, moveID id.Move) error {
+	record, err := r.getMoveRecord(ctx, moveID)
+	var manifest *Manifest
+	if record.Value.Direction == Incoming && record.Value.ImportedAt != 0 {
+		manifest, err = r.GetManifest(ctx, moveID)
+	}
+	if err != nil && !errors.Is(err, ErrUnknownMove) {
+		return err
+	}
+	return r.knownPeers.saveMove(record, manifest)
+}
+
+// ExpireRecordedMoves deletes this node's copies of the moves that no backup predates.
+func (r *Registry) ExpireRecordedMoves(ctx context.Context, now clock.Timestamp) error {
+	backupTimes, err := r.catalog.GetBackupTimes(ctx)
+	if err != nil || r.knownPeers == nil {
+		return err
+	}
+	return r.knownPeers.visitMoves(func(recorded RecordedMove) error {
+		if recorded.Move.ImportedAt.Add(recordExpiryMargin) >= cmp.Or(backupTimes.Earliest, now) {
+			return nil
+		}
+		return r.knownPeers.file.FS.Remove(r.knownPeers.getMoveFile(recorded.Move.ID.String() + moveFileExtension).Path)
+	})
+}
+
+// reportRecordedMoves makes a restored catalog merge those of this node's moves whose outcome it lacks.
+func (r *Registry) reportRecordedMoves(ctx context.Context) error {
+	restore, err := r.catalog.GetRestore(ctx)
+	if err != nil || restore.Time == 0 {
+		return err
+	}
+	hasLostMove := false
+	err = r.knownPeers.visitMoves(func(recorded RecordedMove) error {
+		if recorded.Revision <= restore.BackupRevision || recorded.Move.StartedAt > restore.Time {
+			return nil
+		}
+		known, err := r.GetMove(ctx, recorded.Move.ID)
+		if err != nil && !errors.Is(err, ErrUnknownMove) || known.ImportedAt != 0 {
+			return err
+		}
+		hasLostMove = true
+		_, err = r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+			stored, exists, err := r.recordedMoves.Read(tx, recorded.Move.ID.String())
+			if err != nil || exists && stored.Value.Revision >= recorded.Revision {
+				return err
+			}
+			return errors.Join(r.recordedMoves.Write(tx, recorded.Move.ID.String(), recorded), catalog.RestartMerge(tx))
+		})
+		return err
+	})
+	if err != nil || !hasLostMove {
+		return err
+	}
+	if restore, err = r.catalog.GetRestore(ctx); err != nil || !restore.IsMerging() {
+		return err
+	}
+	return r.catalog.MarkVolumesUnconfirmed(ctx, restore)
+}
+
+// ListRecordedMoves returns the moves that nodes have reported to a restored catalog.
+func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove, _ error) {
+	records, err := r.recordedMoves.List(ctx, "")
+	for _, record := range records {
+		moves = append(moves, record.Value)
+	}
+	return moves, err
+}
