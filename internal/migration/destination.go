@@ -169,7 +169,8 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest
 	record.Root, record.Imports = update.Root, imports
 	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), s.acceptMove(move, manifest.Volume.Root, func(move *registry.Move) {
 		move.ImportedAt = now
-		move.BlockCount, _ = index.EstimateRetainedData()
+		blockCount, _ := index.EstimateRetainedData()
+		move.BlockCount = max(move.BlockCount, blockCount) // The source's estimate has the snapshots, but not the last writes.
 	})}
 	if !move.HeatRoot.IsZero() {
 		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))

@@ -128,8 +128,8 @@ func (s *Service) findCandidate(ctx context.Context, open []registry.Move, name,
 	}
 	proposal := registry.Proposal{ID: id.NewRandom[id.Move](), Name: name, SourceVolume: record.ID}
 	move := registry.Move{Proposal: proposal, Direction: registry.Outgoing, Peer: peer, Volume: record.ID}
-	move.BlockCount, move.StoredBytes = index.EstimateRetainedData()
-	return candidate{volume: record, move: move}, nil
+	move.BlockCount, move.StoredBytes, err = s.estimateMovedData(ctx, record, index)
+	return candidate{volume: record, move: move}, err
 }
 
 // findLastOutgoingMove returns the newest outgoing move of a name, or the zero Move. Concurrent

@@ -79,8 +79,8 @@ func (r pageReader) readSubtrees(ctx context.Context, refs []runRef, minHeight u
 	return nil
 }
 
-// EstimateRetainedData estimates the data blocks of all retained instants and their
-// stored size, as if no two were equal. It reads no page.
+// EstimateRetainedData estimates the data blocks of the earliest state and the later writes, and their stored size,
+// as if no two were equal and those of that state were incompressible. It reads no page.
 func (x *Index) EstimateRetainedData() (blockCount, storedBytes uint64) {
 	root := x.state.Load().root
 	var originCount uint64
@@ -88,11 +88,8 @@ func (x *Index) EstimateRetainedData() (blockCount, storedBytes uint64) {
 		originCount += run.extentCount
 	}
 	originCount = min(originCount, root.origin.sizeBytes/block.Size)
-	totals, bytesPerBlock := root.timeline.summarize(), uint64(block.Size)
-	if totals.writeCount > 0 {
-		bytesPerBlock = totals.storedBytes / totals.writeCount
-	}
-	return originCount + totals.writeCount, originCount*bytesPerBlock + totals.storedBytes
+	totals := root.timeline.summarize()
+	return originCount + totals.writeCount, originCount*block.Size + totals.storedBytes
 }
 
 // OpenView returns the newest state of root.

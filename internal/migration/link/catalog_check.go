@@ -45,7 +45,10 @@ func (l *Link) handleIdentify(ctx context.Context, from id.Node, callerCatalog i
 	if response.Catalog, err = l.getCatalogID(ctx); err != nil {
 		return response, err
 	}
-	peer, err := l.registry.GetPeer(ctx, string(from))
+	if callerCatalog != "" {
+		l.callerCatalogs.Store(from, callerCatalog)
+	}
+	peer, err := l.registry.GetPeer(ctx, getPeerName(from))
 	if errors.Is(err, registry.ErrNotPaired) {
 		return response, nil
 	}
@@ -54,6 +57,22 @@ func (l *Link) handleIdentify(ctx context.Context, from id.Node, callerCatalog i
 	}
 	response.IsPaired = true
 	return response, l.acceptCatalog(ctx, peer, callerCatalog)
+}
+
+func getPeerName(caller id.Node) string {
+	name, _, _ := strings.Cut(string(caller), " ")
+	return name
+}
+
+// checkCaller precedes every request, because a connection outlives the pairing under which it was checked.
+func (l *Link) checkCaller(ctx context.Context, caller id.Node) error {
+	peer, err := l.registry.GetPeer(ctx, getPeerName(caller))
+	if callerCatalog, isKnown := l.callerCatalogs.Load(caller); err == nil && isKnown {
+		if err := checkCatalog(peer, callerCatalog.(id.Catalog)); err != nil {
+			return fmt.Errorf("%w: %w", registry.ErrNotPaired, err)
+		}
+	}
+	return err
 }
 
 // verifyPeer is transport.Config.VerifyServer.

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,8 @@ type Link struct {
 	isReady       func() bool
 	lastReadyTime atomic.Pointer[time.Time]
 	catalogID     atomic.Pointer[id.Catalog]
+	// callerCatalogs maps each result of identifyPeer to the id.Catalog that its credential has shown.
+	callerCatalogs sync.Map
 }
 
 // New returns a Link that connects on first use. isReady reports whether this node reaches its own cluster.
@@ -92,10 +95,11 @@ func (l *Link) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
+// identifyPeer returns "PEER SERIAL", because clusters of one name have different credentials.
 func identifyPeer(conn net.Conn) id.Node {
 	if secured, isTLS := conn.(*tls.Conn); isTLS {
 		if identity, err := pki.GetIdentity(secured.ConnectionState()); err == nil && identity.Role == pki.RolePeer {
-			return id.Node(identity.Name)
+			return id.Node(identity.Name + " " + identity.Serial)
 		}
 	}
 	return ""
@@ -136,9 +140,9 @@ func Call[Response, Request any](ctx context.Context, l *Link, route Route, meth
 // Handle registers the handler of a method that is called with Call.
 func Handle[Request, Response any](l *Link, method transport.Method, handler func(ctx context.Context, peer string, request Request) (Response, error)) {
 	transport.HandleTyped(l.endpoint, method, func(ctx context.Context, from id.Node, request Request) (response Response, err error) {
-		if _, err := l.registry.GetPeer(ctx, string(from)); err != nil {
+		if err := l.checkCaller(ctx, from); err != nil {
 			return response, err
 		}
-		return handler(ctx, string(from), request)
+		return handler(ctx, getPeerName(from), request)
 	})
 }

@@ -88,3 +88,18 @@ func TestNodeOfAnotherCatalogOrAuthorityDoesNotAnswerForThePeer(t *testing.T) {
 	_, err = reimaged.callPeer(t, "a")
 	require.ErrorContains(t, err, "was paired with catalog paired")
 }
+
+func TestOpenConnectionOfAFormerPeerIsRefusedAfterItsNameIsPairedAgain(t *testing.T) {
+	local, remotes := startClusters(t, "a", "local")[0], startClusters(t, "b", "former", "replacement")
+	for _, remote := range remotes {
+		require.NoError(t, local.registry.RemovePeer(t.Context(), "b"))
+		local.addPeer(t, remote)
+		remote.addPeer(t, local)
+		for range 2 { // The first call records the catalog ID, and the second opens the lasting connection.
+			_, err := remote.callPeer(t, "a")
+			require.NoError(t, err)
+		}
+	}
+	_, err := remotes[0].callPeer(t, "a")
+	require.ErrorIs(t, err, registry.ErrNotPaired)
+}
