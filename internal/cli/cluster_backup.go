@@ -186,6 +186,10 @@ func checkWritableFile(path string) error {
 	if info, err := os.Stat(filepath.Clean(path)); err == nil && !info.Mode().IsRegular() {
 		return newUsageError("--out %q is not a regular file", path)
 	}
+	path, err := atomicfile.ResolveTarget(path)
+	if err != nil {
+		return err
+	}
 	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
 		return fmt.Errorf("cannot write to directory %s: %w", filepath.Dir(path), err)
 	}

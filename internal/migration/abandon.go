@@ -130,9 +130,10 @@ func (s *Service) createRecoveredVolume(ctx context.Context, record catalog.Volu
 		if err != nil && !errors.Is(err, registry.ErrUnknownMove) {
 			return err
 		}
-		if earlier.State == registry.Hydrating {
+		switch earlier.State {
+		case registry.Hydrating:
 			record.Imports, steps = append(record.Imports, moveID), append(steps, s.Registry.RequireState(moveID, registry.Hydrating))
-		} else if earlier.State == registry.Aborted {
+		case registry.Aborted:
 			record.Imports = append(record.Imports, moveID)
 		}
 	}
