@@ -77,6 +77,8 @@ func TestStoredClusterRestoresToKnownInstants(t *testing.T) {
 		skipBeforeEndTime(t, expected)
 		f.main.startNodes(t)
 		for commandLine, output := range expected.Outputs {
+			// The generator writes to the volumes after it has recorded these estimates.
+			deleteFields(output, []string{"live_bytes", "history_bytes", "written_bytes_per_second"})
 			requireJSONSubset(t, output, f.main.readOutput(t, commandLine), commandLine)
 		}
 		f.source.startNodes(t)
@@ -100,7 +102,12 @@ func TestStoredBackupRestoresItsVolumes(t *testing.T) {
 	runOnEachFixture(t, func(t *testing.T, f *fixture, expected manifest) {
 		skipBeforeEndTime(t, expected)
 		f.restoreBackup(t)
-		f.main.startNodes(t)
+		f.main.startProcesses(t)
+		// From cluster version 2, the disks record the peer that was paired after the backup, and the restore waits for it.
+		if _, err := os.Stat(filepath.Join(f.main.getDataDirectory(0), "membership", "peers")); err == nil {
+			f.main.Run(t, "cluster", "unpair", f.source.name)
+		}
+		f.main.WaitUntilHealthy(t)
 		for name, state := range expected.BackupStates {
 			f.main.requireState(t, name, state)
 		}
