@@ -14,7 +14,7 @@ import (
 var (
 	// launcherCommands are configured by service units and wrapper scripts, which pass an empty value for a
 	// default and append flags to override their own. None of their own flags selects data to change.
-	launcherCommands = []string{"varve node run", "varve csi", "varve device remove", "varve dev up", "varve bench", "varve bench capacity", "varve verify"}
+	launcherCommands = []string{"varve node run", "varve node save-zone", "varve csi", "varve device remove", "varve dev up", "varve bench", "varve bench capacity", "varve verify"}
 
 	errEmptyFlag = errors.New("the value is empty; give one, or omit the flag")
 

@@ -109,6 +109,9 @@ func TestStoredBackupRestoresItsVolumes(t *testing.T) {
 		}
 		f.main.WaitUntilHealthy(t)
 		for name, state := range expected.BackupStates {
+			harness.WaitUntil(t, "the restore has released volume "+name, func() bool {
+				return f.main.NewCommand(t.Context(), t, "volume", "attach", name, "--node", getNodeName(1), "--force").Run() == nil
+			})
 			f.main.requireState(t, name, state)
 		}
 		f.main.Run(t, "cluster", "scrub")
