@@ -35,7 +35,7 @@ func (c *Catalog) CreateBackup(ctx context.Context, now clock.Timestamp, flushed
 	if clusterVersion < version.Cluster2 {
 		copyEntries = copier.copyWithPins
 	}
-	entries, err := copyEntries(ctx)
+	entries, err := copyEntries(requireConfirmation(ctx))
 	return Backup{CreatedAt: now, Entries: entries}, err
 }
 

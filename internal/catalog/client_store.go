@@ -42,15 +42,18 @@ func (c *Client) List(ctx context.Context, request ListRequest) (page Page, err 
 	err = c.callVoter(ctx, "list", func(ctx context.Context, connection *grpc.ClientConn) error {
 		stream, err := pb.NewKVClient(connection).RangeStream(ctx, keys)
 		if err == nil {
-			page, err = receiveRange(stream)
+			page, err = receiveRange(stream, ConvertKeyValue)
 		}
 		return err
 	})
 	page.Revision = cmp.Or(request.Revision, page.Revision)
+	if err == nil && ctx.Value(confirmationKey{}) != nil {
+		err = c.confirmPage(ctx, keys, page)
+	}
 	return page, err
 }
 
-func receiveRange(stream pb.KV_RangeStreamClient) (page Page, err error) {
+func receiveRange(stream pb.KV_RangeStreamClient, convert func(*mvccpb.KeyValue) (Entry, error)) (page Page, err error) {
 	for {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) && page.Revision != 0 { // Only the last chunk has a header.
@@ -61,7 +64,7 @@ func receiveRange(stream pb.KV_RangeStreamClient) (page Page, err error) {
 		}
 		page.Revision = id.Revision(chunk.GetRangeResponse().GetHeader().GetRevision())
 		for _, pair := range chunk.GetRangeResponse().GetKvs() {
-			entry, err := ConvertKeyValue(pair)
+			entry, err := convert(pair)
 			if err != nil {
 				return Page{}, err
 			}

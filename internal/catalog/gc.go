@@ -113,6 +113,7 @@ func RequireFloorAtMost(generation id.Generation) Option {
 // ListRoots reads all volumes, pins, snapshots and roots of backups at one revision, which is not
 // older than any commit that preceded the call, and at which no backup is in progress.
 func (c *Catalog) ListRoots(ctx context.Context) (Roots, error) {
+	ctx = requireConfirmation(ctx)
 	for {
 		sets, revision, err := c.listSettledRootSets(ctx)
 		if err != nil {

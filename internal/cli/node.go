@@ -69,6 +69,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 		},
 	}
 	flags := command.Flags()
+	flags.StringVar(&options.MarkerDirectory, "marker-dir", "", "`DIR` outside the data disks that records that the cluster has started (default: that of the join file)")
 	flags.StringVar(&options.JoinPath, "join", "", "join `FILE` from \"cluster init\"")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for this node's data")
 	flags.StringArrayVar(&options.ExtraDisks, "extra-disk", nil, "`DIR` on a further disk for the block pool; may be repeated")

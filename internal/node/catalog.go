@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"path/filepath"
 	"sync"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -18,6 +20,7 @@ import (
 func (p *process) openCatalog() (err error) {
 	p.voters, err = p.environment.OpenVoters(voter.Config{
 		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath(catalogDirectoryName), Credential: p.join.Credential,
+		MarkerDirectory:       cmp.Or(p.options.MarkerDirectory, filepath.Dir(p.options.JoinPath)),
 		GetDirectoryCatalogID: p.directories.GetCatalogID,
 		PeerListener:          p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
 		ClientListener:        p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),

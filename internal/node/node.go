@@ -50,6 +50,8 @@ import (
 // Options configures a node. JoinPath, DataDirectory and AdvertiseAddress are required.
 type Options struct {
 	JoinPath string
+	// MarkerDirectory records, outside the data disks, that the cluster has started. The default is the directory of JoinPath.
+	MarkerDirectory string
 	// DataDirectory holds the write log, the catalog replica and a share of the block pool.
 	DataDirectory string
 	// ExtraDisks are directories on further disks, for the block pool alone.

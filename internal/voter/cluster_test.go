@@ -70,6 +70,7 @@ func runNodeProcess(encoded string) error {
 type nodeSettings struct {
 	Name               id.Node
 	Address, Directory string
+	MarkerDirectory    string
 	ListenAddress      string
 	InitialVoters      []string
 	Credential         pki.Credential
@@ -131,7 +132,7 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 	node.service, err = Open(Config{
 		Self: self, InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential,
 		PeerListener: partitionedListener{node.mux.Listen(pki.ServiceCatalogPeer), filter}, ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
-		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, Logger: logger,
+		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, MarkerDirectory: settings.MarkerDirectory, Logger: logger,
 	})
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -173,6 +174,12 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 	case digest == "" && s.catalogID != "":
 		return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("nodes hold data of catalog %s, but no voter has a replica of it; "+
 			"mount or bring back the voters' disks, and only if those are gone for good, restore a backup", s.catalogID)}
+	}
+	for _, endpoint := range slices.Sorted(maps.Keys(s.reports)) {
+		if r := s.reports[endpoint]; digest == "" && r.StartMarker != "" {
+			return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("the cluster has run before (node %s has the file %s), but no voter has a replica of its catalog; "+
+				"mount or bring back the voters' disks, and only if those are gone for good, restore a backup or create another cluster with `varve cluster init`", r.Process.Node, r.StartMarker)}
+		}
 	}
 	return coldStart{starters: initialVoters, message: "the voters are creating the catalog"}
 }

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,6 +30,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -65,16 +67,9 @@ func classifyInspection(directory string, inspect func() error) error {
 	if err := inspect(); !suggestsDamage(err) {
 		return err
 	}
-	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(io.Discard, file)
-		return errors.Join(err, file.Close())
+	err := visitFiles(directory, func(file vfs.File) error {
+		_, err := io.Copy(io.Discard, file)
+		return err
 	})
 	if err == nil {
 		err = inspect()
@@ -89,9 +84,40 @@ func suggestsDamage(err error) bool {
 	return err != nil && !errors.As(err, new(syscall.Errno)) && !errors.Is(err, bolterrors.ErrTimeout) && !errors.Is(err, catalog.ErrUnknownFormat)
 }
 
+// isMediaError reports whether err is that of a bad sector or of a failed checksum of the file system.
+func isMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
+}
+
+// evictReplica makes the next reads of the files in directory return what the disk has.
+// After a failed writeback, Linux keeps the unwritten pages in its cache and marks them clean.
+func evictReplica(directory string) error {
+	return visitFiles(directory, func(file vfs.File) error {
+		_ = file.Sync() // The pages that it fails to write are evicted too.
+		fileio.EvictRange(file, 0, 0)
+		return nil
+	})
+}
+
+func visitFiles(directory string, visit func(vfs.File) error) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := vfs.Default.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(visit(file), file.Close())
+	})
+}
+
 // inspectReplica verifies the files of a stopped member without changing them.
 // An error for which isReplicaLost is false says nothing about their content.
 func inspectReplica(directory string, logger *slog.Logger) (summary replicaSummary, err error) {
+	if err := evictReplica(directory); err != nil {
+		return replicaSummary{}, err
+	}
 	var incarnation clock.Timestamp
 	err = classifyInspection(directory, func() (err error) {
 		defer convertPanic(&err)
@@ -103,6 +129,9 @@ func inspectReplica(directory string, logger *slog.Logger) (summary replicaSumma
 		}
 		var content logContent
 		summary.log, content, err = readLog(directory, summary.database.index)
+		if err == nil {
+			err = checkLogTail(directory, logTail.hasSyncedRecord)
+		}
 		if err != nil || summary.database.term < firstElectedTerm {
 			return err
 		}
@@ -139,6 +168,9 @@ func readLog(directory string, appliedIndex uint64) (*logPosition, logContent, e
 		last := entries[len(entries)-1]
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
+	if position.Index < appliedIndex { // etcd syncs an entry before it applies it.
+		return nil, logContent{}, fmt.Errorf("the log ends at index %d, before the database at %d", position.Index, appliedIndex)
+	}
 	return position, content, nil
 }
 
@@ -161,29 +193,29 @@ func inspectDatabase(path string, visit func(catalog.Entry)) (summary databaseSu
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
 	err = database.View(func(tx *bolt.Tx) (err error) {
-		// Check runs on another goroutine, where a fault is fatal, so touch all pages here first.
-		err = tx.ForEach(func(_ []byte, bucket *bolt.Bucket) error {
-			return bucket.ForEach(func(_, _ []byte) error { return nil })
-		})
-		var identity []catalog.Entry
-		err = errors.Join(err, visitChanges(tx, func(change catalog.Entry) {
-			if change.Key == catalog.IdentityKey {
-				identity = []catalog.Entry{change}
-			}
-			visit(change)
-		}))
-		catalogID, identityErr := findCatalogID(identity)
-		summary.catalogID = catalogID // It identifies a damaged database too.
-		if err := errors.Join(err, identityErr); err != nil {
-			return err
-		}
-		summary, err = readDatabaseSummary(tx)
-		summary.catalogID, summary.sizeBytes = catalogID, tx.Size()
-		for checkErr := range tx.Check() {
-			err = checkErr
-		}
+		summary, err = inspectTransaction(tx, path, visit)
 		return err
 	})
+	return summary, err
+}
+
+func inspectTransaction(tx *bolt.Tx, path string, visit func(catalog.Entry)) (databaseSummary, error) {
+	if err := verifyPages(tx, path); err != nil {
+		return databaseSummary{}, err
+	}
+	var identity []catalog.Entry
+	err := visitChanges(tx, func(change catalog.Entry) {
+		if change.Key == catalog.IdentityKey {
+			identity = []catalog.Entry{change}
+		}
+		visit(change)
+	})
+	catalogID, identityErr := findCatalogID(identity)
+	if err := errors.Join(err, identityErr); err != nil {
+		return databaseSummary{catalogID: catalogID}, err // The ID identifies a damaged database too.
+	}
+	summary, err := readDatabaseSummary(tx)
+	summary.catalogID, summary.sizeBytes = catalogID, tx.Size()
 	return summary, err
 }
 

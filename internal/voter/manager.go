@@ -71,11 +71,11 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 	}
 }
 
-// confirmReady marks the Service as ready if the member exchanges messages with a leader.
+// confirmReady marks the Service as ready if the member is verified and exchanges messages with a leader.
 func (m *manager) confirmReady(ctx context.Context, running *server) bool {
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	if running.etcd.Lead() == 0 || running.etcd.LinearizableReadNotify(ctx) != nil {
+	if !running.isVerified.Load() || running.etcd.Lead() == 0 || running.etcd.LinearizableReadNotify(ctx) != nil {
 		return false
 	}
 	if err := running.commitOwnAddress(ctx, m.service.config.Self.Address); err != nil {

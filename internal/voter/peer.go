@@ -19,6 +19,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/atomicfile"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -28,6 +29,7 @@ const (
 	databasePath        = "/varve/v1/database"
 	appliedDatabasePath = "/varve/v1/applied-database"
 	heartbeatsPath      = "/varve/v1/heartbeats"
+	digestPath          = "/varve/v1/digest"
 	destroyedPath       = "/varve/v1/destroyed"
 
 	credentialFileName = "credential.pem"
@@ -38,6 +40,8 @@ const (
 	pollTimeout        = time.Second
 	maxMessageBytes    = 1 << 20
 )
+
+var errUnsupportedRequest = errors.New("the release of the voter does not support the request")
 
 // SetCredential replaces the certificate for new connections to other voters.
 func (s *Service) SetCredential(credential pki.Credential) error {
@@ -92,6 +96,8 @@ func (s *Service) newPeerHandler() http.Handler {
 			s.sendDatabase(running, writer)
 		case request.URL.Path == heartbeatsPath:
 			running.serveHeartbeats(writer, request)
+		case request.URL.Path == digestPath:
+			running.serveDigest(writer, request)
 		default:
 			s.serveRaft(running, writer, request)
 		}
@@ -144,6 +150,11 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 		http.Error(writer, errNotLeader.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	if !running.isVerified.Load() {
+		http.Error(writer, errUnconfirmed.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer notify.Send(running.verificationRequests) // The requester refuses a damaged database, and has no other source.
 	if isPresent {
 		s.registerProcess(caller.MemberID, caller.Process)
 	}
@@ -174,13 +185,13 @@ func (s *Service) buildReport() report {
 	result := report{
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
-		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints,
+		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {
 		status := running.raftNode.Status()
 		result.Term = status.GetTerm()
-		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && !running.isStalled.Load() && running.getLeader() != 0
+		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && running.isVerified.Load() && !running.isStalled.Load() && running.getLeader() != 0
 		if running.isLeader() {
 			result.Phase = PhaseLeader
 		}
@@ -199,6 +210,9 @@ func (s *Service) callPeer(ctx context.Context, method, address, path string, bo
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%s%s: %w", address, path, errUnsupportedRequest)
+	}
 	if response.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
 		return fmt.Errorf("voter %s answered %s: %s", address, response.Status, bytes.TrimSpace(message))

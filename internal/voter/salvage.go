@@ -27,11 +27,11 @@ import (
 // salvageFileName is the temporary copy of the database to which a salvage applies the log.
 const salvageFileName = "salvage.partial"
 
-var errDamagedLog = errors.New("the log is damaged, and the database alone lacks the last commits; " +
+var errDamagedLog = errors.New("the log is damaged, so the last commits may be missing; " +
 	"salvage another voter, or pass --accept-damaged-log if none has survived")
 
 // SalvageReplica returns the records of a stopped voter, for a cluster that has lost its quorum for good.
-// Write logs and attachments are kept. With acceptDamagedLog, it ignores a log that it cannot read.
+// Write logs and attachments are kept. With acceptDamagedLog, it omits the commits that it cannot read from the log.
 func SalvageReplica(directory string, now clock.Timestamp, acceptDamagedLog bool) (catalog.Backup, error) {
 	if err := completeReplacement(directory); err != nil {
 		return catalog.Backup{}, err
@@ -58,10 +58,13 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 		return err
 	}
 	_, content, err := readLog(replica, summary.index)
+	if err == nil { // No other log covers this one, so a tail that may hide a commit counts as damage.
+		err = checkLogTail(replica, func(tail logTail) bool { return !tail.isClean() })
+	}
 	if err != nil && !acceptDamagedLog {
 		return fmt.Errorf("%w: %w", err, errDamagedLog)
 	}
-	if err == nil && summary.index < content.snapshot.GetIndex() {
+	if summary.index < content.snapshot.GetIndex() {
 		if databasePath, err = findReceivedDatabase(replica, content.snapshot.GetIndex()); err != nil {
 			return err
 		}

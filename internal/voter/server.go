@@ -70,6 +70,10 @@ type server struct {
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex     uint64
 	hasCaughtUp, isStalled atomic.Bool
+	// isVerified means that other voters have confirmed the replica's records, and no damage was found since.
+	isVerified atomic.Bool
+	// verificationRequests holds one pending signal.
+	verificationRequests chan struct{}
 	// hasFailedRequest means that a request to another member has failed since followPeers last polled.
 	hasFailedRequest atomic.Bool
 }
@@ -125,6 +129,7 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes, firstSnapshotIndex: firstSnapshot.GetIndex(),
 		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
+		verificationRequests: make(chan struct{}, 1),
 	}
 	s.setPhase(PhaseJoining, etcd.MemberID())
 	if err := errors.Join(raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
@@ -136,7 +141,8 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	running.peerHandler = etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd)
 	running.heartbeats.monitor, running.heartbeats.hasPending = s.monitor, make(chan struct{}, 1)
 	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
-		grpc.ChainUnaryInterceptor(running.enforceQuota),
+		grpc.ChainUnaryInterceptor(running.refuseUnverifiedCall, running.enforceQuota),
+		grpc.ChainStreamInterceptor(running.refuseUnverifiedStream),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: catalog.KeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: catalog.KeepaliveInterval / 2, PermitWithoutStream: true}))

@@ -82,6 +82,7 @@ func (s *Service) adoptCatalogID(catalogID id.Catalog) {
 		state.CatalogID = catalogID
 		return true
 	})
+	s.saveStartMarker()
 }
 
 func (s *Service) recordDestroyed(processes []catalog.Member) error {

@@ -54,13 +54,16 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	return status
 }
 
-// listRedundancyProblems counts a voter only if its own process says that it runs that member under a leader.
-func (s *survey) listRedundancyProblems() []string {
-	voters := s.newest.listVoters()
-	stopped := slices.DeleteFunc(slices.Clone(voters), func(m member) bool {
+// listStoppedVoters omits a voter only if its own process says that it runs that member under a leader.
+func (s *survey) listStoppedVoters() []member {
+	return slices.DeleteFunc(s.newest.listVoters(), func(m member) bool {
 		r, _ := s.findReport(m)
 		return r.Process == m.Process && r.isRunning() && r.MemberID == m.ID && (r.IsFollowing || !r.StatesIdentity)
 	})
+}
+
+func (s *survey) listRedundancyProblems() []string {
+	voters, stopped := s.newest.listVoters(), s.listStoppedVoters()
 	runningCount, requiredCount := len(voters)-len(stopped), computeQuorum(len(voters))+toleratedLossCount
 	if runningCount >= requiredCount {
 		return nil

@@ -73,7 +73,7 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
 	tasks.Go(func() { running.detectStalls(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
-	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.waitUntilFenced} {
+	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.waitUntilFenced, s.verifyContinuously} {
 		tasks.Go(func() {
 			defer cancel()
 			task(ctx, running)

@@ -57,6 +57,8 @@ type report struct {
 	IsFollowing bool
 	// Hints lists addresses from which members have polled this node.
 	Hints []string
+	// StartMarker is the path of the start marker that the process found at its start, or empty.
+	StartMarker string `json:",omitempty"`
 }
 
 func (r report) isRunning() bool { return r.Phase == PhaseRunning || r.Phase == PhaseLeader }

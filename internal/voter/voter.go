@@ -11,6 +11,7 @@
 //     complete log. That log's vote is then necessary for any election.
 //   - Two lost machines never cost a commit or the quorum, at any step of a replacement. A cold start
 //     then runs the learner's replica as a voter, or gives a lost voter a copy of a survivor's database.
+//   - A member serves clients and copies only while its records equal those of the largest group of running voters.
 //   - The group never differs from its initial size by more than one voter.
 //   - A member is a catalog ID and a node name. An address is a hint: a report, a log or a Raft
 //     message counts only for the identity that sent it.
@@ -57,6 +58,8 @@ type Config struct {
 	// number of voters and helps to find the current ones.
 	InitialVoters []string
 	Directory     string
+	// MarkerDirectory holds the start marker, and is on another disk than Directory. If it is empty, there is no marker.
+	MarkerDirectory string
 	// GetDirectoryCatalogID returns the catalog that the node's other data belongs to, or the empty ID. It may be nil.
 	GetDirectoryCatalogID func() id.Catalog
 	Credential            pki.Credential
@@ -86,7 +89,9 @@ type Service struct {
 	monitor *membership.Monitor
 	members atomic.Pointer[membership.View]
 
-	addresses addressBook
+	// startMarker is the result of findStartMarker in Open.
+	startMarker string
+	addresses   addressBook
 	// isSearching means that the last poll found no leader and missed members.
 	isSearching      atomic.Bool
 	earliestCreation atomic.Pointer[time.Time]
@@ -141,6 +146,8 @@ func Open(config Config) (*Service, error) {
 	if err := s.SetCredential(config.Credential); err != nil {
 		return nil, err
 	}
+	s.saveStartMarker()
+	s.startMarker = s.findStartMarker()
 	s.registerMetrics()
 	return s, nil
 }

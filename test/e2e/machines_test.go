@@ -133,6 +133,7 @@ func TestClientSkipsEndpointsOfAnotherCatalog(t *testing.T) {
 	waitForHealthyNodes(t, cluster, 6)
 	otherConfig := copyToNewDirectory(t, cluster.ConfigPath)
 	voters := cluster.StopAllNodes(t)[:5]
+	removeStartMarker(t, cluster)
 	for _, voter := range voters {
 		require.NoError(t, os.RemoveAll(voter.DataDirectory))
 	}

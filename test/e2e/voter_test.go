@@ -21,6 +21,14 @@ func createDetachedVolume(t *testing.T, cluster *harness.Cluster) []byte {
 	return content
 }
 
+// removeStartMarker lets empty voters create a second catalog, as those of an older release do.
+func removeStartMarker(t *testing.T, cluster *harness.Cluster) {
+	paths, err := filepath.Glob(filepath.Join(cluster.Directory, "clusters", "a", "started-*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, os.Remove(paths[0]))
+}
+
 func TestCatalogSurvivesBootOfAllVotersWithoutDisks(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t)
@@ -29,6 +37,7 @@ func TestCatalogSurvivesBootOfAllVotersWithoutDisks(t *testing.T) {
 	for _, node := range nodes {
 		require.NoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".unmounted"))
 	}
+	removeStartMarker(t, cluster)
 	cluster.StartAllNodes(t)
 	for index, node := range nodes {
 		cluster.KillNodes(t, node.Name)

@@ -32,6 +32,8 @@ node:
   metricsPort: 9740
   # Directories on the machine.
   dataDirectory: /var/lib/varve
+  # Host directory on the system disk that records that the cluster has started, so that a boot without the data disks creates no empty cluster.
+  markerDirectory: /var/lib/varve-marker
   extraDisks: []
   # The block pool leaves this share of the file system of dataDirectory free, because the kubelet evicts pods
   # when less than 15% of its own is. Set 0 if dataDirectory has a disk to itself.

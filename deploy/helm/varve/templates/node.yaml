@@ -45,6 +45,7 @@ spec:
             - run
             - --join=/etc/varve/node.yaml
             - --data-dir=/var/lib/varve
+            - --marker-dir=/var/lib/varve-marker
             - --name=$(NODE_NAME)
             - --advertise=[$(NODE_IP)]:{{ .Values.node.port }}
             - --metrics-address=[$(NODE_IP)]:{{ .Values.node.metricsPort }}
@@ -78,6 +79,7 @@ spec:
           volumeMounts:
             - {name: credential, mountPath: /etc/varve, readOnly: true}
             - {name: data, mountPath: /var/lib/varve}
+            - {name: marker, mountPath: /var/lib/varve-marker}
             - {name: devices, mountPath: /dev}
             - {name: device-state, mountPath: /run/varve-devices}
             {{- range $index, $_ := .Values.node.extraDisks }}
@@ -86,6 +88,7 @@ spec:
       volumes:
         {{- include "varve.credentialVolume" (list . "node") | nindent 8 }}
         - {name: data, hostPath: {path: {{ quote .Values.node.dataDirectory }}, type: DirectoryOrCreate}}
+        - {name: marker, hostPath: {path: {{ quote .Values.node.markerDirectory }}, type: DirectoryOrCreate}}
         - {name: devices, hostPath: {path: /dev, type: Directory}}
         - {name: device-state, hostPath: {path: /run/varve-devices, type: DirectoryOrCreate}}
         - {name: modules, hostPath: {path: /lib/modules}}
