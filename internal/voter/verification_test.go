@@ -136,16 +136,16 @@ func removeRecords(t *testing.T, path, text string) {
 
 func TestReplicaThatLacksARecordServesNoClientAndIsReplaced(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 3, time.Hour)
-	c.killNodes(2) // The cold start then uses the replicas of the others.
+	c := startCluster(t, 5, 5, time.Hour)
+	c.killNodes(3, 4) // The cold start then uses the replicas of the others.
 	c.createVolume("committed")
 	c.terminateNodes(0)
-	c.killNodes(1)
+	c.killNodes(1, 2)
 	removeRecords(t, datadir.ToBackendFileName(c.getReplicaPath(0)), "committed")
 	client, err := connectClient(c.settings[0].Credential, catalog.ClientConfig{ListVoters: func() []string { return []string{c.settings[0].Address} }})
 	require.NoError(t, err)
 	defer client.Close()
-	c.startNodes(0, 1, 2)
+	c.startNodes(c.listIndexes()...)
 	volumes, err := catalog.New(client).ListVolumes(c.ctx)
 	require.NoError(t, err)
 	require.Len(t, volumes, 1)

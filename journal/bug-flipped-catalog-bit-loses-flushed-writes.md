@@ -1,0 +1,13 @@
+# A flipped bit on one voter made a volume read as zeros
+
+Found by a model testing disk faults. A lower element count in a leaf page hid a volume's record on one voter. The others copied that database, and garbage collection deleted the blocks.
+
+**Cause.** Pages have no checksum, bbolt's check accepts a lower count, and nothing compared the members.
+
+**Fix.** `verifyPages` requires that the data of a page starts right after its elements and has no gaps, which fixes the count. A member serves only after other voters confirm a digest of its records. Listings of roots and backups need a majority.
+
+A stored digest was rejected because older members would leave it stale, and etcd's hash because it blocks commits.
+
+**Cost.** One comparison before a member serves, periodic scans, and a new peer request; none was measured. Members of older releases compute no digest. If all three starters differ and pass the page check, none serves.
+
+**Test.** `TestFlippedPageBitsAreDetectedOrHarmless`, `TestReplicaThatLacksARecordServesNoClientAndIsReplaced`.
