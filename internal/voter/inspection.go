@@ -15,7 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -30,7 +29,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -67,7 +65,7 @@ func classifyInspection(directory string, inspect func() error) error {
 	if err := inspect(); !suggestsDamage(err) {
 		return err
 	}
-	err := visitFiles(directory, func(file vfs.File) error {
+	err := visitFiles(directory, os.O_RDONLY, func(file *os.File) error {
 		_, err := io.Copy(io.Discard, file)
 		return err
 	})
@@ -89,22 +87,12 @@ func isMediaError(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 
-// evictReplica makes the next reads of the files in directory return what the disk has.
-// After a failed writeback, Linux keeps the unwritten pages in its cache and marks them clean.
-func evictReplica(directory string) error {
-	return visitFiles(directory, func(file vfs.File) error {
-		_ = file.Sync() // The pages that it fails to write are evicted too.
-		fileio.EvictRange(file, 0, 0)
-		return nil
-	})
-}
-
-func visitFiles(directory string, visit func(vfs.File) error) error {
+func visitFiles(directory string, openFlags int, visit func(*os.File) error) error {
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		file, err := vfs.Default.Open(path)
+		file, err := os.OpenFile(path, openFlags, 0)
 		if err != nil {
 			return err
 		}
@@ -115,9 +103,6 @@ func visitFiles(directory string, visit func(vfs.File) error) error {
 // inspectReplica verifies the files of a stopped member without changing them.
 // An error for which isReplicaLost is false says nothing about their content.
 func inspectReplica(directory string, logger *slog.Logger) (summary replicaSummary, err error) {
-	if err := evictReplica(directory); err != nil {
-		return replicaSummary{}, err
-	}
 	var incarnation clock.Timestamp
 	err = classifyInspection(directory, func() (err error) {
 		defer convertPanic(&err)

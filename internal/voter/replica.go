@@ -90,6 +90,29 @@ func (s *Service) renewReplicaFiles() error {
 	})
 }
 
+// rewriteReplica makes durable what reads of the files in directory return. After a failed
+// writeback, Linux keeps the unwritten pages in its cache and marks them clean, so a sync alone skips them.
+func rewriteReplica(directory string) error {
+	chunk := make([]byte, copyChunkBytes)
+	return visitFiles(directory, os.O_RDWR, func(file *os.File) error {
+		for offset := int64(0); ; offset += copyChunkBytes {
+			readBytes, err := file.ReadAt(chunk, offset)
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			if readBytes == 0 {
+				return file.Sync()
+			}
+			if isZero(chunk[:readBytes]) { // A write would allocate the holes of a sparse file.
+				continue
+			}
+			if _, err := file.WriteAt(chunk[:readBytes], offset); err != nil {
+				return err
+			}
+		}
+	})
+}
+
 // reassignReplica changes the member ID of the stopped replica in parent. It keeps every log entry, the term and the vote.
 func reassignReplica(parent string, incarnation clock.Timestamp, memberID types.ID) error {
 	source := filepath.Join(parent, replicaDirectoryName)

@@ -42,6 +42,8 @@ type supervisorState struct {
 	replyTimeoutExtension time.Duration
 	// databaseBytes is the size of the replica's pages at its last inspection.
 	databaseBytes int64
+	// isReplicaDurable means that rewriteReplica has succeeded since the last inspection.
+	isReplicaDurable bool
 	// hasLeakedFiles means that a failed start of etcd holds the replica's files open.
 	hasLeakedFiles  bool
 	restartDelay    time.Duration
@@ -127,7 +129,7 @@ func (s *Service) inspectOwnReplica() error {
 	case areDifferentCatalogs(summary.database.catalogID, s.GetCatalogID()):
 		return fmt.Errorf("the replica is of catalog %s, expected %s", summary.database.catalogID, s.GetCatalogID())
 	}
-	s.databaseBytes = summary.database.sizeBytes
+	s.databaseBytes, s.isReplicaDurable = summary.database.sizeBytes, false
 	s.adoptConfiguration(summary.configuration)
 	s.setWaiting(summary)
 	return nil
@@ -224,6 +226,10 @@ func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error
 	}
 	if err == nil && usesOwnReplica {
 		err = prepareForWrites(s.getPath(replicaDirectoryName), s.databaseBytes)
+	}
+	if err == nil && usesOwnReplica && !s.isReplicaDurable {
+		err = rewriteReplica(s.getPath(replicaDirectoryName))
+		s.isReplicaDurable = err == nil
 	}
 	return err
 }

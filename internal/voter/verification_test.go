@@ -194,3 +194,17 @@ func TestVotersWithoutTheirDisksCreateNoSecondCatalog(t *testing.T) {
 	c.startNodes(0, 1, 2)
 	c.requireVolumes("original")
 }
+
+func TestColdStartWritesCachedFilesAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, time.Hour)
+	c.createVolume("committed")
+	c.killNodes(0)
+	path, oldTime := filepath.Join(c.getReplicaPath(0), incarnationFileName), time.Unix(1, 0) // etcd does not write this file.
+	require.NoError(t, os.Chtimes(path, oldTime, oldTime))
+	c.startNodes(0)
+	c.requireVolumes("committed")
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, info.ModTime().After(oldTime))
+}
