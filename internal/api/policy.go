@@ -18,7 +18,7 @@ type methodRule struct {
 	// worksWhileStarting admits requests before the node has reached the catalog.
 	worksWhileStarting bool
 	// ordersAttempts refuses a delayed attempt of a request that its client has repeated. It
-	// is for the methods that have no precondition and could undo a later change.
+	// is for the methods that could undo a later change that no precondition covers.
 	ordersAttempts bool
 }
 
@@ -47,12 +47,12 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_MapOffset_FullMethodName:      {roles: operators},
 	varvev1.VolumeService_CreateVolume_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_AttachVolume_FullMethodName:   {roles: provisioners, isAudited: true},
-	varvev1.VolumeService_DetachVolume_FullMethodName:   {roles: provisioners, isAudited: true},
+	varvev1.VolumeService_DetachVolume_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_CloneVolume_FullMethodName:    {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_ResizeVolume_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_DeleteVolume_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_UpdateLabels_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
-	varvev1.VolumeService_BeginFormat_FullMethodName:    {roles: provisioners, isAudited: true},
+	varvev1.VolumeService_BeginFormat_FullMethodName:    {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_FinishFormat_FullMethodName:   {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_RestoreVolume_FullMethodName:  {roles: provisioners, isAudited: true},
 	varvev1.VolumeService_UndeleteVolume_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
@@ -62,7 +62,7 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_SetClusterHold_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_PurgeVolume_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_ExpireHistory_FullMethodName:  {roles: administrators, isAudited: true},
-	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true},
+	varvev1.VolumeService_SalvageVolume_FullMethodName:  {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.RestorePlanService_ListRestorePlans_FullMethodName: {roles: observers},
 	varvev1.RestorePlanService_BeginRestorePlan_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},

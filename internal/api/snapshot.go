@@ -63,13 +63,16 @@ func (s *snapshotService) DeleteSnapshot(ctx context.Context, request *varvev1.D
 	if err := id.ValidateName(request.Name); err != nil {
 		return nil, err
 	}
-	if err := s.authorizeDeletion(ctx, request); err != nil {
-		return nil, err
-	}
-	if getCaller(ctx).Role == pki.RoleCSI {
+	switch role := getCaller(ctx).Role; {
+	case role == pki.RoleAdministrator:
+		return &emptypb.Empty{}, s.Volumes.DeleteSnapshot(ctx, request.Volume, request.Name)
+	case role != pki.RoleCSI:
+		return &emptypb.Empty{}, s.Volumes.DeleteRedundantSnapshot(ctx, request.Volume, request.Name)
+	case strings.HasPrefix(request.Name, csiSnapshotPrefix):
 		return &emptypb.Empty{}, s.Volumes.SoftDeleteSnapshot(ctx, request.Volume, request.Name)
+	default:
+		return nil, status.Errorf(codes.PermissionDenied, "role %q may delete only snapshots whose name starts with %q", role, csiSnapshotPrefix)
 	}
-	return &emptypb.Empty{}, s.Volumes.DeleteSnapshot(ctx, request.Volume, request.Name)
 }
 
 func (s *snapshotService) UndeleteSnapshot(ctx context.Context, request *varvev1.UndeleteSnapshotRequest) (*varvev1.Snapshot, error) {
@@ -78,29 +81,6 @@ func (s *snapshotService) UndeleteSnapshot(ctx context.Context, request *varvev1
 		return nil, err
 	}
 	return formatSnapshot(snapshot), nil
-}
-
-// authorizeDeletion limits the CSI driver to its own snapshots, and operators to
-// those whose instant the volume's history still holds.
-func (s *snapshotService) authorizeDeletion(ctx context.Context, request *varvev1.DeleteSnapshotRequest) error {
-	switch role := getCaller(ctx).Role; {
-	case role == pki.RoleAdministrator, role == pki.RoleCSI && strings.HasPrefix(request.Name, csiSnapshotPrefix):
-		return nil
-	case role == pki.RoleCSI:
-		return status.Errorf(codes.PermissionDenied, "role %q may delete only snapshots whose name starts with %q", role, csiSnapshotPrefix)
-	}
-	info, err := s.Volumes.Get(ctx, request.Volume)
-	if err != nil {
-		return err
-	}
-	snapshots, err := s.Volumes.ListSnapshots(ctx, request.Volume)
-	for _, snapshot := range snapshots {
-		if snapshot.Name == request.Name && snapshot.Time < info.EarliestTime {
-			return status.Errorf(codes.PermissionDenied,
-				"snapshot %q is older than the retention, so deleting it destroys that instant; ask an administrator", request.Name)
-		}
-	}
-	return err
 }
 
 func formatSnapshot(snapshot volume.Snapshot) *varvev1.Snapshot {

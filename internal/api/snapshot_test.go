@@ -60,3 +60,30 @@ func TestSnapshotDeletedByCSIIsRecoverableForTheRetention(t *testing.T) {
 	}
 	requireCode(codes.NotFound)(operator.UndeleteSnapshot(ctx, recovery))
 }
+
+func TestOperatorDeletesOnlySnapshotsWhoseInstantRemainsRestorable(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5)
+	ctx, operator := t.Context(), cluster.NewClient(t, pki.RoleOperator)
+	requireOK := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
+	requireDeletion := func(expected codes.Code, name string) {
+		t.Helper()
+		_, err := operator.DeleteSnapshot(ctx, &varvev1.DeleteSnapshotRequest{Volume: "data", Name: name})
+		require.Equal(t, expected, status.Code(err), "%v", err)
+	}
+	requireOK(cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: 4096}))
+	var instants []*varvev1.Instant
+	for _, name := range []string{"before", "expired", "after"} {
+		snapshot, err := cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: "data", Name: name})
+		require.NoError(t, err)
+		instants = append(instants, &varvev1.Instant{Kind: &varvev1.Instant_Time{Time: snapshot.Time}})
+	}
+	requireOK(cluster.ExpireHistory(ctx, &varvev1.ExpireHistoryRequest{Name: "data", Range: &varvev1.TimeRange{From: instants[0], To: instants[2]}}))
+	requireDeletion(codes.PermissionDenied, "expired")
+	requireDeletion(codes.OK, "before")
+	requireDeletion(codes.OK, "before")
+
+	requireOK(cluster.DeleteVolume(ctx, &varvev1.DeleteVolumeRequest{Name: "data"}))
+	requireOK(cluster.PurgeVolume(ctx, &varvev1.PurgeVolumeRequest{Name: "data"}))
+	requireDeletion(codes.PermissionDenied, "after")
+}

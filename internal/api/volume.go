@@ -66,14 +66,14 @@ func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.Rest
 	}
 	result, err := s.Volumes.Restore(ctx, volume.RestoreRequest{
 		Name: request.Name, To: parseInstant(request.To), Force: request.Force, DryRun: request.DryRun,
-		CountChanges: request.CountChanges, Precondition: precondition,
+		CountChanges: request.CountChanges, Precondition: precondition, PlanID: request.PlanId,
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &varvev1.RestoreVolumeResponse{
 		RestoredTo: FormatTimestamp(result.RestoredTo), UndoTime: FormatTimestamp(result.UndoTime),
-		ChangedBytes: result.ChangedBytes,
+		ChangedBytes: result.ChangedBytes, AlreadyRestored: result.IsAlreadyRestored,
 	}, nil
 }
 

@@ -147,4 +147,13 @@ type VolumeRestore struct {
 	To, UndoTime clock.Timestamp
 	// Sequence is the last write before the restore.
 	Sequence id.Sequence
+
+	// The remaining fields describe the last execution, whereas a repetition keeps UndoTime.
+	// They are zero after a node of an earlier release has rewritten the record.
+	Time clock.Timestamp `cbor:",omitempty"`
+	// FencedEpoch is the epoch that the restore ended.
+	FencedEpoch id.Epoch `cbor:",omitempty"`
+	PlanID      string   `cbor:",omitempty"`
+	// RequestRevision orders commands. It is the revision of the plan or, without one, of the fence.
+	RequestRevision id.Revision `cbor:",omitempty"`
 }

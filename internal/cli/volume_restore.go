@@ -31,6 +31,9 @@ type restoreReport struct {
 	RestoredTo string           `json:"restored_to"`
 	DryRun     bool             `json:"dry_run"`
 	Volumes    []*volumeRestore `json:"volumes"`
+
+	// planID is empty in the check pass, and if the cluster's version cannot record a plan.
+	planID string
 }
 
 type volumeRestore struct {
@@ -39,7 +42,7 @@ type volumeRestore struct {
 	Error   string         `json:"error,omitempty"`
 	// UndoTime is the instant whose restore undoes this one.
 	UndoTime string `json:"undo_time,omitempty"`
-	// IsAlreadyRestored means that the interrupted command restored the volume, and that this one left it unchanged.
+	// IsAlreadyRestored means that another run of the command restored the volume, and that this one left it unchanged.
 	IsAlreadyRestored bool `json:"already_restored,omitempty"`
 	// ChangedBytes is the size of the blocks that would change. Only --dry-run sets it.
 	ChangedBytes *uint64 `json:"changed_bytes,omitempty"`
@@ -146,6 +149,14 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	if options.selector == "" {
 		request.Names = sortedNames
 	}
+	earlierPlans, err := listRestorePlans(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	isReplaced := map[string]bool{}
+	for _, plan := range earlierPlans {
+		isReplaced[plan.Id] = countPlannedVolumes(plan, sortedNames) == len(plan.Names)
+	}
 	begun, err := app.beginRestorePlan(ctx, cluster, request)
 	if err != nil {
 		return err
@@ -153,12 +164,11 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	isEnded := func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id && !begun.Resumed }
 	report, err := checkVolumes(begun.Plan.To, begun.UndoTimes)
 	if err == nil {
+		report.planID = begun.Plan.Id
 		if err := app.runRestorePass(ctx, cluster, report, outcomeRestored, options.force); err != nil {
 			return app.printRestoreReport(report, err)
 		}
-		isEnded = func(plan *varvev1.RestorePlan) bool {
-			return plan.Id == begun.Plan.Id || countPlannedVolumes(plan, sortedNames) == len(plan.Names)
-		}
+		isEnded = func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id || isReplaced[plan.Id] }
 	}
 	// The plan ends after the output, so a repetition selects a new instant only after a printed result.
 	err = app.printRestoreReport(report, err)
@@ -221,11 +231,11 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 			return nil
 		}
 		request := &varvev1.RestoreVolumeRequest{
-			Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun,
+			Name: volume.Name, To: volume.to, Force: force, DryRun: isCheck, CountChanges: report.DryRun, PlanId: report.planID,
 		}
 		response, err := cluster.RestoreVolume(ctx, request)
 		if response.GetUndoTime() != nil {
-			volume.UndoTime = formatTime(response.UndoTime)
+			volume.UndoTime, volume.IsAlreadyRestored = formatTime(response.UndoTime), response.AlreadyRestored
 		}
 		if err == nil && report.DryRun {
 			volume.ChangedBytes = &response.ChangedBytes

@@ -30,13 +30,18 @@ func (app *application) beginRestorePlan(ctx context.Context, cluster *client.Cl
 	return response, nil
 }
 
-// endRestorePlans ends and returns the plans that isSelected accepts.
-func endRestorePlans(ctx context.Context, cluster *client.Client, isSelected func(*varvev1.RestorePlan) bool) ([]*varvev1.RestorePlan, error) {
+func listRestorePlans(ctx context.Context, cluster *client.Client) ([]*varvev1.RestorePlan, error) {
 	response, err := cluster.ListRestorePlans(ctx, &varvev1.ListRestorePlansRequest{})
 	if status.Code(err) == codes.Unimplemented {
 		return nil, nil
 	}
-	plans := slices.DeleteFunc(response.GetPlans(), func(plan *varvev1.RestorePlan) bool { return !isSelected(plan) })
+	return response.GetPlans(), err
+}
+
+// endRestorePlans ends and returns the plans that isSelected accepts.
+func endRestorePlans(ctx context.Context, cluster *client.Client, isSelected func(*varvev1.RestorePlan) bool) ([]*varvev1.RestorePlan, error) {
+	plans, err := listRestorePlans(ctx, cluster)
+	plans = slices.DeleteFunc(plans, func(plan *varvev1.RestorePlan) bool { return !isSelected(plan) })
 	for _, plan := range plans {
 		if _, err := cluster.EndRestorePlan(ctx, &varvev1.EndRestorePlanRequest{Id: plan.Id}); err != nil {
 			return nil, err

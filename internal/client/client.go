@@ -121,6 +121,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 			if lastFailure == nil || !hasEnded(ctx) { // An interrupted attempt has heard only some endpoints.
 				lastFailure = err
 			}
+			if hasUnknownOutcome, isTracked := ctx.Value(unknownOutcomeKey{}).(*bool); isTracked && state.lastPing.Load() != nil {
+				*hasUnknownOutcome = true
+			}
 			c.lastReady.Store(nil)
 			if c.OnRetry != nil && ctx.Err() == nil {
 				c.OnRetry(err)

@@ -156,6 +156,19 @@ func TestOnlyAnAutomaticPreconditionIsRenewed(t *testing.T) {
 	require.Equal(t, codes.Aborted, status.Code(err))
 }
 
+func TestPreconditionIsNotRenewedAgainstAWriterThatFollowsAnUnknownOutcome(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.beforeAttach.Store(new(func(node *fakeNode) {
+		cluster.epoch.Add(2) // The attempt commits, and then another client attaches.
+		node.isUnready.Store(true)
+		<-cluster.ctx.Done()
+	}))
+	_, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Force: true})
+	require.Equal(t, codes.Aborted, status.Code(err))
+	require.ErrorContains(t, err, "may have taken effect")
+	require.EqualValues(t, 2, cluster.epoch.Load())
+}
+
 func TestUnavailableClusterIsReportedAndRetriedUntilTheContextEnds(t *testing.T) {
 	cluster := startFakeCluster(t)
 	for _, node := range cluster.nodes {

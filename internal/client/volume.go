@@ -15,7 +15,11 @@ import (
 // AttachVolume is the API method, with a precondition added if request has none.
 func (c *Client) AttachVolume(ctx context.Context, request *varvev1.AttachVolumeRequest, options ...grpc.CallOption) (*varvev1.Attachment, error) {
 	request = proto.CloneOf(request)
-	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, func() (*varvev1.Attachment, error) {
+	isAutomatic := request.Precondition == nil
+	canResume := func(volume *varvev1.Volume) bool {
+		return isAutomatic && (!request.Force || volume.Epoch <= request.Precondition.Epoch+1)
+	}
+	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Attachment, error) {
 		return c.VolumeServiceClient.AttachVolume(ctx, request, options...)
 	})
 }
@@ -23,7 +27,8 @@ func (c *Client) AttachVolume(ctx context.Context, request *varvev1.AttachVolume
 // DetachVolume is the API method, with a precondition added if request has none.
 func (c *Client) DetachVolume(ctx context.Context, request *varvev1.DetachVolumeRequest, options ...grpc.CallOption) (*varvev1.Volume, error) {
 	request = proto.CloneOf(request)
-	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, func() (*varvev1.Volume, error) {
+	canResume := func(volume *varvev1.Volume) bool { return volume.AttachedNode == "" }
+	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Volume, error) {
 		return c.VolumeServiceClient.DetachVolume(ctx, request, options...)
 	})
 }
@@ -31,7 +36,10 @@ func (c *Client) DetachVolume(ctx context.Context, request *varvev1.DetachVolume
 // RestoreVolume is the API method, with a precondition added if request has none.
 func (c *Client) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolumeRequest, options ...grpc.CallOption) (*varvev1.RestoreVolumeResponse, error) {
 	request = proto.CloneOf(request)
-	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, func() (*varvev1.RestoreVolumeResponse, error) {
+	canResume := func(volume *varvev1.Volume) bool {
+		return request.DryRun || volume.AttachedNode == "" && volume.Epoch <= request.Precondition.Epoch+1
+	}
+	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.RestoreVolumeResponse, error) {
 		return c.VolumeServiceClient.RestoreVolume(ctx, request, options...)
 	})
 }
@@ -39,33 +47,46 @@ func (c *Client) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolu
 // DeleteVolume is the API method, with a precondition added if request has none.
 func (c *Client) DeleteVolume(ctx context.Context, request *varvev1.DeleteVolumeRequest, options ...grpc.CallOption) (*varvev1.Volume, error) {
 	request = proto.CloneOf(request)
-	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, func() (*varvev1.Volume, error) {
+	canResume := func(volume *varvev1.Volume) bool { return volume.DeletedTime != nil }
+	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Volume, error) {
 		return c.VolumeServiceClient.DeleteVolume(ctx, request, options...)
 	})
 }
 
-// callWithPrecondition stores the volume's present state in *precondition and
-// runs call. It repeats both if the state changed in between.
+// unknownOutcomeKey is the context key of a *bool that Invoke sets when it abandons an attempt that a node may have received.
+type unknownOutcomeKey struct{}
+
+// callWithPrecondition runs call. If *precondition is nil, it stores the volume's present state there, and
+// repeats both if the state changed in between. Once an attempt has an unknown outcome, the change may be its own,
+// followed by those of other clients. Any precondition is then renewed only if canResume accepts the
+// new state, and it is never renewed for another volume of the same name.
 func callWithPrecondition[Response any](ctx context.Context, c *Client, name string, precondition **varvev1.Precondition,
-	call func() (*Response, error),
-) (*Response, error) {
-	if *precondition != nil {
-		return call()
-	}
-	var response *Response
-	var err error
+	canResume func(*varvev1.Volume) bool, call func(context.Context) (*Response, error),
+) (response *Response, err error) {
+	isAutomatic, hasUnknownOutcome := *precondition == nil, false
+	callCtx := context.WithValue(ctx, unknownOutcomeKey{}, &hasUnknownOutcome)
 	// The backoff ends a duel between two clients that fence each other.
 	_ = retry.UntilSuccess(ctx, func() error {
-		var volume *varvev1.Volume
-		if volume, err = c.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name}); err == nil {
+		if isRenewal := err != nil; isRenewal || isAutomatic {
+			volume, readErr := c.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name})
+			if readErr != nil {
+				err = readErr
+				return retry.Permanent(err)
+			}
+			if isRenewal && (volume.Id != (*precondition).VolumeId || hasUnknownOutcome && !canResume(volume)) {
+				return retry.Permanent(err)
+			}
 			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
-			response, err = call()
 		}
-		if status.Code(err) == codes.Aborted {
+		if response, err = call(callCtx); status.Code(err) == codes.Aborted && (isAutomatic || hasUnknownOutcome) {
 			return err
 		}
 		return nil
 	})
+	if hasUnknownOutcome && status.Code(err) == codes.Aborted {
+		return nil, status.Errorf(codes.Aborted, "the request was interrupted and may have taken effect, and volume %q has changed since; "+
+			"check `varve volume history %[1]s` before repeating it", name)
+	}
 	return response, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -34,6 +35,8 @@ const (
 	rollbackDeadlineAnnotation = "varve.io/rollback-deadline"
 )
 
+var uidSuffixPattern = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+
 // claimOptions are the properties of a claim that affect provisioning.
 type claimOptions struct {
 	// sourceTime is nil for the present.
@@ -46,7 +49,7 @@ type claimOptions struct {
 }
 
 // readClaimOptions fails if it cannot read the claim, since ignoring an annotation would provision the wrong content.
-func (d *driver) readClaimOptions(ctx context.Context, parameters volumeParameters, source *spec.VolumeContentSource) (claimOptions, error) {
+func (d *driver) readClaimOptions(ctx context.Context, parameters volumeParameters, claimUID string, source *spec.VolumeContentSource) (claimOptions, error) {
 	if d.Kubernetes == nil {
 		return claimOptions{}, nil
 	}
@@ -57,6 +60,10 @@ func (d *driver) readClaimOptions(ctx context.Context, parameters volumeParamete
 	claim, err := d.Kubernetes.GetClaim(ctx, parameters.namespace, parameters.claim)
 	if err != nil {
 		return claimOptions{}, fmt.Errorf("read claim %s/%s: %w", parameters.namespace, parameters.claim, err)
+	}
+	if claimUID != "" && claimUID != string(claim.UID) {
+		return claimOptions{}, status.Errorf(codes.NotFound, "claim %s/%s with UID %s was deleted; the present claim of that name has UID %s",
+			claim.Namespace, claim.Name, claimUID, claim.UID)
 	}
 	options, err := parseClaimOptions(claim.Annotations, source)
 	if err != nil {

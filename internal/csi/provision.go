@@ -20,7 +20,9 @@ import (
 type provisionRequest struct {
 	volumeParameters
 	claimOptions
-	name     string
+	name string
+	// claimUID is the UID with which the provisioner ends the name. It is empty for any other name.
+	claimUID string
 	capacity *spec.CapacityRange
 	// minSizeBytes is the smallest size that every requested file system supports.
 	minSizeBytes uint64
@@ -52,6 +54,7 @@ func (s *controllerService) parseCreateRequest(request *spec.CreateVolumeRequest
 		return parsed, err
 	}
 	parsed = provisionRequest{name: encodeName(request.Name), capacity: request.CapacityRange, source: request.VolumeContentSource}
+	parsed.claimUID = uidSuffixPattern.FindString(request.Name)
 	for _, capability := range request.VolumeCapabilities {
 		filesystem, err := s.parseCapability(capability, codes.InvalidArgument)
 		if err != nil {
@@ -82,7 +85,7 @@ func (s *controllerService) provisionVolume(ctx context.Context, request provisi
 		slices.SortFunc(volumes, func(a, b *varvev1.Volume) int { return a.CreatedTime.AsTime().Compare(b.CreatedTime.AsTime()) })
 		return volumes, err
 	}, func(name string) (_ *varvev1.Volume, err error) {
-		if request.claimOptions, err = s.readClaimOptions(ctx, request.volumeParameters, request.source); err != nil {
+		if request.claimOptions, err = s.readClaimOptions(ctx, request.volumeParameters, request.claimUID, request.source); err != nil {
 			return nil, err
 		}
 		if request.tenant != "" {

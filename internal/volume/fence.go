@@ -26,7 +26,14 @@ type Fencer struct {
 // record in the transaction that raises the epoch; if it fails, nothing has changed.
 // After ErrPoolFull the writer is fenced, but its log is not published.
 // The views of a volume that is then deleted or leaving end too.
-func (f *Fencer) Fence(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (fenced catalog.Volume, err error) {
+func (f *Fencer) Fence(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (catalog.Volume, error) {
+	return f.fenceWithConditions(ctx, volume, mutate)
+}
+
+// fenceWithConditions is Fence with further steps in the transaction that raises the epoch.
+func (f *Fencer) fenceWithConditions(
+	ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error, conditions ...catalog.Option,
+) (fenced catalog.Volume, err error) {
 	defer translateError(&err)
 	var events []timeindex.Event
 	taken, err := f.epochs.raiseEpoch(ctx, volume, func(volume *catalog.Volume) error {
@@ -36,7 +43,7 @@ func (f *Fencer) Fence(ctx context.Context, volume catalog.Volume, mutate func(*
 		err := mutate(volume)
 		volume.Attachment = nil
 		return err
-	})
+	}, conditions...)
 	if err != nil {
 		return taken.volume, err
 	}

@@ -35,8 +35,18 @@ func (a *Attachments) BeginFormat(ctx context.Context, name string, attachment i
 }
 
 // FinishFormat makes the content of a volume count as user data.
-func (a *Attachments) FinishFormat(ctx context.Context, name string, attachment id.Attachment) error {
-	_, err := a.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
+func (a *Attachments) FinishFormat(ctx context.Context, name string, attachment id.Attachment) (err error) {
+	defer translateError(&err)
+	volume, err := a.registry.getVolume(ctx, name)
+	if err != nil {
+		return err
+	}
+	// A delayed BeginFormat may have passed its barrier before the format. Every
+	// record that it can pin must have either Formatting or a root with the format's writes.
+	if err := a.pins.flusher.PublishWrites(ctx, volume.ID); err != nil {
+		return err
+	}
+	_, err = a.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		volume.Formatting = false
 		return checkAttachment(*volume, attachment)
 	})

@@ -28,3 +28,18 @@ func TestFormatIsRefusedOnceAVolumeHasHeldUserData(t *testing.T) {
 	f.restoreVolume("data", empty)
 	require.False(t, beginFormat(), "the history has user data")
 }
+
+// A BeginFormat that passed its barrier before the format decides by the root that it pins afterwards.
+func TestFinishFormatPublishesTheWritesOfTheFormat(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	target := f.createStableDisk("data")
+	isAllowed, err := f.manager.BeginFormat(f.ctx, "data", target.attachment.ID)
+	require.NoError(t, err)
+	require.True(t, isAllowed)
+	unformatted := f.getRecord("data")
+	target.writeData(0, generateBlock(1))
+	require.NoError(t, f.manager.FinishFormat(f.ctx, "data", target.attachment.ID))
+	formatted := f.getRecord("data")
+	require.False(t, formatted.Formatting)
+	require.Greater(t, formatted.PublishedSequence, unformatted.PublishedSequence)
+}

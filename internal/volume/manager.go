@@ -99,7 +99,7 @@ func NewManager(options Config) *Manager {
 	m.Settings = &Settings{retention: retentionClock, registry: m.Registry, flusher: m.Flusher}
 	m.Snapshots = &Snapshots{config: config, destage: service, retention: retentionClock, registry: m.Registry, pins: pins, lifecycle: m.Lifecycle}
 	m.HistoryReader = &HistoryReader{config: config, destage: service, pins: pins}
-	m.Restorer = &Restorer{config: config, destage: service, registry: m.Registry, pins: pins, fencer: m.Fencer}
+	m.Restorer = &Restorer{config: config, destage: service, registry: m.Registry, plans: m.RestorePlans, pins: pins, fencer: m.Fencer}
 	m.Trimmer = &Trimmer{
 		config: config, retention: retentionClock, registry: m.Registry, plans: m.RestorePlans, flusher: m.Flusher, views: m.Views,
 		lifecycle: m.Lifecycle, snapshots: m.Snapshots, trimSlot: scheduling.NewStaggerSlot(),

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,6 +18,7 @@ type Restorer struct {
 	config   *Config
 	destage  *destage.Service
 	registry *Registry
+	plans    *RestorePlans
 	pins     *pinner
 	fencer   *Fencer
 }
@@ -24,7 +26,39 @@ type Restorer struct {
 // Restore rolls a volume back to an instant and leaves it detached. A restore is part
 // of the history, so restoring to its UndoTime reverts it. The volume keeps its size.
 // The instant is validated and pinned before the writer is fenced.
+// A request whose Precondition or PlanID shows that it has taken effect returns that result.
 func (r *Restorer) Restore(ctx context.Context, request RestoreRequest) (RestoreResult, error) {
+	plan, err := r.plans.newPlanGuard(ctx, request.PlanID)
+	if err != nil {
+		return RestoreResult{}, err
+	}
+	result, err := r.executeRestore(ctx, request, plan)
+	if err != nil && !request.DryRun {
+		return r.findCompletedRestore(ctx, request, plan, err)
+	}
+	return result, err
+}
+
+// findCompletedRestore returns the last restore of the volume if it satisfies request, and otherwise restoreErr.
+func (r *Restorer) findCompletedRestore(ctx context.Context, request RestoreRequest, plan *planGuard, restoreErr error) (RestoreResult, error) {
+	volume, err := r.registry.getVolume(ctx, request.Name)
+	if err != nil {
+		return RestoreResult{}, restoreErr
+	}
+	last, instant := volume.LastRestore, request.To.Time
+	if request.To.Snapshot != "" {
+		snapshot, _ := r.registry.getSnapshot(ctx, volume, request.To.Snapshot) // restoreErr is reported instead.
+		instant = snapshot.Time
+	}
+	isRepetition := volume.Epoch > last.FencedEpoch && request.Precondition == Precondition{Volume: volume.ID, Epoch: last.FencedEpoch}
+	if last.Time == 0 || last.To != instant || !isRepetition && !plan.isRestoredSinceRequest(volume) {
+		return RestoreResult{}, restoreErr
+	}
+	result := RestoreResult{RestoredTo: last.To, UndoTime: last.UndoTime, IsAlreadyRestored: !isRepetition}
+	return result, clock.WaitUntilPast(ctx, r.config.Clock, min(last.Time, r.config.Clock.ReadInterval().Latest))
+}
+
+func (r *Restorer) executeRestore(ctx context.Context, request RestoreRequest, plan *planGuard) (RestoreResult, error) {
 	source, err := r.pinRestoreSource(ctx, request)
 	if err != nil {
 		return RestoreResult{}, err
@@ -33,7 +67,7 @@ func (r *Restorer) Restore(ctx context.Context, request RestoreRequest) (Restore
 
 	result := RestoreResult{RestoredTo: source.time}
 	if !request.DryRun {
-		result.UndoTime, err = r.restoreVolume(ctx, request, source)
+		result.UndoTime, err = r.restoreVolume(ctx, request, plan, source)
 	} else if request.CountChanges {
 		result.ChangedBytes, err = r.previewRestore(ctx, request.Name, source)
 	}
@@ -62,13 +96,18 @@ func (r *Restorer) pinRestoreSource(ctx context.Context, request RestoreRequest)
 	return r.pins.pinState(ctx, volume.Name, request.To, catalog.PinRestore)
 }
 
-func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, source pinnedState) (undoTime clock.Timestamp, err error) {
+func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, plan *planGuard, source pinnedState) (undoTime clock.Timestamp, err error) {
 	defer translateError(&err)
 	view, err := r.pins.openView(ctx, source)
 	if err != nil {
 		return 0, err
 	}
-	volume, err := r.fencer.Fence(ctx, source.volume, request.checkVolume)
+	var unfenced catalog.Volume
+	requirePlan := func(tx *catalog.Transaction) error { return plan.checkPending(tx, unfenced, source.time) }
+	volume, err := r.fencer.fenceWithConditions(ctx, source.volume, func(volume *catalog.Volume) error {
+		unfenced = *volume
+		return request.checkVolume(volume)
+	}, requirePlan)
 	if err != nil {
 		return 0, err
 	}
@@ -85,18 +124,21 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, so
 		return 0, err
 	}
 	stamp := max(volume.PublishedTime+1, now.Latest)
-	restore := catalog.VolumeRestore{To: source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence}
+	restore := catalog.VolumeRestore{
+		To: source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence,
+		Time: stamp, FencedEpoch: unfenced.Epoch, PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
+	}
 	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.
 	last := volume.LastRestore
 	isUndoRetained := last.UndoTime >= volume.EarliestTime && volume.FindExpiredTimes(last.UndoTime).IsZero()
 	if last.To == restore.To && last.Sequence == restore.Sequence && isUndoRetained {
-		restore = last
+		restore.UndoTime = last.UndoTime
 	}
 	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: fmt.Sprintf("to %s; undo with %s", restore.To, restore.UndoTime)}
 	isAmbiguous := false
 	err = publisher.Publish(ctx, nil, destage.Change{
 		Index:   timeindex.Change{Time: stamp, RestoreTo: view, Events: []timeindex.Event{event}},
-		Options: []catalog.Option{catalog.RequirePin(pin.ID)},
+		Options: []catalog.Option{catalog.RequirePin(pin.ID), requirePlan},
 		Mutate: func(volume *catalog.Volume) error {
 			volume.LastRestore = restore
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)

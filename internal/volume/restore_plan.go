@@ -63,6 +63,10 @@ func (p RestorePlan) hasVolume(name string) bool {
 	return isFound
 }
 
+func (p RestorePlan) isStartedBefore(restore catalog.VolumeRestore) bool {
+	return restore.PlanID != "" && restore.PlanID == p.ID || max(restore.Time-1, restore.UndoTime) >= p.StartedAt
+}
+
 // restoreProgress omits the volumes that were since deleted or restored to another instant.
 type restoreProgress struct {
 	restored, pending []string
@@ -76,7 +80,7 @@ func (p RestorePlan) computeProgress(volumes ...catalog.Volume) (progress restor
 			continue
 		}
 		last := volume.LastRestore
-		isRestoredSinceStart := last.UndoTime >= p.StartedAt
+		isRestoredSinceStart := p.isStartedBefore(last)
 		hasLaterWrites := last.Sequence != volume.PublishedSequence || volume.Attachment != nil
 		if last.To == p.To && (isRestoredSinceStart || !hasLaterWrites) {
 			progress.restored = append(progress.restored, volume.Name)
@@ -156,7 +160,7 @@ func (s *RestorePlans) ListUndoTimes(ctx context.Context, plan RestorePlan) (map
 	volumes, err := s.config.Catalog.ListVolumes(ctx)
 	undoTimes := map[string]clock.Timestamp{}
 	for _, volume := range volumes {
-		if len(plan.computeProgress(volume).restored) > 0 && volume.LastRestore.UndoTime >= plan.StartedAt {
+		if len(plan.computeProgress(volume).restored) > 0 && plan.isStartedBefore(volume.LastRestore) {
 			undoTimes[volume.Name] = volume.LastRestore.UndoTime
 		}
 	}
@@ -230,13 +234,22 @@ func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePla
 
 // EndRestorePlan deletes a plan, if it exists.
 func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string) error {
+	record, err := s.findRestorePlan(ctx, planID)
+	if err != nil || record.Key == "" {
+		return err
+	}
+	return s.deleteRestorePlan(ctx, record)
+}
+
+// findRestorePlan returns the zero record if no plan has planID.
+func (s *RestorePlans) findRestorePlan(ctx context.Context, planID string) (catalog.Record[RestorePlan], error) {
 	records, err := s.records.List(ctx, "")
 	for _, record := range records {
 		if record.Value.ID == planID {
-			return s.deleteRestorePlan(ctx, record)
+			return record, nil
 		}
 	}
-	return err
+	return catalog.Record[RestorePlan]{}, err
 }
 
 // deleteRestorePlan keeps a later plan with the same key.

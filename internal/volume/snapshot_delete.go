@@ -11,6 +11,9 @@ import (
 	"github.com/varve-storage/varve/internal/volume/retention"
 )
 
+// ErrDestroysInstant reports a snapshot whose instant cannot be restored from the history of its volume.
+var ErrDestroysInstant = errors.New("deleting it destroys that instant; ask an administrator")
+
 // DeleteSnapshot destroys a snapshot, if it exists. A hold protects snapshots too.
 func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
 	defer translateError(&err)
@@ -19,6 +22,35 @@ func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string)
 		return err
 	}
 	return s.removeSnapshot(ctx, volume, name)
+}
+
+// DeleteRedundantSnapshot is DeleteSnapshot, but returns ErrDestroysInstant unless the snapshot's time remains restorable.
+func (s *Snapshots) DeleteRedundantSnapshot(ctx context.Context, volumeName, name string) (err error) {
+	defer translateError(&err)
+	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
+	if err != nil {
+		return err
+	}
+	clockState, err := s.retention.ReadState(ctx)
+	if err != nil {
+		return err
+	}
+	var current catalog.Volume
+	readVolume := catalog.RequireVolume(volume, func(stored catalog.Volume) error {
+		current = stored
+		current.AmbiguousTimes = append(clockState.ListAmbiguousTimes(stored.PublishedTime), stored.AmbiguousTimes...)
+		return nil
+	})
+	requireRestorable := catalog.RequireSnapshotState(catalog.Snapshot{Volume: volume.ID, Name: name}, func(snapshot catalog.Snapshot) error {
+		if cmp.Or(checkInstant(current, snapshot.Time, snapshot.Time), checkOwnedAt(current, snapshot.Time)) != nil {
+			return fmt.Errorf("the history of volume %q no longer has the time %s, so %w", volumeName, snapshot.Time, ErrDestroysInstant)
+		}
+		return nil
+	})
+	if err := s.removeSnapshot(ctx, volume, name, readVolume, requireRestorable); !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 // SoftDeleteSnapshot makes a snapshot unusable, if it exists. It keeps its name and its

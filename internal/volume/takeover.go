@@ -45,7 +45,9 @@ type Epochs struct {
 
 // raiseEpoch fences the writer of a volume in the catalog. mutate checks the record and
 // sets its new attachment, in the same transaction.
-func (e *Epochs) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (result takeover, err error) {
+func (e *Epochs) raiseEpoch(
+	ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error, options ...catalog.Option,
+) (result takeover, err error) {
 	result.volume, err = e.config.Catalog.UpdateVolume(ctx, volume, func(volume *catalog.Volume) error {
 		if result.fenced = nil; volume.Attachment != nil {
 			result.fenced = new(getWriterID(*volume))
@@ -57,7 +59,7 @@ func (e *Epochs) raiseEpoch(ctx context.Context, volume catalog.Volume, mutate f
 		}
 		e.AdvanceEpoch(volume)
 		return nil
-	})
+	}, options...)
 	return result, err
 }
 

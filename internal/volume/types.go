@@ -189,6 +189,8 @@ type RestoreRequest struct {
 	// CountChanges makes a dry run set ChangedBytes, at a cost proportional to the changes.
 	CountChanges bool
 	Precondition Precondition
+	// PlanID, if set, names a RestorePlan. It restores each volume once, and none after its end.
+	PlanID string
 }
 
 // RestoreResult is the outcome of Restorer.Restore.
@@ -196,6 +198,8 @@ type RestoreResult struct {
 	RestoredTo clock.Timestamp
 	// UndoTime is the last instant of the state that the restore replaced.
 	UndoTime clock.Timestamp
+	// IsAlreadyRestored means that another request has restored the volume for the plan, and that this one changed nothing.
+	IsAlreadyRestored bool
 	// ChangedBytes is set by a dry run with CountChanges.
 	ChangedBytes uint64
 }

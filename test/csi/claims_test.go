@@ -197,6 +197,10 @@ func TestAdoptionOfMovedVolume(t *testing.T) {
 	clusters.Run(t, "volume", "move", mount.id, relabeled.id, "--to", "b", "--warm", "0s")
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("other", "orders", adopt))
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("shop", "invoices", adopt))
+	deletedClaimRequest := f.applyClaim("shop", "orders", adopt)
+	deletedClaimRequest.Name = "pvc-6f1c1a52-0b7e-4c53-9d0a-3e5f7a9b1c2d"
+	requireCreateFailure(t, destination, codes.NotFound, deletedClaimRequest)
+	request.Name = "pvc-" + f.getClaimField("shop", "orders", ".metadata.uid")
 	adopted := destination.provisionVolume(t, request)
 	require.Equal(t, mount.id, destination.provisionVolume(t, request).id, "a repeated request returns the same volume")
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("shop", "orders", adopt))

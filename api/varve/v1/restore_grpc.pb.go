@@ -30,7 +30,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // RestorePlanService records that a client is restoring volumes to one instant, so that any
-// client can finish. Call BeginRestorePlan, RestoreVolume for each volume, and EndRestorePlan.
+// client can finish. Call BeginRestorePlan, RestoreVolume with plan_id for each volume, and EndRestorePlan.
 type RestorePlanServiceClient interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
 	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.
@@ -83,7 +83,7 @@ func (c *restorePlanServiceClient) EndRestorePlan(ctx context.Context, in *EndRe
 // for forward compatibility.
 //
 // RestorePlanService records that a client is restoring volumes to one instant, so that any
-// client can finish. Call BeginRestorePlan, RestoreVolume for each volume, and EndRestorePlan.
+// client can finish. Call BeginRestorePlan, RestoreVolume with plan_id for each volume, and EndRestorePlan.
 type RestorePlanServiceServer interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
 	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.

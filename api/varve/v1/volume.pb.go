@@ -1370,7 +1370,10 @@ type RestoreVolumeRequest struct {
 	DryRun       bool          `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Precondition *Precondition `protobuf:"bytes,5,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// In a dry run, compute changed_bytes. The time is proportional to the result.
-	CountChanges  bool `protobuf:"varint,6,opt,name=count_changes,json=countChanges,proto3" json:"count_changes,omitempty"`
+	CountChanges bool `protobuf:"varint,6,opt,name=count_changes,json=countChanges,proto3" json:"count_changes,omitempty"`
+	// The id of the RestorePlan that the request belongs to, if any. The request fails with FAILED_PRECONDITION
+	// if the plan has ended without restoring the volume, or a later command has restored it to another instant.
+	PlanId        string `protobuf:"bytes,7,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1447,15 +1450,24 @@ func (x *RestoreVolumeRequest) GetCountChanges() bool {
 	return false
 }
 
+func (x *RestoreVolumeRequest) GetPlanId() string {
+	if x != nil {
+		return x.PlanId
+	}
+	return ""
+}
+
 type RestoreVolumeResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RestoredTo *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=restored_to,json=restoredTo,proto3" json:"restored_to,omitempty"`
 	// Restoring to this instant undoes the restore. Unset in a dry run.
 	UndoTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=undo_time,json=undoTime,proto3" json:"undo_time,omitempty"`
 	// The size of the blocks that the restore would change. Set only with count_changes.
-	ChangedBytes  uint64 `protobuf:"varint,3,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangedBytes uint64 `protobuf:"varint,3,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
+	// Another request has restored the volume to the instant of plan_id, and this one changed nothing.
+	AlreadyRestored bool `protobuf:"varint,4,opt,name=already_restored,json=alreadyRestored,proto3" json:"already_restored,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreVolumeResponse) Reset() {
@@ -1507,6 +1519,13 @@ func (x *RestoreVolumeResponse) GetChangedBytes() uint64 {
 		return x.ChangedBytes
 	}
 	return 0
+}
+
+func (x *RestoreVolumeResponse) GetAlreadyRestored() bool {
+	if x != nil {
+		return x.AlreadyRestored
+	}
+	return false
 }
 
 type CloneVolumeRequest struct {
@@ -2965,19 +2984,21 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rattachment_id\x18\x02 \x01(\tR\fattachmentId\"/\n" +
 	"\x13BeginFormatResponse\x12\x18\n" +
-	"\aallowed\x18\x01 \x01(\bR\aallowed\"\xdd\x01\n" +
+	"\aallowed\x18\x01 \x01(\bR\aallowed\"\xf6\x01\n" +
 	"\x14RestoreVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12:\n" +
 	"\fprecondition\x18\x05 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12#\n" +
-	"\rcount_changes\x18\x06 \x01(\bR\fcountChanges\"\xb2\x01\n" +
+	"\rcount_changes\x18\x06 \x01(\bR\fcountChanges\x12\x17\n" +
+	"\aplan_id\x18\a \x01(\tR\x06planId\"\xdd\x01\n" +
 	"\x15RestoreVolumeResponse\x12;\n" +
 	"\vrestored_to\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"restoredTo\x127\n" +
 	"\tundo_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bundoTime\x12#\n" +
-	"\rchanged_bytes\x18\x03 \x01(\x04R\fchangedBytes\"\xd6\x02\n" +
+	"\rchanged_bytes\x18\x03 \x01(\x04R\fchangedBytes\x12)\n" +
+	"\x10already_restored\x18\x04 \x01(\bR\x0falreadyRestored\"\xd6\x02\n" +
 	"\x12CloneVolumeRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +

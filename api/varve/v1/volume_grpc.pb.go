@@ -66,7 +66,8 @@ type VolumeServiceClient interface {
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
 	BeginFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*BeginFormatResponse, error)
 	FinishFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
-	// RestoreVolume rolls a volume back in place and leaves it detached.
+	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
+	// the same precondition returns the first result, until the volume is restored again.
 	RestoreVolume(ctx context.Context, in *RestoreVolumeRequest, opts ...grpc.CallOption) (*RestoreVolumeResponse, error)
 	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
 	ExpireHistory(ctx context.Context, in *ExpireHistoryRequest, opts ...grpc.CallOption) (*Volume, error)
@@ -367,7 +368,8 @@ type VolumeServiceServer interface {
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
 	BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error)
 	FinishFormat(context.Context, *FormatRequest) (*emptypb.Empty, error)
-	// RestoreVolume rolls a volume back in place and leaves it detached.
+	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
+	// the same precondition returns the first result, until the volume is restored again.
 	RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error)
 	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
 	ExpireHistory(context.Context, *ExpireHistoryRequest) (*Volume, error)
