@@ -126,10 +126,11 @@ func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
 }
 
 func (s *Store) recycleFile(file *logFile) {
-	if !file.isTruncated() {
+	s.checkLink(file)
+	if !s.isFileDamaged(file) {
 		err := file.resetHeader()
 		if err == nil {
-			s.addSpareFile(file, 0)
+			s.addSpareFile(file)
 			return
 		}
 		s.config.Logger.Error("cannot recycle log file", "file", file.path, "error", err)
@@ -137,11 +138,10 @@ func (s *Store) recycleFile(file *logFile) {
 	_ = s.deleteFile(file) // deleteFile logs a failure.
 }
 
-func (s *Store) addSpareFile(file *logFile, addedBytes int64) {
+func (s *Store) addSpareFile(file *logFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spareFiles = append(s.spareFiles, file)
-	s.fileBytes += addedBytes
 	if s.recycledFile == file {
 		s.recycledFile = nil
 	}
@@ -176,6 +176,9 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 		return err
 	}
 	if err = initialize(file); err == nil {
+		file.identity, err = file.handle.Stat()
+	}
+	if err == nil {
 		err = fileSystem.Rename(temporaryPath, file.path)
 	}
 	if err != nil {
@@ -184,7 +187,13 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 	if err := fileio.SyncDirectory(fileSystem, s.config.Directory); err != nil {
 		return errors.Join(err, file.handle.Close(), fileSystem.Remove(file.path))
 	}
-	s.addSpareFile(file, file.size)
+	s.mutex.Lock()
+	s.files, s.fileBytes = append(s.files, file), s.fileBytes+file.size
+	s.mutex.Unlock()
+	if err := s.writeManifest(); err != nil {
+		return errors.Join(err, s.deleteFile(file))
+	}
+	s.addSpareFile(file)
 	return nil
 }
 
@@ -229,12 +238,19 @@ func (s *Store) deleteSpareFile(keptCount int) {
 
 // deleteFile removes a file that has no live batch.
 func (s *Store) deleteFile(file *logFile) error {
-	err := errors.Join(file.handle.Close(), s.config.FS.Remove(file.path))
-	if err != nil {
+	s.mutex.Lock()
+	file.isDeleted = true
+	s.mutex.Unlock()
+	err := s.writeManifest()
+	if err == nil {
+		err = s.removeDurably(s.config.FS.PathBase(file.path))
+	}
+	if err = errors.Join(err, file.handle.Close()); err != nil {
 		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fileBytes -= file.size
+	s.files = slices.DeleteFunc(s.files, func(other *logFile) bool { return other == file })
 	return err
 }

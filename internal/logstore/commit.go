@@ -157,7 +157,7 @@ func (s *Store) finishCommit(current *group, err error) {
 	} else if len(current.entries) > 0 {
 		s.indexGroupLocked(current)
 	}
-	if s.activeFile == s.erasedFile {
+	if file := s.activeFile; file != nil && (file == s.erasedFile || file.isDamaged) {
 		s.retireActiveFileLocked()
 	}
 	waiters := current.waiters

@@ -47,15 +47,19 @@ func (s *Store) eraseFiles(ctx context.Context, isSelected func(*logFile) bool) 
 	defer s.workers.Done()
 	files := s.listFilesLocked()
 	s.mutex.Unlock()
+	var failures error
 	for _, file := range files {
+		if err := s.checkRunning(ctx); err != nil {
+			return err
+		}
 		if !isSelected(file) {
 			continue
 		}
 		if err := s.eraseFile(ctx, file); err != nil {
-			return fmt.Errorf("erase %s: %w", file.path, err)
+			failures = errors.Join(failures, fmt.Errorf("erase %s: %w", file.path, err))
 		}
 	}
-	return nil
+	return failures
 }
 
 // listFilesLocked puts the files with live batches last, because those are usually trimmed before their turn.
@@ -119,7 +123,7 @@ func (s *Store) claimFile(file *logFile) claimResult {
 		return claimNeedsRelocation
 	case file == s.recycledFile || file.readerCount > 0:
 		return claimMustWait
-	case file.usedSize <= pageSize:
+	case file.usedSize <= pageSize && !file.isDamaged:
 		return claimNotNeeded
 	}
 	for _, files := range []*[]*logFile{&s.spareFiles, &s.retiredFiles} {
@@ -132,10 +136,10 @@ func (s *Store) claimFile(file *logFile) claimResult {
 	return claimNotNeeded // The allocator has deleted it.
 }
 
-// zeroFile erases a claimed file, and makes it a spare one. It deletes a file that it cannot overwrite.
+// zeroFile erases a claimed file, and makes it a spare one. It deletes a file that is damaged or that it cannot overwrite.
 func (s *Store) zeroFile(ctx context.Context, file *logFile) error {
 	// Under the old salt, a crash would leave a gap between entries, which is corruption.
-	if file.isTruncated() || file.resetHeader() != nil {
+	if s.isFileDamaged(file) || file.resetHeader() != nil {
 		return s.deleteFile(file)
 	}
 	err := s.writeZeros(ctx, file)
@@ -146,7 +150,7 @@ func (s *Store) zeroFile(ctx context.Context, file *logFile) error {
 	if err == nil {
 		file.usedSize = 0
 	}
-	s.addSpareFile(file, 0)
+	s.addSpareFile(file)
 	return err
 }
 

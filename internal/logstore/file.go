@@ -2,6 +2,7 @@ package logstore
 
 import (
 	"crypto/rand"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,8 @@ type logFile struct {
 	handle vfs.File
 	size   int64
 	salt   salt
+	// identity is the status of handle at its opening.
+	identity fs.FileInfo
 
 	// Only the current commit uses these fields of the active file.
 	writeOffset          int64
@@ -35,6 +38,10 @@ type logFile struct {
 	usedSize int64
 	// synced describes the entries of the file's latest use. They are invalid once the header has another salt.
 	synced syncedEntries
+	// A file with isDamaged is deleted instead of reused. With isLost too, none of its batches counts as a copy.
+	isDamaged, isLost bool
+	// isDeleted is true once the store itself has begun to delete the file.
+	isDeleted bool
 }
 
 type syncedEntries struct {

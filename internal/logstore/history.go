@@ -38,7 +38,7 @@ func (s *Store) readHistory() (bootHistory, error) {
 	path := s.config.FS.PathJoin(s.config.Directory, historyFileName)
 	var content []byte
 	err := s.retryMediaErrors(path, func() (err error) {
-		content, err = s.readHistoryContent(path)
+		content, err = s.readEnvelope(historyMagic, path)
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
@@ -58,16 +58,17 @@ func (s *Store) readHistory() (bootHistory, error) {
 	return history, nil
 }
 
-func (s *Store) readHistoryContent(path string) ([]byte, error) {
+func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 	file, err := s.config.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	fileio.EvictRange(file, 0, 0) // A scrub must read the disk.
 	encoded, err := io.ReadAll(file)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	return decodeEnvelope(historyMagic, encoded)
+	return decodeEnvelope(magic, encoded)
 }
 
 // recordBoot stores previous followed by this boot. On a full disk, it deletes files without entries to make room.
@@ -75,7 +76,7 @@ func (s *Store) recordBoot(previous bootHistory) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
 	// A corrupt file may have no entries, and the old history must not outlast that evidence.
 	if len(previous) == 0 {
-		if err := s.removeHistory(); err != nil {
+		if err := s.removeDurably(historyFileName); err != nil {
 			return err
 		}
 	}
@@ -97,7 +98,7 @@ func (s *Store) eraseHistory() error {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
 	s.isHistoryErased = true
-	return s.removeHistory()
+	return s.removeDurably(historyFileName)
 }
 
 // restoreHistory reverts eraseHistory once all discarded batches are published.
@@ -121,9 +122,9 @@ func (s *Store) HasDamagedSegment() bool {
 	return false
 }
 
-func (s *Store) removeHistory() error {
+func (s *Store) removeDurably(name string) error {
 	fileSystem := s.config.FS
-	if err := fileSystem.Remove(fileSystem.PathJoin(s.config.Directory, historyFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := fileSystem.Remove(fileSystem.PathJoin(s.config.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fileio.SyncDirectory(fileSystem, s.config.Directory)

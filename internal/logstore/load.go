@@ -36,6 +36,14 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	slices.Sort(names)
+	missingNames, err := s.listMissingFiles(history, names)
+	if err != nil {
+		return err
+	}
+	if len(missingNames) > 0 {
+		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
+		history = nil
+	}
 	var unreadablePaths []string
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
@@ -75,7 +83,7 @@ func (s *Store) loadDirectory() error {
 			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
 		}
 	}
-	return nil
+	return s.writeManifest()
 }
 
 // retryMediaErrors repeats read while it gives an I/O error. All reads of a start share one
@@ -140,10 +148,11 @@ func (s *Store) loadFile(path string) error {
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	s.retiredFiles = append(s.retiredFiles, file)
+	s.files, s.retiredFiles = append(s.files, file), append(s.retiredFiles, file)
 	s.fileBytes += file.size
 	file.usedSize = int64(measureUsedSize(content))
 	if file.salt, err = decodeFileHeader(content); err != nil {
+		file.isDamaged = true
 		return err
 	}
 	isCorrupt := scanEntries(content, file.salt, func(offset int, stored entry) {
@@ -155,18 +164,19 @@ func (s *Store) loadFile(path string) error {
 		}
 	})
 	if isCorrupt || file.isTruncated() {
+		file.isDamaged = true
 		return ErrCorrupt
 	}
 	return nil
 }
 
-// readContent sets f.size and returns the synced content of the file.
+// readContent sets f.size and f.identity, and returns the synced content of the file.
 func (f *logFile) readContent() ([]byte, error) {
 	info, err := f.handle.Stat()
 	if err != nil {
 		return nil, err
 	}
-	f.size = info.Size()
+	f.size, f.identity = info.Size(), info
 	// A killed process can leave unsynced entries, which a recovery would count as copies.
 	if err := f.handle.SyncData(); err != nil {
 		return nil, err

@@ -73,6 +73,8 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 			}
 			err = ErrCorrupt
 			s.discardCorruptEntry(source, stored)
+		} else if isUnreadable(err) {
+			s.markFileLost(stored.file, err)
 		}
 		if index == 0 {
 			return nil, fmt.Errorf("read %s at offset %d: %w", stored.file.path, stored.offset, err)
@@ -84,8 +86,8 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 
 func (s *Store) discardCorruptEntry(source *segment, corrupt location) {
 	s.mutex.Lock()
-	source.damagedEnd = max(source.damagedEnd, corrupt.end)
-	source.isDamaged = source.damagedEnd-1 > source.published
+	source.markDamaged(corrupt)
+	corrupt.file.isDamaged = true
 	if index := slices.Index(source.locations, corrupt); index >= 0 {
 		s.releaseLocationLocked(corrupt)
 		source.locations = slices.Delete(source.locations, index, index+1)

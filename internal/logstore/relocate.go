@@ -49,7 +49,7 @@ func (s *Store) runRelocator() {
 	}
 }
 
-// selectSparseFile returns the oldest sparse file, if there are too many.
+// selectSparseFile returns the oldest sparse file, if there are too many. It leaves damaged files to runFileReplacer.
 func (s *Store) selectSparseFile() *logFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -62,7 +62,7 @@ func (s *Store) selectSparseFile() *logFile {
 	}
 	var sparse []*logFile
 	for _, file := range s.retiredFiles {
-		if file.liveBytes > 0 && file.liveBytes < file.size/ratio {
+		if file.liveBytes > 0 && file.liveBytes < file.size/ratio && !file.isDamaged {
 			sparse = append(sparse, file)
 		}
 	}

@@ -3,32 +3,39 @@ package logstore
 import (
 	"context"
 	"errors"
-	"io"
+	"slices"
 
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
-// Scrub removes the corruption that the next start would take for a loss of all earlier segments.
+// Scrub removes the damage that the next start would take for a loss of all earlier segments.
 // If an unpublished batch is affected, HasDamagedSegment reports true afterwards.
+// A file with such a batch that is unreadable remains until the batch is published.
 func (s *Store) Scrub(ctx context.Context) error {
+	var readFailures error
 	err := s.eraseFiles(ctx, func(file *logFile) bool {
-		err := s.verifyFile(ctx, file)
-		if !errors.Is(err, ErrCorrupt) {
-			return false // A start repeats the reads that fail.
+		s.checkLink(file)
+		switch err := s.verifyFile(ctx, file); {
+		case errors.Is(err, ErrCorrupt):
+			s.config.Logger.Info("rewriting a log file that is corrupt or has changed during its scrub", "file", file.path)
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			file.usedSize = file.size // Even a file without entries needs a new header.
+			return true
+		case isUnreadable(err):
+			s.markFileLost(file, err)
+		case err != nil && slices.Contains(s.listAllFiles(), file):
+			readFailures = errors.Join(readFailures, err)
 		}
-		s.config.Logger.Info("rewriting a log file that is corrupt or has changed during its scrub", "file", file.path)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		file.usedSize = file.size // Even a file without entries needs a new header.
-		return true
+		return s.isFileDamaged(file)
 	})
-	if err == nil {
-		err = s.checkRunning(ctx)
-	}
-	if err != nil {
+	if err := s.checkRunning(ctx); err != nil {
 		return err
 	}
-	return s.scrubHistory()
+	if isUnreadable(err) && s.HasDamagedFile() {
+		err = nil // runFileReplacer repeats the attempt.
+	}
+	return errors.Join(err, readFailures, s.scrubHistory(), s.writeManifest())
 }
 
 // verifyFile returns ErrCorrupt if the file lacks an entry that was synced before the call.
@@ -60,7 +67,7 @@ func (s *Store) readPaced(ctx context.Context, file *logFile) ([]byte, error) {
 			_, err := file.handle.ReadAt(content[offset:min(offset+backgroundChunkSize, len(content))], int64(offset))
 			return err
 		})
-		if err != nil && !errors.Is(err, io.EOF) {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -70,8 +77,8 @@ func (s *Store) readPaced(ctx context.Context, file *logFile) ([]byte, error) {
 func (s *Store) scrubHistory() error {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
-	_, err := s.readHistoryContent(s.config.FS.PathJoin(s.config.Directory, historyFileName))
-	if s.isHistoryErased || !errors.Is(err, ErrCorrupt) {
+	_, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, historyFileName))
+	if s.isHistoryErased || err == nil {
 		return nil
 	}
 	return s.writeHistory(s.history)

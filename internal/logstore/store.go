@@ -87,6 +87,8 @@ type Store struct {
 	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
 	historyMutex    sync.Mutex
 	isHistoryErased bool
+	// manifestMutex orders the writes of the manifest. It precedes mutex.
+	manifestMutex sync.Mutex
 	// firstMediaErrorTime belongs to Open.
 	firstMediaErrorTime time.Time
 	// minFileBytes is Config.PreallocatedBytes after its limit.
@@ -110,6 +112,8 @@ type Store struct {
 	lastSmallTime time.Time
 	groupQueued   sync.Cond
 
+	// files has the files in all states.
+	files        []*logFile
 	activeFile   *logFile
 	spareFiles   []*logFile
 	retiredFiles []*logFile
@@ -155,6 +159,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s.workers.Go(s.runAllocator)
 	s.workers.Go(s.runRelocator)
+	s.workers.Go(s.runLinkChecker)
+	s.workers.Go(s.runFileReplacer)
 	return s, nil
 }
 

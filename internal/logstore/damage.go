@@ -1,0 +1,103 @@
+package logstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/varve-storage/varve/internal/fileio"
+)
+
+// fileCheckInterval separates the searches for deleted files, and the attempts to replace damaged ones.
+const fileCheckInterval = 2 * time.Second
+
+var errUnlinked = errors.New("file was deleted or replaced")
+
+// isUnreadable reports whether err means that the disk has failed a read, or that the file was truncated.
+func isUnreadable(err error) bool { return isMediaError(err) || errors.Is(err, io.EOF) }
+
+// markDamaged counts the copy of a batch as lost until it is published.
+func (g *segment) markDamaged(lost location) {
+	g.damagedEnd = max(g.damagedEnd, lost.end)
+	g.isDamaged = g.damagedEnd-1 > g.published
+}
+
+// markFileLost stops counting the batches of file as copies. It keeps their locations, because
+// an I/O error can pass, and the descriptor of a deleted file still reads.
+func (s *Store) markFileLost(file *logFile, cause error) {
+	s.mutex.Lock()
+	if file.isLost || file.isDeleted {
+		s.mutex.Unlock()
+		return
+	}
+	file.isLost, file.isDamaged = true, true
+	hasLiveBatch := file.liveBytes > 0
+	for _, source := range s.segments {
+		for _, stored := range source.locations {
+			if stored.file == file {
+				source.markDamaged(stored)
+			}
+		}
+	}
+	s.mutex.Unlock()
+	s.config.Logger.Error("replacing a lost log file", "file", file.path, "has_unpublished_records", hasLiveBatch, "error", cause)
+}
+
+// HasDamagedFile reports whether a file remains that the next start would take for a loss of all earlier segments.
+func (s *Store) HasDamagedFile() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		if file.isDamaged {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) isFileDamaged(file *logFile) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return file.isDamaged
+}
+
+func (s *Store) checkLink(file *logFile) {
+	if fileio.IsUnlinked(s.config.FS, file.path, file.identity) {
+		s.markFileLost(file, errUnlinked)
+	}
+}
+
+// runLinkChecker is separate from runFileReplacer, which can wait for a scrub.
+func (s *Store) runLinkChecker() {
+	for s.waitForFileCheck() {
+		for _, file := range s.listAllFiles() {
+			s.checkLink(file)
+		}
+	}
+}
+
+// runFileReplacer deletes each damaged file once its batches are relocated or published.
+func (s *Store) runFileReplacer() {
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for s.waitForFileCheck() {
+		if !s.HasDamagedFile() {
+			continue
+		}
+		err := errors.Join(s.eraseFiles(context.Background(), s.isFileDamaged), s.scrubHistory())
+		if err != nil && !errors.Is(err, ErrClosed) {
+			failureLog.Do(func() { s.config.Logger.Warn("cannot replace a damaged log file yet", "error", err) })
+		}
+	}
+}
+
+func (s *Store) waitForFileCheck() (isRunning bool) {
+	select {
+	case <-time.After(fileCheckInterval):
+		return true
+	case <-s.closing:
+		return false
+	}
+}

@@ -1,0 +1,148 @@
+package logstore
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+const replacementTimeout = 10 * time.Second
+
+// addReadFault returns a file system on which reads of path give EIO while isFailing is set.
+func addReadFault(path string) (disk vfs.FS, isFailing *atomic.Bool) {
+	isFailing = new(atomic.Bool)
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, path) { // A handle keeps its temporary name.
+			return unix.EIO
+		}
+		return nil
+	})), isFailing
+}
+
+func (s testStore) requireRunAfterRestart(expected Run) {
+	require.NoError(s.t, s.Close())
+	config := s.config
+	config.Boot++
+	require.Equal(s.t, SealState{Runs: []Run{expected}, Integrity: IntegrityUnknown}, openWithConfig(s.t, config).sealAndVerify(testSegment))
+}
+
+func TestDeletedFilesAreReplacedWithoutScrub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		names, err := disk.List(testDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			require.NoError(t, disk.Remove(disk.PathJoin(testDirectory, name)))
+		}
+		time.Sleep(replacementTimeout)
+		store.appendRange(testSegment, 3, 5, 100)
+		store.requireRunAfterRestart(Run{1, 5, 5})
+	})
+}
+
+func TestFileDeletedBeforeStartCountsAsOneLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		require.NoError(t, disk.Remove(firstFilePath))
+		store := openStore(t, disk, firstBoot+1)
+		require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
+		require.NoError(t, store.Close())
+		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+2).history.getIntegrity(firstBoot+1))
+	})
+}
+
+func TestFileDeletedByOlderReleaseIsNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		require.NoError(t, store.Close())
+		require.NoError(t, store.writeHistory(bootHistory{firstBoot, firstBoot + 1}))
+		require.NoError(t, disk.Remove(firstFilePath))
+		require.Equal(t, IntegrityUnknown, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment).Integrity)
+	})
+}
+
+func TestScrubFindsReplacedOrTruncatedFile(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error {
+			if err := os.Remove(path); err != nil {
+				return err
+			}
+			return os.WriteFile(path, nil, 0o600)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			store := openWithConfig(t, Config{Directory: directory, Boot: firstBoot}, testSegment)
+			store.appendRange(testSegment, 1, 3, 100)
+			path := filepath.Join(directory, filepath.Base(firstFilePath))
+			require.NoError(t, damageFile(path))
+			require.NoError(t, store.Scrub(t.Context()))
+			require.True(t, store.HasDamagedSegment())
+			store.Trim(testSegment, 2)
+			require.NoError(t, store.Scrub(t.Context()))
+			require.NoFileExists(t, path)
+		})
+	}
+}
+
+func TestUnreadableBatchIsNoCopyButOutlastsTheError(t *testing.T) {
+	for _, finder := range []string{"scrub", "read"} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, isFailing := addReadFault(firstFilePath)
+			store := openStore(t, disk, firstBoot, testSegment)
+			store.appendRange(testSegment, 1, 3, 100)
+			isFailing.Store(true)
+			if finder == "scrub" {
+				require.NoError(t, store.Scrub(t.Context()))
+			} else {
+				_, err := store.ReadBatches(testSegment, 1, 2, 1)
+				require.ErrorIs(t, err, unix.EIO)
+			}
+			time.Sleep(replacementTimeout)
+			require.True(t, store.HasDamagedSegment(), finder)
+			isFailing.Store(false)
+			time.Sleep(replacementTimeout)
+			store.requireRunAfterRestart(Run{1, 3, 3})
+		})
+	}
+}
+
+func TestScrubReplacesUnreadableSpareFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, isFailing := addReadFault(testDirectory + "/00000002" + fileSuffix)
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		isFailing.Store(true)
+		require.NoError(t, store.Scrub(t.Context()))
+		store.requireRunAfterRestart(Run{1, 3, 3})
+	})
+}
+
+func TestCorruptionFoundByReadIsRemovedFromItsFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 4, 100)
+		flipBit(t, disk, newBatch(1, 100).Body, 0)
+		_, err := store.ReadBatches(testSegment, 1, 2, 1)
+		require.ErrorIs(t, err, ErrCorrupt)
+		store.Trim(testSegment, 1)
+		time.Sleep(replacementTimeout)
+		store.requireRunAfterRestart(Run{2, 4, 4})
+	})
+}
