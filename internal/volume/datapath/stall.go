@@ -2,7 +2,6 @@ package datapath
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,13 @@ const (
 	// destageStallTimeout exceeds the time over which the puts of a batch are paced.
 	destageStallTimeout = time.Minute
 )
+
+// gateStallCauses describe the waits at the gates. A wait at gateWriteLimit is no stall.
+var gateStallCauses = [gateCount]string{
+	gateBulk: "the node's scheduler", gateLogBudget: "destage to free the log budget", gatePacing: "destage to free the log budget",
+	gateSpace: "space in the log or the block pool", gatePayloadMemory: "memory of the node", gateTailMemory: "memory of the node",
+	gateEarlierPayload: "the payload of an earlier write", gateStaging: "three copies in the block pool",
+}
 
 // stallDetector holds the samples of Writer.SampleStall. The writer's mutex guards the watches.
 type stallDetector struct {
@@ -84,8 +90,9 @@ func (w *Writer) describeWriteWait() string {
 		return "three copies in the log"
 	case len(w.stager.groups) > 0:
 		return "three copies in the block pool"
-	case slices.ContainsFunc(w.admission.tickets, func(t *ticket) bool { return t.reservation != nil }):
-		return "memory of the node"
+	}
+	if first := w.admission.findFirstTicket(); first != nil {
+		return gateStallCauses[first.nextGate]
 	}
 	return ""
 }
