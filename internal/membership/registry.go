@@ -110,14 +110,14 @@ func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...cata
 	return r.records.Delete(ctx, nodeKeyPrefix+string(name), append(steps, options...)...)
 }
 
-func (r *Registry) updateNode(ctx context.Context, name id.Node, mutate func(*nodeRecord)) error {
+func (r *Registry) updateNode(ctx context.Context, name id.Node, mutate func(*nodeRecord), options ...catalog.Option) error {
 	_, err := r.records.Update(ctx, nodeKeyPrefix+string(name), func(record *nodeRecord, exists bool) error {
 		if !exists {
 			return fmt.Errorf("node %q: %w", name, catalog.ErrNotFound)
 		}
 		mutate(record)
 		return nil
-	})
+	}, options...)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,18 +80,7 @@ func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 	if !s.IsStarted() {
 		return status.Errorf(codes.Unavailable, "node %s is starting", s.self.Name)
 	}
-	if err := checkRemovable(s.members.GetSnapshot(), name); err != nil {
-		return err
-	}
-	attached, err := s.catalog.ListAttachments(ctx, name)
-	if err != nil {
-		return err
-	}
-	if len(attached) > 0 {
-		return status.Errorf(codes.FailedPrecondition,
-			"node %s has %d attached volumes, among them %q; detach them or attach them elsewhere first", name, len(attached), attached[0].Name)
-	}
-	if err := s.members.SetState(ctx, name, membership.Draining); err != nil {
+	if err := beginDrain(ctx, s.catalog, s.members.GetSnapshot(), name); err != nil {
 		return err
 	}
 	if err := s.tables.WaitUntilDelisted(ctx, name); err != nil {
@@ -104,22 +94,57 @@ func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 	})
 }
 
-func checkRemovable(members *membership.Snapshot, name id.Node) error {
+// beginDrain leaves the node draining and without attachments, which no attach can then add.
+func beginDrain(ctx context.Context, metadata *catalog.Catalog, members *membership.Snapshot, name id.Node) error {
 	if _, exists := members.GetNode(name); !exists {
 		return catalog.ErrNotFound
 	}
+	registry := membership.NewRegistry(metadata)
+	checkRemovable := func(tx *catalog.Transaction) error {
+		if err := checkRemainingNodes(tx, registry, members, name); err != nil {
+			return err
+		}
+		return checkHasNoAttachment(ctx, metadata, name)
+	}
+	if err := registry.ChangeState(ctx, name, membership.Active, membership.Draining, checkRemovable); err != nil {
+		return err
+	}
+	// A list is no condition of a transaction, so an attach may have committed in between.
+	refusal := checkHasNoAttachment(ctx, metadata, name)
+	if status.Code(refusal) != codes.FailedPrecondition {
+		return refusal
+	}
+	return cmp.Or(registry.ChangeState(ctx, name, membership.Draining, membership.Active), refusal)
+}
+
+func checkHasNoAttachment(ctx context.Context, metadata *catalog.Catalog, name id.Node) error {
+	attached, err := metadata.ListAttachments(ctx, name)
+	if err != nil || len(attached) == 0 {
+		return err
+	}
+	return status.Errorf(codes.FailedPrecondition,
+		"node %s has %d attached volumes, among them %q; detach them or attach them elsewhere first", name, len(attached), attached[0].Name)
+}
+
+// checkRemainingNodes reads the states in tx, so that concurrent drains cannot count each other's nodes.
+func checkRemainingNodes(tx *catalog.Transaction, registry *membership.Registry, members *membership.Snapshot, name id.Node) error {
 	remainingCount := 0
 	for _, node := range members.ListNodes() {
-		if node.Name != name && node.Up && node.State == membership.Active {
-			remainingCount++
+		if node.Name == name || !node.Up || node.State != membership.Active {
+			continue
+		}
+		if err := registry.RequireActive(node.Name)(tx); errors.Is(err, membership.ErrNotActive) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if remainingCount++; remainingCount == config.VoterCount {
+			return nil
 		}
 	}
-	if remainingCount < config.VoterCount {
-		return status.Errorf(codes.FailedPrecondition,
-			"removing %s would leave %d running nodes, but surviving the loss of two takes %d; add a node first, or pass --destroyed if its disk is gone",
-			name, remainingCount, config.VoterCount)
-	}
-	return nil
+	return status.Errorf(codes.FailedPrecondition,
+		"removing %s would leave %d running nodes, but surviving the loss of two takes %d; add a node first, or pass --destroyed if its disk is gone",
+		name, remainingCount, config.VoterCount)
 }
 
 // checkHoldsNoLog returns an error while the node is a member of any log segment.

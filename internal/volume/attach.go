@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 )
 
 // Attachments runs the commands that decide which node writes a volume.
@@ -73,7 +74,7 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 			err := checkTakeover(*volume, request.Precondition, request.Force)
 			volume.Attachment, volume.Formatting = &record, volume.Formatting && request.ForFormat
 			return err
-		})
+		}, a.requireActiveNode)
 	})
 	if err != nil {
 		return Attachment{}, err
@@ -86,6 +87,17 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 		return Attachment{}, errors.Join(err, a.writers.detachLocally(ctx, writerID{Volume: volume.ID, Epoch: attachment.epoch}))
 	}
 	return result, nil
+}
+
+func (a *Attachments) requireActiveNode(tx *catalog.Transaction) error {
+	if a.config.RequireActiveNode == nil {
+		return nil
+	}
+	err := a.config.RequireActiveNode(tx)
+	if errors.Is(err, membership.ErrNotActive) {
+		return fmt.Errorf("%w: %s is being removed; choose another node", ErrNodeUnavailable, a.config.Self)
+	}
+	return err
 }
 
 func newDetachedError(name string) error {

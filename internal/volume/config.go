@@ -48,6 +48,8 @@ type Config struct {
 	Scheduler *scheduling.Scheduler
 	// Space defaults to an account without a limit.
 	Space *space.Account
+	// RequireActiveNode, if set, is a condition of each new attachment. See membership.Registry.RequireActive.
+	RequireActiveNode catalog.Option
 	// OnScan, if set, receives all volume records after each scan by this node. It must not block or change them.
 	OnScan func([]catalog.Volume)
 	// MaintenanceInterval is the shortest time between two scans of the volumes. It defaults to 5 s.

@@ -108,8 +108,10 @@ func (w *Writers) runClaim(ctx context.Context, volumeID id.Volume, claim func()
 }
 
 // claimVolume raises the epoch for this node and starts the takeover, which does not end with ctx.
-func (w *Writers) claimVolume(ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error) (*localAttachment, error) {
-	taken, err := w.epochs.raiseEpoch(ctx, volume, mutate)
+func (w *Writers) claimVolume(
+	ctx context.Context, volume catalog.Volume, mutate func(*catalog.Volume) error, options ...catalog.Option,
+) (*localAttachment, error) {
+	taken, err := w.epochs.raiseEpoch(ctx, volume, mutate, options...)
 	if err != nil {
 		return nil, err
 	}

@@ -39,6 +39,8 @@ type Options struct {
 	Memory *scheduling.MemoryBudget
 	// Scheduler, if set, is shared likewise.
 	Scheduler *scheduling.Scheduler
+	// RequireActiveNode is passed to every node.
+	RequireActiveNode catalog.Option
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
 	// off. The node's error bound is just wide enough to cover that.
 	ClockErrors []time.Duration
@@ -96,7 +98,7 @@ func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
 		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, Scheduler: c.options.Scheduler, MaintenanceInterval: maintenanceInterval,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name),
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name), RequireActiveNode: c.options.RequireActiveNode,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -1,0 +1,34 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+// ErrNotActive means that a node is draining, destroyed or removed.
+var ErrNotActive = errors.New("node is not active")
+
+// RequireActive fails a transaction with ErrNotActive unless the state of the node name is Active.
+func (r *Registry) RequireActive(name id.Node) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		record, exists, err := r.records.Read(tx, nodeKeyPrefix+string(name))
+		if err == nil && (!exists || record.Value.State != Active) {
+			return fmt.Errorf("%s: %w", name, ErrNotActive)
+		}
+		return err
+	}
+}
+
+// ChangeState sets the state of the node name to next if it is expected, in one transaction with options.
+// It returns catalog.ErrNotFound for an unknown node.
+func (r *Registry) ChangeState(ctx context.Context, name id.Node, expected, next State, options ...catalog.Option) error {
+	return r.updateNode(ctx, name, func(record *nodeRecord) {
+		if record.State == expected {
+			record.State = next
+		}
+	}, options...)
+}

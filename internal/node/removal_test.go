@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+)
+
+// registerSixNodes returns the view of the last of the nodes n0 to n5. It must run in a synctest bubble.
+func registerSixNodes(t *testing.T, store *catalogtest.Store) (members membership.View) {
+	for index := range 6 {
+		name := fmt.Sprintf("n%d", index)
+		agent, err := membership.NewAgent(membership.AgentConfig{
+			Self: membership.Node{Name: id.Node(name), Address: name, Boot: id.NewRandom[id.Boot]()}, Catalog: catalog.New(store.NewClient()),
+			Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() { result <- agent.Run(t.Context()) }()
+		t.Cleanup(func() { require.NoError(t, <-result) })
+		members = agent
+		synctest.Wait()
+	}
+	return members
+}
+
+func TestSecondDrainIsRefusedUnderAnOutdatedView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := catalogtest.NewStore()
+		metadata, outdated := catalog.New(store), registerSixNodes(t, store).GetSnapshot()
+		require.NoError(t, beginDrain(t.Context(), metadata, outdated, "n0"))
+		require.ErrorContains(t, beginDrain(t.Context(), metadata, outdated, "n1"), "would leave 4 running nodes")
+		require.NoError(t, beginDrain(t.Context(), metadata, outdated, "n0"))
+	})
+}
+
+// interceptedStore calls beforeFirstWrite before the first commit that writes.
+type interceptedStore struct {
+	catalog.Store
+	beforeFirstWrite func()
+}
+
+func (s *interceptedStore) Commit(ctx context.Context, conditions []catalog.Condition, writes []catalog.Write) (catalog.Outcome, error) {
+	if run := s.beforeFirstWrite; run != nil && len(writes) > 0 {
+		s.beforeFirstWrite = nil
+		run()
+	}
+	return s.Store.Commit(ctx, conditions, writes)
+}
+
+func TestDrainIsUndoneAfterAConcurrentAttach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := catalogtest.NewStore()
+		members := registerSixNodes(t, store)
+		metadata := catalog.New(&interceptedStore{Store: store, beforeFirstWrite: func() {
+			_, err := catalog.New(store).CreateVolume(t.Context(), catalog.Volume{Name: "data", Attachment: &catalog.Attachment{Node: "n0"}})
+			require.NoError(t, err)
+		}})
+		require.ErrorContains(t, beginDrain(t.Context(), metadata, members.GetSnapshot(), "n0"), "1 attached volumes")
+		synctest.Wait()
+		node, _ := members.GetSnapshot().GetNode("n0")
+		require.Equal(t, membership.Active, node.State)
+	})
+}
