@@ -8,6 +8,7 @@
 //   - No node sweeps unless every root was walked completely.
 //   - A node sweeps only the partitions that it holds in the cycle's placement
 //     table, and only in the session that acknowledged all their marks.
+//   - A cycle needs no free space: a node that cannot store its marks sweeps in several passes.
 //   - No cycle starts from the first upgraded node of a 0.1.0 cluster until its copies are merged.
 //   - Memory use does not depend on the number of blocks.
 package gc
@@ -67,6 +68,8 @@ type Config struct {
 	FS vfs.FS
 	// SpoolDirectory holds the marks of the running cycle. NewCollector empties it.
 	SpoolDirectory string
+	// spoolBufferCount replaces the constant in tests.
+	spoolBufferCount int
 	// Interval is the least time between automatic cycles. A negative value disables them.
 	Interval time.Duration
 

@@ -38,7 +38,8 @@ type cycle struct {
 	sweepLimit id.Generation
 	erasure    erasure
 
-	mutex sync.Mutex
+	mutex  sync.Mutex
+	passes passPlan
 	// sessions has the nodes that have completed every step so far.
 	sessions map[id.Node]sessionID
 	// openSessions also has the excluded nodes.
@@ -57,9 +58,11 @@ func (c *cycle) listSteps() []step {
 }
 
 func (c *cycle) run(ctx context.Context) (Report, error) {
-	for _, runStep := range c.listSteps() {
-		if err := runStep(ctx); err != nil {
-			return Report{}, c.abort(ctx, err)
+	for hasPass := true; hasPass; hasPass = c.startNextPass() {
+		for _, runStep := range c.listSteps() {
+			if err := runStep(ctx); err != nil {
+				return Report{}, c.abort(ctx, err)
+			}
 		}
 	}
 	slices.Sort(c.report.Problems)
@@ -81,8 +84,10 @@ func (c *cycle) abort(ctx context.Context, cause error) error {
 }
 
 func (c *cycle) raiseGeneration(ctx context.Context) error {
-	if err := c.readErasureRequests(ctx); err != nil {
-		return err
+	if c.passes.isFirstPass() {
+		if err := c.readErasureRequests(ctx); err != nil {
+			return err
+		}
 	}
 	state, err := c.config.Catalog.RaiseGeneration(ctx)
 	c.report.Generation = state.Generation
@@ -99,10 +104,14 @@ func (c *cycle) raiseFloor(ctx context.Context) error {
 
 func (c *cycle) readRoots(ctx context.Context) error {
 	c.advanceHolds(ctx)
-	c.startTime = time.Now()
+	if c.passes.isFirstPass() {
+		c.startTime = time.Now()
+	}
 	roots, err := c.config.Catalog.ListRoots(ctx)
 	c.rootGroups, c.sweepLimit = groupRootsByVolume(roots), roots.GetSweepLimit(c.report.Generation)
-	c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
+	if c.passes.isFirstPass() {
+		c.report.InputDigest = computeInputDigest(c.config, c.rootGroups)
+	}
 	c.report.OldestBackupTime = findOldestBackupTime(roots.Pins)
 	c.inspectRoots(roots)
 	return err
@@ -116,11 +125,13 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 	}
 	c.sessions, c.openSessions = map[id.Node]sessionID{}, map[id.Node]sessionID{}
 	for _, node := range table.GetNodes() {
-		c.sessions[node.Name] = 0
+		if !c.passes.excludedNodes[node.Name] {
+			c.sessions[node.Name] = 0
+		}
 	}
-	request := beginRequest{Generation: c.report.Generation, SweepLimit: c.sweepLimit, TableVersion: table.Version}
 	var hasTableChanged atomic.Bool
 	err = callNodes(ctx, c, func(node id.Node, _ sessionID) (sessionID, error) {
+		request := beginRequest{Generation: c.report.Generation, SweepLimit: c.sweepLimit, TableVersion: table.Version, Range: new(c.passes.getRange(node))}
 		session, err := callWhileUp[sessionID](ctx, c.config, node, beginMethod, request)
 		if errors.Is(err, pool.ErrStaleTable) {
 			hasTableChanged.Store(true)
@@ -188,16 +199,25 @@ func (c *cycle) markShard(ctx context.Context, worker id.Node, shard []root) err
 
 func (c *cycle) sweepNodes(ctx context.Context) error {
 	defer c.endSessions(ctx)
-	sweepNode := func(node id.Node, session sessionID) (Census, error) {
-		return callWhileUp[Census](ctx, c.config, node, sweepMethod, session)
+	sweepNode := func(node id.Node, session sessionID) (sweepResponse, error) {
+		return callWhileUp[sweepResponse](ctx, c.config, node, sweepMethod, session)
 	}
 	// Repair can copy a block back from a node that has not swept yet, so an erasure sweeps twice.
 	if len(c.erasure.requests) > 0 {
-		if err := callNodes(ctx, c, sweepNode, func(_ id.Node, census Census) { c.report.Deleted.Add(census.Deleted) }); err != nil {
+		if err := callNodes(ctx, c, sweepNode, func(_ id.Node, response sweepResponse) { c.report.Deleted.Add(response.Deleted) }); err != nil {
 			return err
 		}
 	}
-	return callNodes(ctx, c, sweepNode, func(_ id.Node, census Census) { c.report.add(census) })
+	return callNodes(ctx, c, sweepNode, func(node id.Node, response sweepResponse) {
+		if response.Range == nil && !c.passes.isFirstPass() {
+			c.report.Deleted.Add(response.Deleted) // The first pass has counted the other copies.
+			return
+		}
+		c.report.add(response.Census)
+		if response.Range != nil {
+			c.passes.recordSweep(node, *response.Range)
+		}
+	})
 }
 
 // endSessions frees the marks on all nodes, excluded ones too.
@@ -217,21 +237,22 @@ func (c *cycle) endSessions(ctx context.Context) {
 }
 
 func (c *cycle) compactNodes(ctx context.Context) error {
-	request := compactRequest{IsFull: c.isFullCompaction, MustErase: len(c.erasure.requests) > 0}
+	isLastPass := c.passes.isLastPass()
+	request := compactRequest{IsFull: isLastPass && c.isFullCompaction, MustErase: isLastPass && len(c.erasure.requests) > 0}
+	c.report.GarbageBytes = 0
 	err := callNodes(ctx, c, func(node id.Node, _ sessionID) (compactResponse, error) {
-		response, err := callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
-		if response.LacksSpace {
+		return callWhileUp[compactResponse](ctx, c.config, node, compactMethod, request)
+	}, func(node id.Node, response compactResponse) {
+		if response.LacksSpace && isLastPass {
 			c.addProblem(fmt.Sprintf("node %s has no space to compact its packs; delete other files from its disks", node))
 		}
-		return response, err
-	}, func(node id.Node, response compactResponse) {
 		c.report.FreedBytes += response.FreedBytes
 		c.report.GarbageBytes += response.GarbageBytes
 		if response.HasErased {
 			c.erasure.erasedNodes = append(c.erasure.erasedNodes, node)
 		}
 	})
-	if err != nil {
+	if err != nil || !c.passes.isLastPass() {
 		return err
 	}
 	return c.finishErasure(ctx)
@@ -278,11 +299,12 @@ func (c *cycle) excludeNode(node id.Node, cause string) {
 		c.addProblem(fmt.Sprintf("node %s keeps its garbage: %s", node, cause))
 	}
 	delete(c.sessions, node)
+	c.passes.excludeNode(node)
 }
 
 // addProblem requires c.mutex while calls to nodes are running.
 func (c *cycle) addProblem(problem string) {
-	if len(c.report.Problems) < maxProblemCount {
+	if len(c.report.Problems) < maxProblemCount && !slices.Contains(c.report.Problems, problem) {
 		c.report.Problems = append(c.report.Problems, problem)
 	}
 }

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,6 +81,10 @@ func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, requ
 	}
 	s := &session{id: sessionID(rand.Uint64() | 1), generation: request.Generation, sweepLimit: request.SweepLimit, table: table}
 	s.marks = newSpool(p.config.FS, p.config.FS.PathJoin(p.config.SpoolDirectory, fmt.Sprintf("%016x", s.id)))
+	s.marks.bufferCount = cmp.Or(p.config.spoolBufferCount, s.marks.bufferCount)
+	if request.Range != nil {
+		s.marks.hashRange, s.marks.mayNarrow = *request.Range, true
+	}
 	s.lifetime, s.cancel = bindToNode(context.Background(), p.config, coordinator)
 	p.current = s
 	context.AfterFunc(s.lifetime, func() { p.closeSession(s) })

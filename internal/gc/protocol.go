@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/transport"
@@ -48,6 +49,14 @@ type beginRequest struct {
 	// SweepLimit is the lowest stamp that the sweep keeps: Generation, or the lowest GC hold.
 	SweepLimit   id.Generation
 	TableVersion id.TableVersion
+	// Range has the hashes to sweep, and lets the node sweep only its beginning. Nil demands all hashes.
+	Range *blockstore.HashRange `cbor:",omitempty"`
+}
+
+type sweepResponse struct {
+	Census
+	// Range has the hashes that the node has swept. It is nil, for all hashes, from a release that ignores beginRequest.Range.
+	Range *blockstore.HashRange `cbor:",omitempty"`
 }
 
 type markRequest struct {

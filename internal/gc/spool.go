@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/blockstore"
 )
 
 const (
@@ -14,6 +16,7 @@ const (
 	spoolBufferCount = 1 << 20
 	// mergeFanIn runs of one level are merged into one, which removes their duplicates.
 	mergeFanIn = 16
+	markBytes  = 8
 )
 
 var errSpoolClosed = fmt.Errorf("%w: the marks were deleted", errInterrupted)
@@ -23,9 +26,13 @@ type spool struct {
 	fs          vfs.FS
 	directory   string
 	bufferCount int
+	// mayNarrow lets the spool shorten hashRange if it cannot write a run.
+	mayNarrow bool
 
-	mutex  sync.Mutex
-	buffer []mark
+	mutex sync.Mutex
+	// hashRange has the hashes whose marks are complete. Its first prefix is even, and its last one odd.
+	hashRange blockstore.HashRange
+	buffer    []mark
 	// runs is ordered by descending level.
 	runs      []spoolRun
 	fileCount int
@@ -34,7 +41,7 @@ type spool struct {
 }
 
 func newSpool(fs vfs.FS, directory string) *spool {
-	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount}
+	return &spool{fs: fs, directory: directory, bufferCount: spoolBufferCount, hashRange: blockstore.AllHashes}
 }
 
 // addEncoded adds the output of a markEncoder.
@@ -43,8 +50,15 @@ func (s *spool) addEncoded(encoded []byte) error {
 	defer s.mutex.Unlock()
 	cursor := newMarkCursor(decodeMarks(bytes.NewReader(encoded)))
 	for ; !cursor.isDone && s.failure == nil; cursor.advance() {
-		if s.buffer = append(s.buffer, cursor.head); len(s.buffer) >= s.bufferCount {
-			s.failure = s.spillBuffer()
+		if prefix := uint64(cursor.head); prefix < s.hashRange.First || prefix > s.hashRange.Last {
+			continue
+		}
+		if s.buffer = append(s.buffer, cursor.head); len(s.buffer) < s.bufferCount {
+			continue
+		}
+		if s.failure = s.spillBuffer(); s.failure != nil && s.mayNarrow {
+			s.failure = nil
+			s.narrowRange()
 		}
 	}
 	if s.failure == nil && cursor.err != nil {
@@ -53,7 +67,13 @@ func (s *spool) addEncoded(encoded []byte) error {
 	return s.failure
 }
 
-// spillBuffer writes the buffer as a run, together with the runs of each level that it fills.
+// narrowRange gives up the hashes above the median of the sorted buffer.
+func (s *spool) narrowRange() {
+	s.buffer = s.buffer[:(len(s.buffer)+1)/2]
+	s.hashRange.Last = uint64(s.buffer[len(s.buffer)-1]) | 1
+}
+
+// spillBuffer writes the buffer as a run, together with the runs of each level that it fills. After an error, the buffer and the runs still have every mark.
 func (s *spool) spillBuffer() error {
 	if s.buffer = sortMarks(s.buffer); len(s.buffer) < s.bufferCount/2 {
 		return nil
@@ -64,15 +84,43 @@ func (s *spool) spillBuffer() error {
 	}
 	s.fileCount++
 	output := spoolRun{path: s.fs.PathJoin(s.directory, fmt.Sprintf("%06d.marks", s.fileCount)), level: level}
-	err := s.readMerged(s.runs[keptCount:], func(cursor *markCursor) error { return output.writeFile(s.fs, cursor) })
+	err := s.checkSpace(s.runs[keptCount:])
+	if err == nil {
+		err = s.readMerged(s.runs[keptCount:], func(cursor *markCursor) error { return output.writeFile(s.fs, cursor) })
+	}
+	if err != nil {
+		_ = s.fs.Remove(output.path) // close removes what remains.
+		return err
+	}
 	for _, input := range s.runs[keptCount:] {
-		err = errors.Join(err, s.fs.Remove(input.path))
+		_ = s.fs.Remove(input.path)
 	}
 	s.runs, s.buffer = append(s.runs[:keptCount], output), s.buffer[:0]
-	return err
+	return nil
 }
 
-// readAll passes all marks to use. The cursor returns only marks whose checksum was verified.
+// checkSpace keeps as much space free as the runs take, for the index checkpoints of the sweep and for the node's other files.
+func (s *spool) checkSpace(inputs []spoolRun) error {
+	usage, err := s.fs.GetDiskUsage(s.fs.PathDir(s.fs.PathDir(s.directory)))
+	if err != nil {
+		return nil //nolint:nilerr // The write reports a disk that has failed.
+	}
+	outputBytes := uint64(len(s.buffer)) * markBytes
+	requiredBytes := sumRunBytes(s.runs) + 2*outputBytes + sumRunBytes(inputs)
+	if s.mayNarrow && usage.AvailBytes < requiredBytes {
+		return fmt.Errorf("the marks need %d free bytes in %s, and %d are free", requiredBytes, s.directory, usage.AvailBytes)
+	}
+	return nil
+}
+
+func sumRunBytes(runs []spoolRun) (size uint64) {
+	for _, run := range runs {
+		size += uint64(run.encodedSize)
+	}
+	return size
+}
+
+// readAll passes all marks of hashRange, and possibly others, to use. The cursor returns only marks whose checksum was verified.
 func (s *spool) readAll(use func(*markCursor) error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -100,7 +148,7 @@ func (s *spool) readMerged(runs []spoolRun, use func(*markCursor) error) (err er
 func (s *spool) close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	hasFiles := len(s.runs) > 0
+	hasFiles := s.fileCount > 0
 	if s.failure, s.buffer, s.runs = errSpoolClosed, nil, nil; !hasFiles {
 		return nil
 	}

@@ -11,10 +11,10 @@ import (
 
 // handleSweep deletes this node's garbage. The coordinator names the session
 // only if it has acknowledged the marks of every shard.
-func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (census Census, err error) {
+func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (response sweepResponse, err error) {
 	s, err := p.findSession(identifier)
 	if err != nil {
-		return Census{}, err
+		return sweepResponse{}, err
 	}
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
@@ -31,8 +31,10 @@ func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier ses
 	for _, partition := range table.ListPartitions(p.config.Self) {
 		hasMarks[partition] = true
 	}
+	census := &response.Census
 	err = s.marks.readAll(func(marks *markCursor) (err error) {
-		census.Deleted, err = p.config.Store.Sweep(ctx, blockstore.AllHashes, below, func(entry blockstore.Entry) (bool, error) {
+		response.Range = new(s.marks.hashRange)
+		census.Deleted, err = p.config.Store.Sweep(ctx, *response.Range, below, func(entry blockstore.Entry) (bool, error) {
 			found, isMarked, err := marks.findMark(entry.Hash)
 			switch {
 			case isMarked && found.isLive():
@@ -50,10 +52,12 @@ func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier ses
 	})
 	p.metrics.deletedBlocks.Add(float64(census.Deleted.BlockCount))
 	if err != nil {
-		return Census{}, fmt.Errorf("sweep: %w", err)
+		return sweepResponse{}, fmt.Errorf("sweep: %w", err)
 	}
-	p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
-	p.metrics.historyBytes.Set(float64(census.History.StoredBytes))
+	if *response.Range == blockstore.AllHashes {
+		p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
+		p.metrics.historyBytes.Set(float64(census.History.StoredBytes))
+	}
 	p.metrics.lastSweepTime.SetToCurrentTime()
-	return census, nil
+	return response, nil
 }
