@@ -143,6 +143,7 @@ func (a *appender) selectDisk(size, keepFreeBytes uint64) (*disk, error) {
 		}
 	}
 	for _, d := range e.rankDisks(a.diskIndex) {
+		d.probeSpaceRefusal()
 		if e.hasSpace(d, size, keepFreeBytes) {
 			a.sealPack()
 			return d, nil
@@ -193,6 +194,7 @@ func (a *appender) writeGroup(target *disk, group []*appendRequest, size uint64)
 // recordWriteFailure returns the error to report for a failed write to d.
 func (e *engine) recordWriteFailure(d *disk, err error) error {
 	if isOutOfSpace(err) {
+		d.recordSpaceRefusal(err)
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	if d.getWriteFailureTime().IsZero() {

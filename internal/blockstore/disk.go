@@ -42,6 +42,8 @@ type disk struct {
 	stalledOperationCount int
 	// hasLabel is false if the last recovery could not create the label, as on a full disk.
 	hasLabel atomic.Bool
+	// refusalTime is that of the last ENOSPC or EDQUOT beside free bytes.
+	refusalTime atomic.Pointer[time.Time]
 	// probeLock serializes the writers of the probe file.
 	probeLock chan struct{}
 

@@ -41,7 +41,7 @@ func (s *Store) MeasureSharedSpace(logBytes uint64) (SharedSpace, error) {
 		if d == first {
 			space.PoolBytes += subtractSaturating(sharedBytes, floorBytes)
 		} else {
-			space.PoolBytes += subtractSaturating(d.getUsage().AvailBytes+e.getTailSpareBytes(d), diskReserveBytes)
+			space.PoolBytes += subtractSaturating(e.config.getUsableSpace(d).AvailBytes+e.getTailSpareBytes(d), diskReserveBytes)
 		}
 	}
 	space.PoolBytes = e.limitToCapacity(space.PoolBytes, e.limits.reserveBytes)

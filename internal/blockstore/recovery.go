@@ -204,7 +204,9 @@ func (e *engine) openIndex(indexDisks []*disk, discard bool) (checkpointMetadata
 		e.indexDisk = e.rankDisks(0)[0]
 	}
 	path := e.indexDisk.getPath(indexName)
-	index, metadata, err := hashindex.Open(hashindex.Config{FS: e.indexDisk.fs, Directory: path})
+	index, metadata, err := hashindex.Open(hashindex.Config{
+		FS: e.indexDisk.fs, Directory: path, OverflowDirectories: e.listOverflowDirectories(), SelectOverflow: e.selectOverflowDirectory,
+	})
 	switch {
 	case err == nil:
 		e.index = index

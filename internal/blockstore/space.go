@@ -68,9 +68,12 @@ func (d *disk) getUsage() vfs.DiskUsage {
 	return usage
 }
 
-// getUsableSpace is the usage of d without the share that KeepFreePercent excludes.
+// getUsableSpace is the usage of d without the share that KeepFreePercent excludes. A disk that refuses space has none available.
 func (c *Config) getUsableSpace(d *disk) vfs.DiskUsage {
 	usage := d.getUsage()
+	if d.refusesSpace() {
+		usage.AvailBytes = 0
+	}
 	if d.directory == c.Directories[0] {
 		excludedBytes := usage.TotalBytes / 100 * c.KeepFreePercent
 		usage.TotalBytes, usage.AvailBytes = usage.TotalBytes-excludedBytes, subtractSaturating(usage.AvailBytes, excludedBytes)
@@ -164,6 +167,7 @@ func (s *Store) GetUsage() Usage {
 	usage.CapacityBytes = e.limits.capacityBytes
 	usage.AvailableBytes = e.getAvailableBytes(e.limits.reserveBytes)
 	usage.Full = usage.AvailableBytes < min(maxGroupSize, e.limits.packBytes)
+	usage.ReserveBytes = e.limits.reserveBytes
 	// Space that other programs use on the same file system is not part of the ratio.
 	usage.NearlyFull = usage.AvailableBytes < max(e.limits.reserveBytes, (usage.FileBytes+usage.AvailableBytes)/5)
 	return usage

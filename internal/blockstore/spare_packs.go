@@ -98,6 +98,7 @@ func (e *engine) getTailSpareBytes(d *disk) uint64 {
 
 // resizeSparePacks keeps room on d for tailBytes and for index pages, as far as its free space allows.
 func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
+	d.probeSpaceRefusal()
 	d.spares.resizeMutex.Lock()
 	defer d.spares.resizeMutex.Unlock()
 	if !d.spares.isLoaded {
@@ -122,16 +123,25 @@ func (e *engine) resizeSparePacks(d *disk, tailBytes uint64) error {
 	return d.removeSparePacks(targetCount)
 }
 
+// allocateTemporaryFile leaves no file after an error. The caller holds spares.resizeMutex.
+func (d *disk) allocateTemporaryFile() error {
+	path := d.getPath(sparePackTemporary)
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		if err = errors.Join(allocateSpace(file, 0, sparePackBytes), file.Close()); err != nil {
+			err = errors.Join(err, d.fs.Remove(path))
+		}
+	}
+	d.recordSpaceRefusal(err)
+	return err
+}
+
 func (d *disk) createSparePack() error {
 	temporaryPath, name := d.getPath(sparePackTemporary), fmt.Sprintf("%s%016x", sparePackPrefix, rand.Uint64())
-	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if err := d.allocateTemporaryFile(); err != nil {
 		return err
 	}
-	if err = errors.Join(allocateSpace(file, 0, sparePackBytes), file.Close()); err == nil {
-		err = d.fs.Rename(temporaryPath, d.getPath(name))
-	}
-	if err != nil {
+	if err := d.fs.Rename(temporaryPath, d.getPath(name)); err != nil {
 		return errors.Join(err, d.fs.Remove(temporaryPath))
 	}
 	d.spares.addPacks(name)

@@ -138,6 +138,8 @@ type Usage struct {
 	GarbageBytes uint64
 	// AvailableBytes is what ordinary puts can still use of CapacityBytes.
 	CapacityBytes, AvailableBytes uint64
+	// ReserveBytes stay free beyond AvailableBytes.
+	ReserveBytes uint64
 	// NearlyFull is the early warning. Full means that ordinary puts fail with ErrFull.
 	NearlyFull, Full bool
 	// Failure is empty unless calls fail with ErrUnavailable, or a disk has stalled.

@@ -57,6 +57,10 @@ func (r Range) contains(prefix uint64) bool { return r.First <= prefix && prefix
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// OverflowDirectories may have segments too. They need not exist.
+	OverflowDirectories []string
+	// SelectOverflow, if set, returns the overflow directory for the next segment, or the empty string for Directory.
+	SelectOverflow func() string
 	// SegmentEntryCount is the size of a segment and of a merge step. The default gives files of 33 MiB.
 	SegmentEntryCount uint32
 }

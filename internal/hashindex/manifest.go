@@ -127,7 +127,7 @@ func (x *Index) writeManifest() error {
 	x.obsoleteNames = x.obsoleteNames[len(obsolete):]
 	x.mutex.Unlock()
 	for _, name := range obsolete {
-		err = errors.Join(err, x.config.FS.Remove(x.config.getPath(name)))
+		err = errors.Join(err, x.config.removeSegmentFile(name))
 	}
 	return err
 }
@@ -146,9 +146,13 @@ func removeUnlistedSegments(config Config, runs []run) error {
 	if err := fileio.SyncDirectory(config.FS, config.Directory); err != nil {
 		return err
 	}
+	for _, directory := range config.OverflowDirectories {
+		overflowNames, _ := config.FS.List(directory) // Most do not exist, and a file that remains does no harm.
+		names = append(names, overflowNames...)
+	}
 	for _, name := range names {
 		if strings.HasSuffix(name, segmentSuffix) && !isListed[name] {
-			err = errors.Join(err, config.FS.Remove(config.getPath(name)))
+			err = errors.Join(err, config.removeSegmentFile(name))
 		}
 	}
 	return err

@@ -53,13 +53,14 @@ type segment struct {
 
 // open reads the directory. The caller closes the segment after an error too.
 func (s *segment) open(config Config) error {
-	file, err := config.FS.Open(config.getPath(s.getName()))
+	path := config.findSegmentPath(s.getName())
+	file, err := config.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
 		return err
 	}
-	s.file, s.reader = file, fileio.NewAsyncReader(config.FS, config.getPath(s.getName()), file)
+	s.file, s.reader = file, fileio.NewAsyncReader(config.FS, path, file)
 	fileio.DisableReadahead(file)
 	if information, err := file.Stat(); err != nil {
 		return err

@@ -35,9 +35,8 @@ func (x *Index) writeSegment(source *mergeIterator, yield func() error) (*segmen
 	defer w.pages.Release()
 	defer w.filters.Release()
 	defer w.fences.Release()
-	path := x.config.getPath(w.descriptor.getName())
 	var err error
-	if w.file, err = x.config.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+	if w.file, err = x.config.createSegmentFile(w.descriptor.getName()); err != nil {
 		return nil, err
 	}
 	if err = w.copyEntries(source, x.config.SegmentEntryCount); err == nil {
@@ -58,7 +57,7 @@ func (x *Index) writeSegment(source *mergeIterator, yield func() error) (*segmen
 func (x *Index) discardSegments(segments ...*segment) (err error) {
 	for _, s := range segments {
 		s.close()
-		err = errors.Join(err, x.config.FS.Remove(x.config.getPath(s.getName())))
+		err = errors.Join(err, x.config.removeSegmentFile(s.getName()))
 	}
 	return err
 }

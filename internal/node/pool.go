@@ -69,7 +69,8 @@ func (p *process) startPool(ctx context.Context) error {
 	p.startTask("placement controller", placement.NewController(placement.ControllerConfig{
 		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,
 		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), JoinTimeoutPerNode: joinTimeoutPerNode, Logger: p.logger,
-		GetDownTimeout: func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
+		GetDownTimeout:      func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
+		GetRequiredCapacity: p.estimateRequiredCapacity,
 	}).Run)
 	p.startTask("disk cache", p.diskCache.Run)
 	p.startTask("pool client", p.pool.Run)

@@ -80,6 +80,9 @@ func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 	if !s.IsStarted() {
 		return status.Errorf(codes.Unavailable, "node %s is starting", s.self.Name)
 	}
+	if err := checkDrainFits(s.members.GetSnapshot(), name, s.estimateRequiredCapacity()); err != nil {
+		return err
+	}
 	if err := beginDrain(ctx, s.catalog, s.members.GetSnapshot(), name); err != nil {
 		return err
 	}

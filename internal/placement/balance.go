@@ -28,7 +28,7 @@ type slotPosition struct {
 }
 
 // assignSlots fills and balances the slots [first, end). Earlier slots are final.
-func assignSlots(rows []targetRow, nodes []Node, first, end int, random *rand.Rand) {
+func assignSlots(rows []targetRow, nodes []Node, first, end int, maxOverload float64, random *rand.Rand) {
 	if first == end {
 		return
 	}
@@ -36,7 +36,7 @@ func assignSlots(rows []targetRow, nodes []Node, first, end int, random *rand.Ra
 	b := &balancer{
 		rows: rows, first: first, end: end, random: random,
 		zoneOf:      make([]int, len(nodes)),
-		zoneLimit:   computeZoneLimit(nodes, zones, end),
+		zoneLimit:   computeZoneLimit(nodes, zones, end, maxOverload),
 		assigned:    make([][]slotPosition, len(nodes)),
 		tieBreakers: make([]float64, len(nodes)),
 	}

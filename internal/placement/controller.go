@@ -48,7 +48,9 @@ type ControllerConfig struct {
 	JoinTimeoutPerNode time.Duration
 	// GetDownTimeout returns how long a node may be down and remain an owner.
 	GetDownTimeout func() time.Duration
-	Logger         *slog.Logger
+	// GetRequiredCapacity, if set, returns the capacity that all copies take, or zero if that is unknown.
+	GetRequiredCapacity func() uint64
+	Logger              *slog.Logger
 }
 
 // Controller changes the table when nodes join, drain or stay down. It runs on
@@ -161,13 +163,19 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	}
 	batchDelay := time.Duration(len(selection.nodes)) * batchDelayPerNode
 
-	needsReassign := len(selection.nodes) >= OwnerCount && !slices.Equal(selection.nodes, current)
+	isRelaxed, dependsOnFill := c.planZoneRelaxation(table, selection)
+	needsReassign := len(selection.nodes) >= OwnerCount && (!slices.Equal(selection.nodes, current) || isRelaxed != table.isZoneLimitRelaxed)
 	reassignAt := trackDeadline(&c.reassignSince, needsReassign, now, batchDelay)
 	if needsReassign && !now.Before(reassignAt) {
-		next, err = table.Reassign(selection.nodes, selection.suspended)
+		base := *table
+		base.isZoneLimitRelaxed = isRelaxed
+		next, err = base.Reassign(selection.nodes, selection.suspended)
 		return next, time.Time{}, err
 	}
 	deadline = getEarliest(selection.expiry, reassignAt)
+	if dependsOnFill {
+		deadline = getEarliest(deadline, now.Add(fillCheckInterval))
+	}
 	if table.CountFormerHolders() == 0 {
 		return nil, deadline, nil
 	}

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,8 @@ type controllerFixture struct {
 	catalog *catalog.Catalog
 	members *membershiptest.View
 	tables  *Cache
+
+	requiredBytes atomic.Uint64
 }
 
 // runControllers runs test in fake time, with one controller for each name.
@@ -40,7 +43,7 @@ func runControllers(t *testing.T, names []id.Node, test func(*testing.T, *contro
 			controller := NewController(ControllerConfig{
 				Self: name, Catalog: fixture.catalog, Members: fixture.members, Tables: tables,
 				PartitionCount: 16, InitialNodeCount: 5,
-				GetDownTimeout: func() time.Duration { return testDownTimeout },
+				GetDownTimeout: func() time.Duration { return testDownTimeout }, GetRequiredCapacity: fixture.requiredBytes.Load,
 			})
 			group.Go(func() error { return tables.Run(ctx) })
 			group.Go(func() error { return controller.Run(ctx) })

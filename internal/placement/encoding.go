@@ -66,6 +66,8 @@ type storedTable struct {
 	Targets        []byte
 	Former         map[id.Node]SortedSet[id.Partition]
 	SuspendedSlots map[id.Node]SortedSet[uint32]
+
+	IsZoneLimitRelaxed bool `cbor:",omitempty"`
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -76,6 +78,8 @@ func (t *Table) MarshalBinary() ([]byte, error) {
 		Nodes:          t.listTargetNodes(),
 		Former:         map[id.Node]SortedSet[id.Partition]{},
 		SuspendedSlots: t.suspendedSlots,
+
+		IsZoneLimitRelaxed: t.isZoneLimitRelaxed,
 	}
 	storedIndexes := make([]NodeIndex, len(t.nodes))
 	for index, node := range t.nodes {
@@ -116,7 +120,7 @@ func (t *Table) UnmarshalBinary(encoded []byte) error {
 		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	*t = *buildTable(stored.Version, stored.Nodes, rows)
-	t.suspendedSlots = stored.SuspendedSlots
+	t.suspendedSlots, t.isZoneLimitRelaxed = stored.SuspendedSlots, stored.IsZoneLimitRelaxed
 	return nil
 }
 

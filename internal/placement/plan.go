@@ -36,8 +36,8 @@ func (t *Table) Reassign(nodes []Node, suspended []id.Node) (*Table, error) {
 	targets := t.copyTargets(nodes)
 	targetCount := min(len(nodes), MaxTargetCount)
 	random := rand.New(rand.NewPCG(uint64(t.Version), 0))
-	assignSlots(targets, nodes, 0, OwnerCount, random)
-	assignSlots(targets, nodes, OwnerCount, targetCount, random)
+	assignSlots(targets, nodes, 0, OwnerCount, t.getZoneOverload(), random)
+	assignSlots(targets, nodes, OwnerCount, targetCount, t.getZoneOverload(), random)
 
 	rows := make([][]id.Node, len(targets))
 	for partition, row := range targets {
@@ -54,7 +54,7 @@ func (t *Table) Reassign(nodes []Node, suspended []id.Node) (*Table, error) {
 		rows[partition] = names
 	}
 	next := buildTable(t.Version+1, nodes, rows)
-	next.suspendedSlots = t.collectOwnerSlots(suspended)
+	next.suspendedSlots, next.isZoneLimitRelaxed = t.collectOwnerSlots(suspended), t.isZoneLimitRelaxed
 	return next, nil
 }
 

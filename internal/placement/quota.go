@@ -22,22 +22,27 @@ func groupByZone(nodes []Node) [][]NodeIndex {
 	return zones
 }
 
-// computeZoneLimit returns the smallest number of slots per zone that can fill
-// slotCount slots of a partition within maxZoneOverload.
-func computeZoneLimit(nodes []Node, zones [][]NodeIndex, slotCount int) int {
-	weights, totalWeight := make([]float64, len(zones)), 0.0
+func sumZoneWeights(nodes []Node, zones [][]NodeIndex) (weights []float64, totalWeight float64) {
+	weights = make([]float64, len(zones))
 	for zoneIndex, zone := range zones {
 		for _, node := range zone {
 			weights[zoneIndex] += getWeight(nodes[node])
 		}
 		totalWeight += weights[zoneIndex]
 	}
+	return weights, totalWeight
+}
+
+// computeZoneLimit returns the smallest number of slots per zone that can fill
+// slotCount slots of a partition and load no zone beyond maxOverload times its share.
+func computeZoneLimit(nodes []Node, zones [][]NodeIndex, slotCount int, maxOverload float64) int {
+	weights, totalWeight := sumZoneWeights(nodes, zones)
 	const roundingTolerance = 1e-9
 	for limit := 1; limit < slotCount; limit++ {
 		available := 0.0
 		for zoneIndex, zone := range zones {
 			proportional := float64(slotCount) * weights[zoneIndex] / totalWeight
-			available += min(float64(min(limit, len(zone))), maxZoneOverload*proportional)
+			available += min(float64(min(limit, len(zone))), maxOverload*proportional)
 		}
 		if available+roundingTolerance >= float64(slotCount) {
 			return limit

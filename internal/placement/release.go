@@ -46,6 +46,6 @@ func (t *Table) delistReleased(releases map[id.Node]Release) *Table {
 		}
 	}
 	next := buildTable(t.Version+1, t.listTargetNodes(), rows)
-	next.suspendedSlots = t.suspendedSlots
+	next.suspendedSlots, next.isZoneLimitRelaxed = t.suspendedSlots, t.isZoneLimitRelaxed
 	return next
 }

@@ -59,6 +59,8 @@ type Table struct {
 	// suspendedSlots has the owner slots of each node that was excluded for being
 	// down, as partition*OwnerCount+slot. The node regains them when it returns.
 	suspendedSlots map[id.Node]SortedSet[uint32]
+	// isZoneLimitRelaxed selects relaxedZoneOverload, also for Reassign.
+	isZoneLimitRelaxed bool
 }
 
 // ValidatePartitionCount checks that count is a power of two up to MaxPartitionCount.

@@ -81,6 +81,9 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 			slices.ContainsFunc(reports, func(report *nodeReport) bool { return !report.Progress.hasApplied(current) })
 		if !isChanging || attempt == maxReportAttempts || retry.Sleep(ctx, reportRetryDelay) != nil {
 			status := combineReports(current, reports, s.getDamage())
+			if current.table.IsZoneLimitRelaxed() {
+				status.Warnings = append(status.Warnings, "a small zone has no space for its share of the copies, so other zones hold more of them, and the loss of a zone is less tolerable; add capacity to the smallest zone")
+			}
 			if s.backlog.getRecountState().stage == catalog.RecountAwaitingSource {
 				status.Warnings = append(status.Warnings, "the check for blocks that release 0.1.0 has lost waits for the source of a move")
 			}
