@@ -18,6 +18,7 @@ type restorePlanService struct {
 func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
 	plan, isResumed, err := s.Volumes.BeginRestorePlan(ctx, volume.RestorePlan{
 		Names: request.Names, Selector: request.Selector, To: parseTimestamp(request.To), Age: request.Age.AsDuration(),
+		Role: string(getCaller(ctx).Role),
 	})
 	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed, UndoTimes: map[string]*timestamppb.Timestamp{}}
 	if err != nil || !isResumed {

@@ -41,6 +41,8 @@ type Pin struct {
 	Owner Member
 	// BackupTime identifies the backup that holds a PinBackup.
 	BackupTime clock.Timestamp `cbor:",omitempty"`
+	// Move is the outgoing move that holds a PinMove. Earlier releases leave it zero.
+	Move id.Move `cbor:",omitempty"`
 }
 
 // CreatePin stores pin, with a random ID if pin.ID is zero. options must verify that

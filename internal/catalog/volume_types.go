@@ -25,6 +25,12 @@ type Volume struct {
 	Origin string `cbor:",omitempty"`
 	// OriginAge is positive if a client computed the time in Origin from it.
 	OriginAge time.Duration `cbor:",omitempty"`
+	// OriginTime is the instant that a clone has copied. It, Ancestors and FormerIDs are zero after a node of an earlier release has rewritten the record.
+	OriginTime clock.Timestamp `cbor:",omitempty"`
+	// Ancestors has an ID of each volume that a clone descends from, oldest first.
+	Ancestors []id.Volume `cbor:",omitempty"`
+	// FormerIDs are the IDs that the volume had before its moves, oldest first.
+	FormerIDs []id.Volume `cbor:",omitempty"`
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
 	// DeletedAt is non-zero while the volume is deleted but recoverable.
@@ -64,6 +70,8 @@ type Volume struct {
 	LastExpiry *VolumeExpiry `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore
+	// PendingRestore is set while a restore may hold a stamp that it has not published.
+	PendingRestore PendingRestore `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
@@ -156,4 +164,13 @@ type VolumeRestore struct {
 	PlanID      string   `cbor:",omitempty"`
 	// RequestRevision orders commands. It is the revision of the plan or, without one, of the fence.
 	RequestRevision id.Revision `cbor:",omitempty"`
+}
+
+// PendingRestore identifies one attempt to publish a restore. It is void in any other epoch.
+type PendingRestore struct {
+	Epoch id.Epoch `cbor:",omitempty"`
+	// Pin retains the source of the restore.
+	Pin id.Pin `cbor:",omitempty"`
+	// Attempt counts from zero.
+	Attempt int `cbor:",omitempty"`
 }

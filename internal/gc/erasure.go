@@ -63,8 +63,31 @@ func (c *cycle) inspectRoots(roots catalog.Roots) {
 	for _, volume := range roots.Volumes {
 		hasRoot[volume.ID] = !volume.Root.IsZero()
 	}
-	c.erasure.mustRepeat = slices.ContainsFunc(roots.Snapshots, func(snapshot catalog.Snapshot) bool { return !hasRoot[snapshot.Volume] }) ||
-		slices.ContainsFunc(roots.Pins, func(pin catalog.Pin) bool { return !hasRoot[pin.Volume] && !hasRoot[^pin.Volume] })
+	// A purge lists the backups and the snapshots of its volume, and a heat map has no data. All other roots need a warning.
+	operations := map[catalog.PinPurpose]bool{}
+	for _, snapshot := range roots.Snapshots {
+		isLive, hasRecord := hasRoot[snapshot.Volume]
+		c.erasure.mustRepeat = c.erasure.mustRepeat || !isLive
+		if !hasRecord {
+			operations[catalog.PinMove] = true
+		}
+	}
+	for _, pin := range roots.Pins {
+		if hasRoot[pin.Volume] || hasRoot[^pin.Volume] {
+			continue
+		}
+		c.erasure.mustRepeat = true
+		switch pin.Purpose {
+		case catalog.PinBackup, catalog.PinHeat:
+		case catalog.PinImport, catalog.PinAllBlocks:
+			operations[catalog.PinMove] = true
+		default:
+			operations[pin.Purpose] = true
+		}
+	}
+	for operation := range operations {
+		c.addProblem(fmt.Sprintf("a %s keeps data of a volume that was purged or is in another cluster; run `varve cluster gc` again when it has ended", operation))
+	}
 	if c.sweepLimit < c.report.Generation {
 		c.erasure.mustRepeat = true
 		c.addProblem("an unpublished log with direct writes keeps recent garbage, which may include purged data; run `varve cluster gc` again")

@@ -194,7 +194,8 @@ func (s *Service) acceptMove(move registry.Move, root block.Hash, edit func(*reg
 
 // newDetachedCopy returns record under another ID and name, without its writer, log and move.
 func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) catalog.Volume {
-	record.ID, record.Name, record.ClaimedName, record.Leaving = volumeID, name, "", 0
+	record.ChangeID(volumeID)
+	record.Name, record.ClaimedName, record.Leaving = name, "", 0
 	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
 	return record
 }

@@ -209,7 +209,7 @@ func (s *Service) createMove(ctx context.Context, c candidate) error {
 }
 
 func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin {
-	return catalog.Pin{ID: pinID, Root: root, Volume: move.Volume, Imports: move.Imports, Purpose: catalog.PinMove}
+	return catalog.Pin{ID: pinID, Root: root, Volume: move.Volume, Imports: move.Imports, Purpose: catalog.PinMove, Move: move.ID}
 }
 
 func (s *Service) openIndex(ctx context.Context, root block.Hash, imports []id.Move, options pool.GetOptions) (*timeindex.Index, error) {

@@ -82,6 +82,7 @@ func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info,
 			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin: fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot), Has512ByteSectors: source.volume.Has512ByteSectors,
 			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At), WriteRate: space.InheritRate(source.volume.WriteRate),
+			OriginTime: source.time, Ancestors: source.volume.ListCloneAncestors(),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
 		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
@@ -100,7 +101,7 @@ func getSourceInstant(volume catalog.Volume) Instant {
 		return Instant{Snapshot: fields[2]}
 	}
 	nanoseconds, _ := strconv.ParseInt(fields[1], 10, 64) // It is zero for a clone of the present.
-	return Instant{Time: cmp.Or(clock.Timestamp(nanoseconds), volume.CreatedAt), Age: volume.OriginAge}
+	return Instant{Time: cmp.Or(clock.Timestamp(nanoseconds), volume.OriginTime, volume.CreatedAt), Age: volume.OriginAge}
 }
 
 // createVolume stores volume with the content of source, or with zeros if source is nil.
@@ -129,6 +130,17 @@ func (l *Lifecycle) createVolume(
 	return l.registry.DescribeRecord(volume), err
 }
 
+// hasOtherSnapshot reports whether two clones with one Origin are of different snapshots that had the same name.
+func hasOtherSnapshot(existing, requested catalog.Volume) bool {
+	if getSourceInstant(requested).Snapshot == "" {
+		return false
+	}
+	if existing.OriginTime == 0 {
+		return requested.OriginTime > existing.CreatedAt
+	}
+	return requested.OriginTime != existing.OriginTime
+}
+
 // getIdenticalVolume returns the existing volume of requested.Name if the same request made it, or ErrExists.
 func (l *Lifecycle) getIdenticalVolume(ctx context.Context, requested catalog.Volume) (Info, error) {
 	existing, err := l.registry.getVolume(ctx, requested.Name)
@@ -139,7 +151,7 @@ func (l *Lifecycle) getIdenticalVolume(ctx context.Context, requested catalog.Vo
 		return Info{}, fmt.Errorf("%w: deleted volume %q still has snapshots; delete them, or choose another name", ErrExists, existing.Name)
 	case existing.DeletedAt != 0:
 		return Info{}, fmt.Errorf("%w: deleted volume %q is still recoverable; undelete or purge it, or choose another name", ErrExists, existing.Name)
-	case existing.Origin != requested.Origin || existing.Origin != "" && existing.Epoch != 0:
+	case existing.Origin != requested.Origin || existing.Origin != "" && existing.Epoch != 0 || hasOtherSnapshot(existing, requested):
 		return Info{}, fmt.Errorf("%w: volume %q already exists with other content; choose another name", ErrExists, existing.Name)
 	case existing.SizeBytes != requested.SizeBytes || existing.Retention != requested.Retention || !maps.Equal(existing.Labels, requested.Labels):
 		return Info{}, fmt.Errorf("%w: volume %q already exists with size %d, retention %s and %d labels; choose another name",

@@ -95,6 +95,9 @@ func (l *Lifecycle) removeUnusedRecord(ctx context.Context, volume catalog.Volum
 	if err != nil || len(snapshots) > 0 {
 		return err
 	}
+	if err := l.transferAncestors(ctx, volume); err != nil {
+		return err
+	}
 	if err := l.config.Catalog.RemoveVolume(ctx, volume); !errors.Is(err, catalog.ErrConflict) {
 		return err
 	}

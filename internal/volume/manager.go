@@ -97,7 +97,9 @@ func NewManager(options Config) *Manager {
 	m.Attachments = &Attachments{config: config, peers: peers, registry: m.Registry, writers: m.Writers, pins: pins, fencer: m.Fencer}
 	m.Lifecycle = &Lifecycle{config: config, destage: service, retention: retentionClock, registry: m.Registry, pins: pins, views: m.Views, fencer: m.Fencer}
 	m.Settings = &Settings{retention: retentionClock, registry: m.Registry, flusher: m.Flusher}
-	m.Snapshots = &Snapshots{config: config, destage: service, retention: retentionClock, registry: m.Registry, pins: pins, lifecycle: m.Lifecycle}
+	m.Snapshots = &Snapshots{
+		config: config, destage: service, retention: retentionClock, registry: m.Registry, plans: m.RestorePlans, pins: pins, lifecycle: m.Lifecycle,
+	}
 	m.HistoryReader = &HistoryReader{config: config, destage: service, pins: pins}
 	m.Restorer = &Restorer{config: config, destage: service, registry: m.Registry, plans: m.RestorePlans, pins: pins, fencer: m.Fencer}
 	m.Trimmer = &Trimmer{

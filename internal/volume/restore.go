@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -111,7 +112,24 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 	if err != nil {
 		return 0, err
 	}
-	pin, options := source.pin, requireEpoch(volume.Epoch)
+	restore := catalog.VolumeRestore{
+		To: source.time, FencedEpoch: unfenced.Epoch, PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
+	}
+	for pending := (catalog.PendingRestore{Epoch: volume.Epoch, Pin: source.pin.ID}); ; pending.Attempt++ {
+		if volume, err = r.storePendingRestore(ctx, volume, pending); err != nil {
+			return 0, err
+		}
+		if undoTime, err = r.publishRestore(ctx, volume, restore, source.pin, view, requirePlan); !errors.Is(err, errStampRevoked) {
+			return undoTime, err
+		}
+	}
+}
+
+// publishRestore stamps and publishes restore, or returns errStampRevoked if the PendingRestore of volume has changed.
+func (r *Restorer) publishRestore(
+	ctx context.Context, volume catalog.Volume, restore catalog.VolumeRestore, pin catalog.Pin, view *timeindex.View, requirePlan catalog.Option,
+) (undoTime clock.Timestamp, err error) {
+	pending, options := volume.PendingRestore, requireEpoch(volume.Epoch)
 	options.ExtraImports = pin.Imports
 	publisher, err := r.destage.OpenPublisher(ctx, volume, options)
 	if err != nil {
@@ -124,10 +142,7 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 		return 0, err
 	}
 	stamp := max(volume.PublishedTime+1, now.Latest)
-	restore := catalog.VolumeRestore{
-		To: source.time, UndoTime: stamp - 1, Sequence: volume.PublishedSequence,
-		Time: stamp, FencedEpoch: unfenced.Epoch, PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
-	}
+	restore.Time, restore.UndoTime, restore.Sequence = stamp, stamp-1, volume.PublishedSequence
 	// The state before a repeated restore is the restored one, so only the first one's undo time undoes anything.
 	last := volume.LastRestore
 	isUndoRetained := last.UndoTime >= volume.EarliestTime && volume.FindExpiredTimes(last.UndoTime).IsZero()
@@ -140,7 +155,11 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 		Index:   timeindex.Change{Time: stamp, RestoreTo: view, Events: []timeindex.Event{event}},
 		Options: []catalog.Option{catalog.RequirePin(pin.ID), requirePlan},
 		Mutate: func(volume *catalog.Volume) error {
-			volume.LastRestore = restore
+			// The record has restore already if the reply to this transaction was lost.
+			if volume.PendingRestore != pending && volume.LastRestore != restore {
+				return errStampRevoked
+			}
+			volume.LastRestore, volume.PendingRestore = restore, catalog.PendingRestore{}
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)
 			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, stamp)
 			return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/labels"
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/internal/version"
@@ -43,6 +44,8 @@ type RestorePlan struct {
 	// Age is positive if To was computed from it.
 	Age       time.Duration `cbor:",omitempty"`
 	StartedAt clock.Timestamp
+	// Role is that of the first caller. Each role has its own limit, so none can block the restores of another.
+	Role string `cbor:",omitempty"`
 }
 
 // getKey is equal for concurrent identical requests.
@@ -172,6 +175,11 @@ func (s *RestorePlans) selectPlanVolumes(ctx context.Context, request RestorePla
 		return nil, fmt.Errorf("%w: a restore plan needs a time, and either names or a selector", ErrInvalidArgument)
 	}
 	if request.Selector == "" {
+		for _, name := range request.Names {
+			if err := id.ValidateName(name); err != nil {
+				return nil, wrapInvalidArgument(err)
+			}
+		}
 		return slices.Compact(slices.Sorted(slices.Values(request.Names))), nil
 	}
 	selector, err := labels.ParseSelector(request.Selector)
@@ -193,9 +201,15 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 	if err != nil {
 		return "", err
 	}
-	planCount, now := len(records), request.StartedAt
+	planCount, now := 0, request.StartedAt
+	for _, record := range records {
+		if record.Value.Role == request.Role {
+			planCount++
+		}
+	}
 	records = slices.DeleteFunc(records, func(record catalog.Record[RestorePlan]) bool {
-		return !record.Value.isRepeatedBy(request) && !record.Value.hasExpired(now)
+		blocksRequest := planCount >= maxRestorePlanCount && record.Value.Role == request.Role
+		return !blocksRequest && !record.Value.isRepeatedBy(request) && !record.Value.hasExpired(now)
 	})
 	var volumes []catalog.Volume
 	if len(records) > 0 {
@@ -209,7 +223,9 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 			if err := s.deleteRestorePlan(ctx, record); err != nil {
 				return "", err
 			}
-			planCount--
+			if plan.Role == request.Role {
+				planCount--
+			}
 		case !plan.isRepeatedBy(request):
 		case plan.hasExpired(now) && plan.To != request.To:
 			return "", fmt.Errorf("%q is ambiguous, because an earlier %w", units.FormatDuration(request.Age)+" ago", plan.checkConsistent(volumes))
@@ -300,11 +316,16 @@ func (s *RestorePlans) CheckNoRestorePlan(ctx context.Context, name string) erro
 
 // RequireNoRestorePlan is CheckNoRestorePlan as a condition of a transaction.
 func (s *RestorePlans) RequireNoRestorePlan(ctx context.Context, name string) catalog.Option {
+	return s.requirePlanCheck(func() error { return s.CheckNoRestorePlan(ctx, name) })
+}
+
+// requirePlanCheck fails the transaction unless check accepts the plans, and repeats it if a plan begins before the commit.
+func (s *RestorePlans) requirePlanCheck(check func() error) catalog.Option {
 	return func(tx *catalog.Transaction) error {
 		if _, hasMarker, err := s.markers.Read(tx, planMarkerKey); err != nil || !hasMarker {
 			return err
 		}
-		return s.CheckNoRestorePlan(ctx, name)
+		return check()
 	}
 }
 

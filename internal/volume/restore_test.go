@@ -1,10 +1,19 @@
 package volume_test
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -97,4 +106,81 @@ func TestRestorePlanCountsAVolumeThatWasAtItsInstantBefore(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, undoTimes, 1)
 	require.Equal(t, trial.UndoTime, undoTimes["a"])
+}
+
+func TestSnapshotDuringASlowRestoreEqualsItsInstant(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	_, instant := f.createOverwrittenDisk("data")
+	f.detachVolume("data")
+	var hasBlocked atomic.Bool
+	blocked, released, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	type restoreKey struct{}
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error {
+		if ctx.Value(restoreKey{}) == nil || hasBlocked.Swap(true) {
+			return nil
+		}
+		close(blocked)
+		return notify.Wait(ctx, released)
+	}})
+	go func() {
+		_, err := f.manager.Restore(context.WithValue(f.ctx, restoreKey{}, true), volume.RestoreRequest{Name: "data", To: instant})
+		result <- err
+	}()
+	require.NoError(t, notify.Wait(f.ctx, blocked))
+	snapshot, err := f.manager.CreateSnapshot(f.ctx, "data", "during", volume.Instant{})
+	require.NoError(t, err)
+	close(released)
+	require.NoError(t, f.waitForResult(result))
+
+	requireSameBytes(t, f.readAt("data", volume.Instant{Time: snapshot.Time}), f.readAt("data", volume.Instant{Snapshot: "during"}))
+	f.attachVolume("data", 0).requireData(0, generateBlock(1))
+}
+
+func TestUnfinishedRestoreKeepsItsInstantAndItsSnapshot(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("restored", volumeBytes)
+	_, instant := f.createOverwrittenDisk("pending")
+	_, err := f.manager.CreateSnapshot(f.ctx, "pending", "target", instant)
+	require.NoError(t, err)
+	plan := f.beginRestorePlan(instant, "restored", "pending")
+	_, err = f.restoreForPlan("restored", plan)
+	require.NoError(t, err)
+
+	f.expireHistory(3 * time.Hour)
+	require.Greater(t, f.getRecord("restored").EarliestTime, instant.Time)
+	_, err = f.manager.Map(f.ctx, "pending", 0, instant)
+	require.NoError(t, err)
+	require.ErrorIs(t, f.manager.DeleteSnapshot(f.ctx, "pending", "target"), volume.ErrRestoreUnfinished)
+	_, err = f.restoreForPlan("pending", plan)
+	require.NoError(t, err)
+	f.attachVolume("pending", 0).requireData(0, generateBlock(1))
+
+	require.NoError(t, f.manager.DeleteSnapshot(f.ctx, "pending", "target"))
+	f.expireHistory(time.Minute)
+	require.Greater(t, f.getRecord("pending").EarliestTime, instant.Time)
+}
+
+func TestRestorePlansOfOneRoleBlockNoOtherRole(t *testing.T) {
+	const maxPlanCount = 1000
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("data", volumeBytes)
+	instant := f.readTime()
+	beginPlan := func(role, name string) error {
+		_, _, err := f.manager.BeginRestorePlan(f.ctx, volume.RestorePlan{Names: []string{name}, To: f.readTime(), Role: role})
+		return err
+	}
+	storePlans := func(role, name string) {
+		records := catalog.NewCollection[volume.RestorePlan](f.Catalog, "restore-plan")
+		for index := range maxPlanCount {
+			key := fmt.Sprint(role, index)
+			_, err := f.Catalog.Transact(f.ctx, records.PutRecord(key, volume.RestorePlan{ID: key, Names: []string{name}, To: instant, StartedAt: instant, Role: role}))
+			require.NoError(t, err)
+		}
+	}
+	require.ErrorIs(t, beginPlan("csi", "Not A Name"), volume.ErrInvalidArgument)
+	storePlans("csi", "data")
+	require.ErrorIs(t, beginPlan("csi", "data"), volume.ErrRestoreUnfinished)
+	require.NoError(t, beginPlan("administrator", "data"))
+	storePlans("operator", "absent")
+	require.NoError(t, beginPlan("operator", "data"), "obsolete plans do not count")
 }

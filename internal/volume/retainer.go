@@ -3,10 +3,11 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
-	"strings"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 )
 
 // RetainerKind is the type of a Retainer.
@@ -29,24 +30,30 @@ type Retainer struct {
 
 // listRetainers returns the retainers of volume, which is its record from before the purge, by kind and name.
 func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([]Retainer, error) {
-	snapshots, snapshotErr := l.config.Catalog.ListSnapshots(ctx, volume.ID)
+	roots, rootsErr := l.config.Catalog.ListLiveRoots(ctx)
 	backupPins, pinErr := l.config.Catalog.ListBackupPins(ctx)
-	volumes, volumeErr := l.config.Catalog.ListVolumes(ctx)
-	if err := cmp.Or(snapshotErr, pinErr, volumeErr); err != nil {
+	if err := cmp.Or(rootsErr, pinErr); err != nil {
 		return nil, err
 	}
-	retainers := listClones(volume, volumes)
-	moves := slices.Clone(volume.Imports)
-	for _, snapshot := range snapshots {
-		retainers, moves = append(retainers, Retainer{RetainerSnapshot, snapshot.Name}), append(moves, snapshot.Imports...)
+	retainers, moves, volumeIDs := listClones(volume, roots.Volumes), slices.Clone(volume.Imports), volume.ListIDs()
+	for _, snapshot := range roots.Snapshots {
+		if snapshot.Volume == volume.ID {
+			retainers, moves = append(retainers, Retainer{RetainerSnapshot, snapshot.Name}), append(moves, snapshot.Imports...)
+		}
+	}
+	for _, pin := range append(roots.Pins, backupPins...) {
+		switch {
+		case !slices.Contains(volumeIDs, pin.Volume):
+		case pin.Purpose == catalog.PinBackup && !pin.Root.IsZero():
+			retainers = append(retainers, Retainer{RetainerBackup, pin.BackupTime.String()})
+		case pin.Purpose == catalog.PinImport:
+			moves = append(moves, pin.Imports...)
+		case pin.Move != 0:
+			moves = append(moves, pin.Move)
+		}
 	}
 	for _, move := range moves {
 		retainers = append(retainers, Retainer{RetainerMove, move.String()})
-	}
-	for _, pin := range backupPins {
-		if pin.Volume == volume.ID && !pin.Root.IsZero() {
-			retainers = append(retainers, Retainer{RetainerBackup, pin.BackupTime.String()})
-		}
 	}
 	slices.SortFunc(retainers, func(a, b Retainer) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Name, b.Name)) })
 	return slices.Compact(retainers), nil
@@ -54,14 +61,38 @@ func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([
 
 // listClones returns the clones of source, and their clones. That includes deleted ones, and purged ones that have snapshots.
 func listClones(source catalog.Volume, volumes []catalog.Volume) (clones []Retainer) {
-	bySourceID := map[string][]catalog.Volume{}
-	for _, volume := range volumes {
-		sourceID, _, _ := strings.Cut(volume.Origin, "/")
-		bySourceID[sourceID] = append(bySourceID[sourceID], volume)
-	}
-	for pending := bySourceID[source.ID.String()]; len(pending) > 0; pending = pending[1:] {
-		clones = append(clones, Retainer{RetainerClone, pending[0].Name})
-		pending = append(pending, bySourceID[pending[0].ID.String()]...)
+	// A record of an earlier release names only its own source, so the search also follows each clone.
+	isListed := map[id.Volume]bool{source.ID: true}
+	volumes = slices.DeleteFunc(slices.Clone(volumes), func(volume catalog.Volume) bool { return volume.Origin == "" })
+	for pending := []catalog.Volume{source}; len(pending) > 0; pending = pending[1:] {
+		for _, volume := range volumes {
+			if !isListed[volume.ID] && volume.MayDescendFrom(pending[0]) {
+				clones, pending = append(clones, Retainer{RetainerClone, volume.Name}), append(pending, volume)
+				isListed[volume.ID] = true
+			}
+		}
 	}
 	return clones
+}
+
+// transferAncestors gives the ancestors of source, whose record is about to be removed, to the clones that lack them.
+func (l *Lifecycle) transferAncestors(ctx context.Context, source catalog.Volume) error {
+	if source.Origin == "" {
+		return nil
+	}
+	volumes, err := l.config.Catalog.ListVolumes(ctx)
+	if err != nil {
+		return err
+	}
+	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return !volume.InheritAncestors(source) })
+	return runForEach(volumes, func(volume catalog.Volume) error {
+		_, err := l.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volume.ID}, func(volume *catalog.Volume) error {
+			volume.InheritAncestors(source)
+			return nil
+		})
+		if errors.Is(err, catalog.ErrNotFound) {
+			return nil
+		}
+		return err
+	})
 }

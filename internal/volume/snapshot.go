@@ -21,6 +21,7 @@ type Snapshots struct {
 	destage   *destage.Service
 	retention *retention.Clock
 	registry  *Registry
+	plans     *RestorePlans
 	pins      *pinner
 	lifecycle *Lifecycle
 }

@@ -14,14 +14,20 @@ import (
 // ErrDestroysInstant reports a snapshot whose instant cannot be restored from the history of its volume.
 var ErrDestroysInstant = errors.New("deleting it destroys that instant; ask an administrator")
 
-// DeleteSnapshot destroys a snapshot, if it exists. A hold protects snapshots too.
+// DeleteSnapshot destroys a snapshot, if it exists. A hold or an unfinished restore protects snapshots too.
 func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
 	defer translateError(&err)
 	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
 	if err != nil {
 		return err
 	}
-	return s.removeSnapshot(ctx, volume, name)
+	if err := s.removeSnapshot(ctx, volume, name, s.plans.requireSnapshotOutsidePlans(ctx, volume, name)); !errors.Is(err, catalog.ErrNotFound) {
+		return err
+	}
+	if isPurged(volume) {
+		return s.lifecycle.removeUnusedRecord(ctx, volume)
+	}
+	return nil
 }
 
 // DeleteRedundantSnapshot is DeleteSnapshot, but returns ErrDestroysInstant unless the snapshot's time remains restorable.

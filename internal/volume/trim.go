@@ -65,7 +65,11 @@ func (t *Trimmer) applyVolumeRetention(ctx context.Context, volume catalog.Volum
 // maintainVolume publishes the log of a volume and expires what is before horizon.
 func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, horizon clock.Timestamp, isPublishOptional bool) error {
 	var err error
+	if isTrimmable(volume) && horizon > volume.EarliestTime {
+		horizon, err = t.plans.limitHorizon(ctx, volume, horizon)
+	}
 	switch {
+	case err != nil:
 	case isExpired(volume, horizon):
 		err = t.lifecycle.purgeVolume(ctx, volume)
 	case isTrimmable(volume) && horizon > volume.EarliestTime:
