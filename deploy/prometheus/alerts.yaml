@@ -30,6 +30,16 @@ groups:
         annotations:
           summary: "No Varve node is scraped"
           description: "Check the nodes and their --metrics-address."
+      - alert: VarveClusterDown
+        # The alert's own series remembers that the job is a cluster, for as long as the job is configured.
+        expr: >-
+          (count by (job) (last_over_time(varve_node_info[1h])) or count by (job) (ALERTS{alertname="VarveClusterDown"}))
+          and count by (job) (up) unless count by (job) (varve_node_info)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers"
+          description: "Check the machines and their network."
       - alert: VarveNodeDown
         expr: min by (job) (varve_cluster_down_nodes) == 1
         for: 5m
@@ -64,6 +74,12 @@ groups:
         annotations:
           summary: "A scrub found no copy of {{ $value }} blocks in {{ $labels.job }}"
           description: "Run `varve cluster scrub`, which names the volumes."
+      - alert: VarveWritesLost
+        expr: sum by (job) (varve_volume_lost_logs) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes of {{ $labels.job }} have lost acknowledged writes and serve no I/O"
+          description: "Run `varve cluster status`, which names the volumes and the next step."
       - alert: VarvePoolNearlyFull
         expr: varve_blockstore_fill_ratio > 0.8
         for: 15m

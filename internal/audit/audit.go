@@ -133,6 +133,18 @@ func (l *Log) writeRecord(streamName string, record Record) {
 	}
 }
 
+// IsStalled reports whether a file has stopped accepting records, which then wait in memory.
+func (l *Log) IsStalled() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, stream := range l.streams {
+		if stream.writes.IsStalled() {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *Log) getStream(name string) *stream {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -91,4 +91,14 @@ func TestStatusNamesUnmountedExtraDisk(t *testing.T) {
 	entries, err := os.ReadDir(extraDisk)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+
+	_, err = cluster.CreateVolume(t.Context(), &varvev1.CreateVolumeRequest{Name: "secrets", SizeBytes: 1 << 20})
+	require.NoError(t, err)
+	_, err = cluster.DeleteVolume(t.Context(), &varvev1.DeleteVolumeRequest{Name: "secrets"})
+	require.NoError(t, err)
+	_, err = cluster.PurgeVolume(t.Context(), &varvev1.PurgeVolumeRequest{Name: "secrets"})
+	require.NoError(t, err)
+	collection, err := cluster.CollectGarbage(t.Context(), &varvev1.CollectGarbageRequest{})
+	require.NoError(t, err)
+	require.True(t, containsFinding(collection.Warnings, extraDisk+" is not mounted"), collection.Warnings)
 }

@@ -26,7 +26,11 @@ func (p *process) openCollector() (err error) {
 
 func (p *process) eraseCopies(ctx context.Context) error {
 	p.pool.ClearCache()
-	return errors.Join(p.diskCache.Clear(), p.logServer.ErasePublished(ctx))
+	err := errors.Join(p.diskCache.Clear(), p.logServer.ErasePublished(ctx))
+	for _, failure := range p.directories.failures { // The block store does not know these disks, which may return with their packs.
+		err = errors.Join(err, errors.New(failure))
+	}
+	return err
 }
 
 func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {

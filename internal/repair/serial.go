@@ -43,6 +43,9 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.recordCatalogRestore(ctx); err != nil {
+		return err
+	}
 	s.diskLosses.isStartChecked.Store(true)
 	group, ctx := errgroup.WithContext(ctx)
 	if isOutdated && !s.backlog.isStoreEmpty {

@@ -47,11 +47,28 @@ func (s queryServer) newHandler(query queryFunc) http.HandlerFunc {
 			writeResponse(w, nil, status.Errorf(codes.NotFound, "the configuration has no cluster %q", name))
 			return
 		}
-		ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
+		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
-		result, err := query(ctx, s.clusters[index], request.URL.Query())
+		timeout := time.AfterFunc(queryTimeout, cancel)
+		defer timeout.Stop()
+		result, err := query(ctx, monitoredCluster{s.clusters[index], timeout}, request.URL.Query())
+		if err != nil && ctx.Err() != nil {
+			err = status.Errorf(codes.DeadlineExceeded, "the cluster has not answered for %s: %s", queryTimeout, status.Convert(err).Message())
+		}
 		writeResponse(w, result, err)
 	}
+}
+
+// monitoredCluster restarts the timeout of a query at each answer. A timeline takes several
+// calls, and each takes seconds while the node of the volume's writer is unreachable.
+type monitoredCluster struct {
+	Cluster
+	timeout *time.Timer
+}
+
+func (c monitoredCluster) GetHistory(ctx context.Context, request *varvev1.GetHistoryRequest, options ...grpc.CallOption) (*varvev1.History, error) {
+	defer c.timeout.Reset(queryTimeout)
+	return c.Cluster.GetHistory(ctx, request, options...)
 }
 
 // writeResponse writes result as JSON, or err as plain text.

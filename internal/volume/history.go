@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 const defaultBucketCount = 60
@@ -25,9 +26,12 @@ type HistoryReader struct {
 
 // Diff visits the ranges from start on that differ between two instants, until visit returns false.
 func (h *HistoryReader) Diff(ctx context.Context, name string, from, to Instant, start block.Offset, visit func(Range) bool) error {
-	return h.pins.useView(ctx, name, from, catalog.PinRead, func(_ pinnedState, fromView *timeindex.View) error {
-		return h.pins.useView(ctx, name, to, catalog.PinRead, func(_ pinnedState, toView *timeindex.View) error {
-			return timeindex.Diff(ctx, fromView, toView, func(first block.Index, count uint64) bool {
+	return h.pins.useView(ctx, name, from, catalog.PinRead, func(fromState pinnedState, fromView *timeindex.View) error {
+		return h.pins.useView(ctx, name, to, catalog.PinRead, func(toState pinnedState, toView *timeindex.View) error {
+			images := [2]tail.Image{
+				{View: fromView, Reader: h.destage.OpenReader(fromState.pin.Imports)}, {View: toView, Reader: h.destage.OpenReader(toState.pin.Imports)},
+			}
+			return diffImages(ctx, images, start.Index(), func(first block.Index, count uint64) bool {
 				offset, end := max(first.Offset(), start), (first + block.Index(count)).Offset()
 				return end <= offset || visit(Range{Offset: offset, Length: uint64(end - offset)})
 			})

@@ -41,6 +41,7 @@ func TestAlertRulesAreValid(t *testing.T) {
 	path, err := filepath.Abs(alertRulesPath)
 	require.NoError(t, err)
 	harness.RunProgram(t, "promtool", "check", "rules", "--lint-fatal", path)
+	harness.RunProgram(t, "promtool", "test", "rules", filepath.Join(filepath.Dir(path), "alerts_test.yaml"))
 }
 
 func TestMetricsInAlertRulesAndManualAreExported(t *testing.T) {

@@ -66,4 +66,6 @@ func TestAPIServerAcceptsChart(t *testing.T) {
 
 	_, err = plane.TryHelm("template", files.getChartFlags("--set-file=credentials.csi.content="+files.administrator)...)
 	require.ErrorContains(t, err, "has the key of the certificate authority")
+	_, err = plane.TryHelm("template", files.getChartFlags("--set=node.keepFreePercent=12.5")...)
+	require.ErrorContains(t, err, "expected a whole number")
 }

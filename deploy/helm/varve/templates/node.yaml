@@ -50,7 +50,10 @@ spec:
             - --advertise=[$(NODE_IP)]:{{ .Values.node.port }}
             - --metrics-address=[$(NODE_IP)]:{{ .Values.node.metricsPort }}
             - --log-level={{ .Values.logLevel }}
-            - --keep-free-percent={{ int .Values.node.keepFreePercent }}
+            {{- if not (regexMatch "^(0|[1-9][0-9]?)$" (toString .Values.node.keepFreePercent)) }}
+            {{- fail (printf "node.keepFreePercent is %v, expected a whole number from 0 to 99" .Values.node.keepFreePercent) }}
+            {{- end }}
+            - --keep-free-percent={{ .Values.node.keepFreePercent }}
             - --stay-removed
             {{- if .Values.node.zoneLabel }}
             - --zone-file=/var/lib/varve/zone

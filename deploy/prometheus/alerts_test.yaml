@@ -1,0 +1,31 @@
+# Run with `promtool test rules alerts_test.yaml`.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: A dead cluster beside a running one fires until its job is removed
+    interval: 1m
+    input_series:
+      - {series: 'varve_node_info{job="east", instance="e1"}', values: 1x300}
+      - {series: 'varve_node_info{job="west", instance="w1"}', values: 1x10 stale}
+      - {series: 'up{job="west", instance="w1"}', values: 1x10 0x200 stale}
+      - {series: 'up{job="other", instance="o1"}', values: 0x300}
+    alert_rule_test:
+      - {alertname: VarveClusterDown, eval_time: 9m}
+      - alertname: VarveClusterDown
+        eval_time: 200m
+        exp_alerts:
+          - exp_labels: {job: west, severity: critical}
+            exp_annotations: {summary: No node of west answers, description: Check the machines and their network.}
+      - {alertname: VarveClusterDown, eval_time: 230m}
+  - name: A lost log is critical
+    interval: 1m
+    input_series:
+      - {series: 'varve_volume_lost_logs{job="east", instance="e1"}', values: 0 1x5}
+    alert_rule_test:
+      - alertname: VarveWritesLost
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: east, severity: critical}
+            exp_annotations:
+              summary: 1 volumes of east have lost acknowledged writes and serve no I/O
+              description: Run `varve cluster status`, which names the volumes and the next step.
