@@ -34,7 +34,8 @@ func classifyRuns(series []bucket) []run {
 	for index, r := range runs {
 		runs[index].kind = KindIncompressibleData
 		buckets := series[r.firstIndex : r.lastIndex+1]
-		if r.getOverwrittenShare() >= minEncryptionOverwrittenShare || startsWithEncryption(buckets, r.baseline) || containsEncryption(buckets, r.baseline) {
+		if r.getOverwrittenShare() >= minEncryptionOverwrittenShare || startsWithEncryption(buckets, r.baseline) || containsEncryption(buckets, r.baseline) ||
+			startsWithEncryption(removeUnrelatedWrites(buckets, r.baseline), r.baseline) {
 			runs[index].kind = KindPossibleEncryption
 		}
 	}
@@ -65,6 +66,18 @@ func startsWithEncryption(buckets []bucket, baseline totals) bool {
 		}
 	}
 	return false
+}
+
+// removeUnrelatedWrites leaves the incompressible writes and the overwrites beyond the usual ones, as if they were the same
+// writes. A bucket does not say whether they are, but a log that grows during an attack must not dilute it.
+func removeUnrelatedWrites(buckets []bucket, baseline totals) []bucket {
+	usualRate := rateFactor * baseline.OverwrittenBytes / max(baseline.Seconds, 1)
+	buckets = slices.Clone(buckets)
+	for index, b := range buckets {
+		buckets[index].OverwrittenBytes = max(b.OverwrittenBytes-usualRate*b.Seconds, 0)
+		buckets[index].WrittenBytes = max(b.IncompressibleBytes, buckets[index].OverwrittenBytes)
+	}
+	return buckets
 }
 
 // containsEncryption reports whether any range of buckets is a run of mostly overwrites,

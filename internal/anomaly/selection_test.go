@@ -24,6 +24,16 @@ func TestAdjacentArchiveDoesNotHideEncryption(t *testing.T) {
 	}
 }
 
+func TestConcurrentLogDoesNotHideEncryption(t *testing.T) {
+	attack := newEncryption(100*time.Hour, 10*time.Second)
+	applicationLog := load{Offset: attack.Offset, Duration: attack.Duration, BytesPerSecond: 3 * attack.BytesPerSecond}
+	background := steadyLoad
+	background.BytesPerSecond /= 10
+	findings := analyzeLoads(t, background, attack, applicationLog).Findings
+	require.NotEmpty(t, findings)
+	require.Equal(t, KindPossibleEncryption, findings[0].Kind)
+}
+
 func TestRestoredFindingsDoNotDisplaceAnOpenOne(t *testing.T) {
 	for _, drillCount := range []int{maxFindingCount, 40} {
 		attack := newEncryption(time.Duration(drillCount/2)*3*time.Hour+90*time.Minute, 10*time.Second)

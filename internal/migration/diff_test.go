@@ -24,6 +24,8 @@ func TestDiffComparesTheContentOfPatchedBlocks(t *testing.T) {
 		f.createVolume(source).writeAndSnapshot(source)
 		require.NoError(t, moveVolume(f.ctx, source.Service, "b"))
 		source.crashNodes()
+		destination.crashNodes() // This and the drop remove the copies of the warm-up.
+		destination.startNodes()
 		warmed := blockstore.Entry{Hash: block.New(bytes.Repeat([]byte{1}, block.Size)).Hash, Stamp: math.MaxInt64}
 		for _, node := range destination.nodes.ListNodes() {
 			_, err := node.Store.DropIfStampAtMost([]blockstore.Entry{warmed})
