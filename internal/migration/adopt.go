@@ -34,6 +34,9 @@ func (m *merger) storeAdoptedMove(ctx context.Context, remote registry.Move, man
 		StartedAt: remote.StartedAt, ImportedAt: remote.ImportedAt, EndedAt: cmp.Or(remote.EndedAt, m.restore.Time),
 		Root: remote.Root, RestoreTime: m.restore.Time, IsAdopted: true,
 	}
+	if err := m.Registry.StoreManifestPages(ctx, remote.ID, manifest); err != nil {
+		return err
+	}
 	steps := []catalog.Option{catalog.RequireRestore(m.restore), m.Registry.SetManifest(remote.ID, manifest)}
 	if remote.State.NeedsSource() && !remote.IsSourceReleased {
 		if err := m.reopenHydration(ctx, &adopted, manifest); err != nil {

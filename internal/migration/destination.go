@@ -137,8 +137,12 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil {
 		return err
 	}
+	manifest := registry.NewManifest(source, snapshots)
+	if err := s.Registry.StoreManifestPages(ctx, move.ID, manifest); err != nil {
+		return err
+	}
 	for {
-		err := s.commitImport(ctx, move, registry.NewManifest(source, snapshots), index)
+		err := s.commitImport(ctx, move, manifest, index)
 		if !errors.Is(err, catalog.ErrBelowFloor) {
 			return err
 		}

@@ -107,11 +107,38 @@ func (m *merger) fetchManifest(ctx context.Context, move registry.Move) (*regist
 	manifest, err := callPeer[*registry.Manifest](ctx, m.Service, move.Peer, manifestMethod, move.ID)
 	if errors.Is(err, transport.ErrUnknownMethod) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return manifest, err
+	return manifest.JoinPages(func(index int) ([]catalog.Snapshot, error) {
+		page, err := callPeer[[]catalog.Snapshot](ctx, m.Service, move.Peer, manifestPageMethod, manifestPageRequest{Move: move.ID, Index: uint(index)})
+		if errors.Is(err, transport.ErrUnknownMethod) {
+			err = nil
+		}
+		return page, err
+	})
+}
+
+type manifestPageRequest struct {
+	Move  id.Move
+	Index uint
 }
 
 func (s *Service) handleManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
+	manifest, err := s.loadPeerManifest(ctx, peer, moveID)
+	head, _ := manifest.SplitPages()
+	return head, err
+}
+
+func (s *Service) handleManifestPage(ctx context.Context, peer string, request manifestPageRequest) ([]catalog.Snapshot, error) {
+	manifest, err := s.loadPeerManifest(ctx, peer, request.Move)
+	if _, pages := manifest.SplitPages(); request.Index < uint(len(pages)) {
+		return pages[request.Index], err
+	}
+	return nil, err
+}
+
+func (s *Service) loadPeerManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	if err := cmp.Or(err, checkParty(move, peer, move.Direction)); err != nil {
 		return nil, err

@@ -144,6 +144,9 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if err := m.stageSnapshots(ctx, move, manifest.Snapshots); err != nil {
 		return err
 	}
+	if err := m.Registry.StoreManifestPages(ctx, move.ID, manifest); err != nil {
+		return err
+	}
 	record := m.newCandidate(move, manifest.Volume)
 	record.Imports = []id.Move{move.ID}
 	editMove := func(move *registry.Move) {

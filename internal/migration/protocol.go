@@ -40,11 +40,12 @@ var (
 
 // A cluster whose catalog was restored calls these methods of its peers.
 var (
-	importsMethod  = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
-	historyMethod  = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
-	manifestMethod = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
-	claimsMethod   = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
-	reopenMethod   = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
+	importsMethod      = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
+	historyMethod      = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
+	manifestMethod     = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
+	manifestPageMethod = transport.Method{Code: 0x08e0, Lane: transport.LaneLog, Name: "move.manifest-page"}
+	claimsMethod       = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
+	reopenMethod       = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
 )
 
 // Either cluster calls this method before it deletes the records of closed moves.
@@ -104,6 +105,7 @@ func (s *Service) registerHandlers() {
 func (s *Service) registerHistoryHandlers() {
 	link.Handle(s.Link, historyMethod, s.handleHistory)
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
+	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
 	link.Handle(s.Link, reopenMethod, s.handleReopen)
 	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)

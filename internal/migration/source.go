@@ -195,6 +195,9 @@ func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Mo
 		return move, err
 	}
 	manifest, err := s.loadManifest(ctx, move)
+	if err == nil {
+		err = s.Registry.StoreManifestPages(ctx, moveID, manifest)
+	}
 	if err != nil {
 		return move, err
 	}

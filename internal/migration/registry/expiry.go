@@ -22,7 +22,7 @@ func (r *Registry) DeleteOutcomes(ctx context.Context, peer string, moveIDs []id
 			return err
 		}
 	}
-	return nil
+	return r.deleteManifestPages(ctx, moveIDs)
 }
 
 func (r *Registry) removeOutcomes(tx *catalog.Transaction, peer string, moveIDs []id.Move) error {

@@ -86,10 +86,18 @@ func (k *KnownPeers) AddMovesOfReplica(backup, replica catalog.Backup) error {
 	for _, record := range manifests {
 		manifestsByKey[record.Key] = record.Value
 	}
-	err := errors.Join(openErr, closedErr, manifestsErr)
+	pages, pagesErr := catalog.ListBackupRecords[[]catalog.Snapshot](replica, manifestPageCollection)
+	pagesByKey := map[string][]catalog.Snapshot{}
+	for _, page := range pages {
+		pagesByKey[page.Key] = page.Value
+	}
+	err := errors.Join(openErr, closedErr, manifestsErr, pagesErr)
 	for _, record := range slices.Concat(open, closed) {
 		if err == nil && (record.Value.EndedAt == 0 || record.Value.EndedAt >= backup.CreatedAt) {
-			err = k.saveMove(record, manifestsByKey[record.Key])
+			manifest, joinErr := manifestsByKey[record.Key].JoinPages(func(index int) ([]catalog.Snapshot, error) {
+				return pagesByKey[getManifestPageKey(record.Value.ID, index)], nil
+			})
+			err = errors.Join(joinErr, k.saveMove(record, manifest))
 		}
 	}
 	return err
@@ -180,6 +188,10 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 			return err
 		}
 		hasLostMove = true
+		if err := r.StoreManifestPages(ctx, recorded.Move.ID, recorded.Manifest); err != nil {
+			return err
+		}
+		recorded.Manifest, _ = recorded.Manifest.SplitPages()
 		_, err = r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 			stored, exists, err := r.recordedMoves.Read(tx, recorded.Move.ID.String())
 			if err != nil || exists && stored.Value.Revision >= recorded.Revision {
@@ -202,6 +214,9 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove, _ error) {
 	records, err := r.recordedMoves.List(ctx, "")
 	for _, record := range records {
+		if record.Value.Manifest, err = r.joinStoredPages(ctx, record.Value.Move.ID, record.Value.Manifest); err != nil {
+			return nil, err
+		}
 		moves = append(moves, record.Value)
 	}
 	return moves, err

@@ -45,6 +45,7 @@ type Registry struct {
 	open, closed  *catalog.Collection[Move]
 	progress      *catalog.Collection[Progress]
 	manifests     *catalog.Collection[*Manifest]
+	manifestPages *catalog.Collection[[]catalog.Snapshot]
 	expiryCounts  *catalog.Collection[uint64]
 	recordedMoves *catalog.Collection[RecordedMove]
 	lostImports   *catalog.Collection[lostImport]
@@ -69,6 +70,7 @@ func New(metadata *catalog.Catalog) *Registry {
 		closed:          catalog.NewCollection[Move](metadata, closedCollection),
 		progress:        catalog.NewCollection[Progress](metadata, "move-progress"),
 		manifests:       catalog.NewCollection[*Manifest](metadata, manifestCollection),
+		manifestPages:   catalog.NewCollection[[]catalog.Snapshot](metadata, manifestPageCollection),
 		expiryCounts:    catalog.NewCollection[uint64](metadata, "move-expiries"),
 		recordedMoves:   catalog.NewCollection[RecordedMove](metadata, "restore-move"),
 		lostImports:     catalog.NewCollection[lostImport](metadata, "restore-lost-import"),
