@@ -43,8 +43,12 @@ func (s clusterStatus) isSettled() bool {
 }
 
 func startPreviousRelease(t *testing.T, upArguments ...string) fixture {
+	return startRelease(t, harness.GetPreviousReleaseBinary, upArguments...)
+}
+
+func startRelease(t *testing.T, getBinary func(testing.TB) string, upArguments ...string) fixture {
 	t.Parallel()
-	previous := harness.StartClusterWithCLI(t, harness.CLI{Binary: harness.GetPreviousReleaseBinary(t)}, upArguments...)
+	previous := harness.StartClusterWithCLI(t, harness.CLI{Binary: getBinary(t)}, upArguments...)
 	current := *previous
 	current.Binary = harness.GetBinary(t)
 	return fixture{previous: previous, current: &current}

@@ -54,3 +54,28 @@ func TestRollingUpgradeWithARollbackUnderLoad(t *testing.T) {
 	f.current.Run(t, "cluster", "gc")
 	f.requireCleanScrub(t)
 }
+
+func TestRollingUpgradeWithinClusterVersion2AndBackUnderLoad(t *testing.T) {
+	testenv.RequireBlockDevices(t)
+	f := startRelease(t, harness.GetSecondReleaseBinary, "--clusters", "a,b")
+	loads := []func(){
+		startFileWrites(t, f.previous, "a-0"),
+		startFileWrites(t, f.previous, "a-4"),
+		startVerification(t, f.previous, "--peers", "b", "--gc-interval", "1s"),
+	}
+	f.installRelease(t, f.current, "a-0", "a-1", "a-2")
+	f.requireRoundTrip(t, "mixed")
+	f.installRelease(t, f.current, "a-3", "a-4")
+	f.requireRoundTrip(t, "upgraded")
+	// The earlier release drops the fields that it does not know from each record that it rewrites.
+	f.installRelease(t, f.previous, "a-0", "a-1", "a-2", "a-3", "a-4")
+	f.previous.Run(t, "volume", "restore", "upgraded", "--to", "past", "--force")
+	f.requireRoundTrip(t, "downgraded")
+	f.installRelease(t, f.current, "a-0", "a-1", "a-2", "a-3", "a-4")
+	f.requireRoundTrip(t, "upgraded-again")
+	for _, stopAndCheck := range loads {
+		stopAndCheck()
+	}
+	f.current.Run(t, "cluster", "gc")
+	f.requireCleanScrub(t)
+}
