@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/scheduling"
@@ -23,6 +24,8 @@ const entriesPerCopy = 10 * pool.MaxHashesPerGet
 // extraCopySlotCount is the gets that a node runs in addition to one per partition. In a large
 // cluster a node repairs a single partition, whose rate would otherwise be bound by latency.
 const extraCopySlotCount = 4
+
+var errSourceUnavailable = errors.New("the source is down or has restarted, or its block store is unavailable")
 
 // copySource is a holder that has listed entries of a partition under a table.
 type copySource struct {
@@ -51,11 +54,22 @@ func (s *Service) copyBatch(ctx context.Context, source copySource, entries []st
 	if err := s.throttle.waitForBytes(ctx, source.flow, uint64(len(entries))*lookupCost); err != nil {
 		return 0, err
 	}
-	lock := s.copyLocks[source.partition%copyLockCount]
-	if err := lock.Acquire(ctx, 1); err != nil {
-		return 0, err
+	// A source whose disk has stalled must not keep the lock from the holders that work.
+	if member, _ := s.config.Members.GetSnapshot().GetNode(source.node); member.IsStoreUp() {
+		var cancel context.CancelCauseFunc
+		ctx, cancel = membership.BindToNode(ctx, s.config.Members, source.node, membership.Node.IsStoreUp, errSourceUnavailable)
+		defer cancel(nil)
+		defer func() {
+			if err != nil && ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+		}()
+		lock := s.copyLocks[source.partition%copyLockCount]
+		if err := lock.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer lock.Release(1)
 	}
-	defer lock.Release(1)
 	missing, err := s.raiseStamps(ctx, source, entries)
 	if err != nil || len(missing) == 0 {
 		return 0, err

@@ -111,6 +111,10 @@ func (d *diskLosses) watchRecord(ctx context.Context) error {
 
 // recordNodes writes an unchanged set too, so that a resolution in progress fails.
 func (d *diskLosses) recordNodes(ctx context.Context, names ...id.Node) error {
+	return d.addNodes(ctx, false, names...)
+}
+
+func (d *diskLosses) addNodes(ctx context.Context, isSuspicion bool, names ...id.Node) error {
 	var merged []id.Node
 	revision, err := d.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 		current, _, err := d.records.Read(tx, diskLossKey)
@@ -118,7 +122,7 @@ func (d *diskLosses) recordNodes(ctx context.Context, names ...id.Node) error {
 			return err
 		}
 		merged = slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Value, names))))
-		return d.records.Write(tx, diskLossKey, merged)
+		return errors.Join(d.updateSuspects(tx, current.Value, names, isSuspicion), d.records.Write(tx, diskLossKey, merged))
 	})
 	if err != nil {
 		return fmt.Errorf("record the lost copies of nodes %v: %w", names, err)
@@ -139,12 +143,12 @@ func (d *diskLosses) clearRecord(ctx context.Context, revision id.Revision) erro
 	return err
 }
 
-// resolveDiskLosses polls only on the selected node, and only while the set has a node.
+// resolveDiskLosses polls only on the selected node, and only while the set has a node or a walk is postponed.
 func (s *Service) resolveDiskLosses(ctx context.Context) error {
 	for ctx.Err() == nil {
 		membersChanged := s.config.Members.Changed()
 		members, record := s.config.Members.GetSnapshot(), s.diskLosses.getRecord()
-		if len(record.Value) > 0 && members.SelectOwner(resolverKey) == s.self {
+		if (len(record.Value) > 0 || s.getDamage().AwaitsSource) && members.SelectOwner(resolverKey) == s.self {
 			if err := s.resolveIfRepaired(ctx, record); err != nil && ctx.Err() == nil {
 				s.config.Logger.Warn("the check for lost blocks failed and will be retried", "error", err)
 			}
@@ -161,6 +165,9 @@ func (s *Service) resolveDiskLosses(ctx context.Context) error {
 }
 
 func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[]id.Node]) error {
+	if len(record.Value) == 0 {
+		return s.repeatPostponedWalk(ctx)
+	}
 	status := s.GetClusterStatus(ctx)
 	if !status.areTargetsRepaired || slices.ContainsFunc(status.diskLosses, func(name id.Node) bool { return !slices.Contains(record.Value, name) }) {
 		return nil
@@ -170,6 +177,13 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 	}
 	if time.Now().Before(s.nextPartialWalk) && len(s.backlog.getView().listAwaitedNodes(record.Value)) > 0 {
 		return nil
+	}
+	if status.isRepaired && len(record.Value) >= placement.OwnerCount {
+		if isOnlySuspected, err := s.diskLosses.isOnlySuspected(ctx, record.Value); err != nil {
+			return err
+		} else if isOnlySuspected {
+			return s.checkSuspectedLosses(ctx, record)
+		}
 	}
 	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
 		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)

@@ -55,6 +55,8 @@ func (r *ScrubReport) isInconclusive() bool {
 // damageRecord is what the last scrub of the cluster leaves in the catalog.
 type damageRecord struct {
 	LostBlockCount int
+	// AwaitsSource means that a walk after a crash or a catalog restore could not reach the source of a move.
+	AwaitsSource bool `cbor:",omitempty"`
 }
 
 // clusterScrub coordinates one ScrubCluster.
@@ -98,6 +100,7 @@ func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubRe
 	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))
 	record := damageRecord{LostBlockCount: len(scrub.lost)}
+	record.AwaitsSource = s.getDamage().AwaitsSource && (!scrub.options.PullsData || scrub.report.isInconclusive())
 	if scrub.report.isInconclusive() { // An earlier loss is not disproved.
 		record.LostBlockCount = max(record.LostBlockCount, s.getDamage().LostBlockCount)
 	}
@@ -242,6 +245,7 @@ func (s *Service) watchDamage(ctx context.Context) error {
 	return s.openDamageCollection().Watch(ctx, damageKey, func(records map[string]catalog.Record[damageRecord]) {
 		s.damage.Store(new(records[damageKey].Value))
 		notify.Send(s.backlog.hasProgress)
+		notify.Send(s.diskLosses.hasNewRecord)
 	})
 }
 

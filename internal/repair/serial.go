@@ -39,7 +39,7 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 	storeSerial := s.config.Store.GetInitialSerial()
 	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
 	if isOutdated || s.config.Store.WasLeftOpen() {
-		if err := s.diskLosses.recordNodes(ctx, s.self); err != nil {
+		if err := s.diskLosses.addNodes(ctx, !isOutdated, s.self); err != nil {
 			return err
 		}
 	}

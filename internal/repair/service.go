@@ -107,8 +107,8 @@ type Service struct {
 	extraCopySlots *semaphore.Weighted
 	damage         atomic.Pointer[damageRecord]
 	diskLosses     *diskLosses
-	// nextPartialWalk belongs to resolveDiskLosses.
-	nextPartialWalk time.Time
+	// nextPartialWalk and nextSourceWalk belong to resolveDiskLosses.
+	nextPartialWalk, nextSourceWalk time.Time
 	// isVerifyingStore is set during the scrub of an outdated store.
 	isVerifyingStore atomic.Bool
 	// isStoreVerified is set once that scrub, if any, has ended and the serial has risen.

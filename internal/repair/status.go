@@ -84,6 +84,9 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 			if current.table.IsZoneLimitRelaxed() {
 				status.Warnings = append(status.Warnings, "a small zone has no space for its share of the copies, so other zones hold more of them, and the loss of a zone is less tolerable; add capacity to the smallest zone")
 			}
+			if s.getDamage().AwaitsSource {
+				status.Warnings = append(status.Warnings, "the check for lost blocks after a crash or a catalog restore waits for the source of a move")
+			}
 			if s.backlog.getRecountState().stage == catalog.RecountAwaitingSource {
 				status.Warnings = append(status.Warnings, "the check for blocks that release 0.1.0 has lost waits for the source of a move")
 			}

@@ -1,0 +1,79 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/placement"
+)
+
+// A crash or a catalog restore is only a reason to check: the node's disks are most likely complete. If the source of a
+// move keeps that check from ending, the pool reports a warning instead of a problem, and repeats the check.
+
+// suspectedLossKey has those nodes of diskLossKey that have recorded nothing but such a suspicion.
+const suspectedLossKey = "suspected"
+
+// recordSuspicion is recordNodes for this node, without evidence of a loss.
+func (d *diskLosses) recordSuspicion(ctx context.Context) error {
+	return d.addNodes(ctx, true, d.self)
+}
+
+// updateSuspects is the part of a transaction that adds names to the set unresolved.
+func (d *diskLosses) updateSuspects(tx *catalog.Transaction, unresolved, names []id.Node, isSuspicion bool) error {
+	record, _, err := d.records.Read(tx, suspectedLossKey)
+	if err != nil {
+		return err
+	}
+	suspects := slices.DeleteFunc(record.Value, func(name id.Node) bool {
+		return !slices.Contains(unresolved, name) || !isSuspicion && slices.Contains(names, name)
+	})
+	for _, name := range names {
+		if isSuspicion && !slices.Contains(unresolved, name) {
+			suspects = append(suspects, name)
+		}
+	}
+	return d.records.Write(tx, suspectedLossKey, suspects)
+}
+
+// isOnlySuspected reports whether too few of losses are certain to have cost a block all its copies.
+func (d *diskLosses) isOnlySuspected(ctx context.Context, losses []id.Node) (bool, error) {
+	suspects, err := d.records.Get(ctx, suspectedLossKey)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return false, err
+	}
+	certain := slices.DeleteFunc(slices.Clone(losses), func(name id.Node) bool { return slices.Contains(suspects.Value, name) })
+	return len(certain) < placement.OwnerCount, nil
+}
+
+// checkSuspectedLosses walks all roots of a repaired pool, and resolves record unless a node keeps the walk from ending.
+func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Record[[]id.Node]) error {
+	report, err := s.checkRetainedBlocks(ctx, firstSourceTimeout)
+	// No holder is down, so a source is.
+	if report.UnavailableBlockCount > 0 && len(s.backlog.getView().listAwaitedNodes(record.Value)) == 0 && s.GetClusterStatus(ctx).isRepaired {
+		s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
+		_, err = s.openDamageCollection().Update(ctx, damageKey, func(damage *damageRecord, _ bool) error {
+			damage.AwaitsSource = true
+			return nil
+		})
+	} else if report.UnavailableBlockCount > 0 {
+		s.nextPartialWalk = time.Now().Add(partialWalkInterval)
+	}
+	if err != nil {
+		return err
+	}
+	return s.diskLosses.clearRecord(ctx, record.Revision)
+}
+
+// repeatPostponedWalk ends damageRecord.AwaitsSource with the first conclusive walk.
+func (s *Service) repeatPostponedWalk(ctx context.Context) error {
+	if time.Now().Before(s.nextSourceWalk) {
+		return nil
+	}
+	_, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
+	s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
+	return err
+}

@@ -1,0 +1,42 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+)
+
+func TestWalkAfterAPowerLossIsPostponedUntilTheSourceOfAMoveReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		_, blocks := f.createVolume(1)
+		f.deleteAllCopies(blocks[0].Hash)
+		f.isLinkDown.Store(true)
+		for _, node := range f.ListNodes() {
+			require.NoError(t, node.Store.EraseGarbage(f.ctx)) // The crash would undo the deletion.
+			f.StartNode(node.Name, f.CrashNode(node.Name))
+		}
+		time.Sleep(2 * sourceRetryDelay)
+		require.Empty(t, f.getStatus().Problems)
+		require.Len(t, f.getStatus().Warnings, 1)
+
+		f.isLinkDown.Store(false)
+		time.Sleep(2 * sourceRetryDelay)
+		require.Equal(t, []string{"the last scrub found no copy of 1 retained blocks"}, f.getStatus().Problems)
+		require.Empty(t, f.getStatus().Warnings)
+	})
+}
+
+func TestThreeCertainLossesStayUnhealthyWithoutTheSourceOfAMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		_, blocks := f.createVolume(1)
+		f.isLinkDown.Store(true)
+		f.wipeNodes(f.listOwners(blocks[0].Hash)...)
+		f.requireUnhealthyFor(sourceRetryDelay)
+	})
+}
