@@ -71,7 +71,9 @@ func (f FileSystem) freezeWrites(t testing.TB) (thaw func()) {
 	require.NoError(t, errors.Join(unix.Fstat(int(root.Fd()), &inner), unix.Stat(filepath.Dir(f.MountPoint), &outer)))
 	require.NotEqual(t, outer.Dev, inner.Dev, "%s is not mounted", f.MountPoint)
 	require.NoError(t, unix.IoctlSetInt(int(root.Fd()), freezeRequest, 0))
-	thaw = sync.OnceFunc(func() { require.NoError(t, errors.Join(unix.IoctlSetInt(int(root.Fd()), thawRequest, 0), root.Close())) })
+	thaw = sync.OnceFunc(func() {
+		require.NoError(t, errors.Join(unix.IoctlSetInt(int(root.Fd()), thawRequest, 0), root.Close()))
+	})
 	t.Cleanup(thaw)
 	return thaw
 }
