@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -160,6 +161,20 @@ func (l *Log) getStream(name string) *stream {
 
 // ListRecords returns, oldest first, the newest limit records that started before the given time.
 func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
+	return l.findRecords(func(record Record) bool { return record.Time.Before(before) }, limit)
+}
+
+// ListChanges returns, oldest first, the requests with one of methods that started after the given time and may have had an effect.
+func (l *Log) ListChanges(after time.Time, methods ...string) ([]Record, error) {
+	records, err := l.findRecords(func(record Record) bool { return record.Time.After(after) && slices.Contains(methods, record.Method) }, math.MaxInt)
+	return slices.DeleteFunc(records, func(record Record) bool {
+		isOutcome := func(code codes.Code) bool { return record.Outcome == code.String() }
+		return isOutcome(codes.Unauthenticated) || slices.ContainsFunc(rejectionCodes, isOutcome)
+	}), err
+}
+
+// findRecords returns, oldest first, the newest limit records that satisfy isSelected.
+func (l *Log) findRecords(isSelected func(Record) bool, limit int) ([]Record, error) {
 	entries, err := os.ReadDir(l.directory) // Sorted by name, so the start of a request precedes its outcome.
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -167,7 +182,7 @@ func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
 	var newest []Record
 	for _, entry := range entries {
 		err := scanFile(filepath.Join(l.directory, entry.Name()), func(record Record) {
-			if record.Time.Before(before) {
+			if isSelected(record) {
 				newest = insertRecord(newest, record)
 				newest = newest[max(len(newest)-limit, 0):]
 			}

@@ -4,15 +4,29 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
-const catalogDirectoryName = "catalog"
+const (
+	catalogDirectoryName = "catalog"
+	auditDirectoryName   = "audit"
+)
+
+// auditedPeerPatterns match the peer in the request of each method. A long request is truncated, and so is not valid JSON.
+var auditedPeerPatterns = map[string]*regexp.Regexp{
+	"SetPeer":     regexp.MustCompile(`"name":\s*"([^"]+)"`),
+	"PrepareMove": regexp.MustCompile(`"peer":\s*"([^"]+)"`),
+}
 
 // UseCatalogDirectory calls use with the catalog directory of a stopped node, and keeps
 // that node from starting meanwhile.
@@ -24,7 +38,8 @@ func UseCatalogDirectory(dataDirectory string, use func(catalogDirectory string)
 	return errors.Join(use(filepath.Join(dataDirectory, catalogDirectoryName)), lock.Close())
 }
 
-// AddKnownPeers makes a stopped node report the moves that replica has since backup, and their destinations.
+// AddKnownPeers makes a stopped node report the moves that replica has since backup, their destinations,
+// and the peers that its audit log names since backup.
 // The caller holds the lock of dataDirectory.
 func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	peers, listErr := registry.ListLaterDestinations(backup, replica)
@@ -32,5 +47,25 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	if err := errors.Join(listErr, openErr); err != nil {
 		return err
 	}
-	return errors.Join(known.AddPeers(peers), known.AddMovesOfReplica(backup, replica))
+	return errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica))
+}
+
+// listAuditedPeers returns the clusters for which this node has served a pairing or a move since backup.
+// Release 0.1.0 records them nowhere else outside the catalog.
+func listAuditedPeers(dataDirectory string, backup catalog.Backup) (peers []catalog.Record[registry.Peer]) {
+	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
+	records, err := auditLog.ListChanges(backup.CreatedAt.Time(), slices.Collect(maps.Keys(auditedPeerPatterns))...)
+	if err != nil { // A damaged disk must not prevent the restore.
+		slog.Warn("cannot search the audit log for clusters that were paired since the backup; check that --peers names them all", "error", err)
+	}
+	var backupRevision id.Revision
+	for _, entry := range backup.Entries {
+		backupRevision = max(backupRevision, entry.Revision)
+	}
+	for _, record := range records {
+		if match := auditedPeerPatterns[record.Method].FindStringSubmatch(record.Request); match != nil && id.ValidateName(match[1]) == nil {
+			peers = append(peers, catalog.Record[registry.Peer]{Key: match[1], Revision: backupRevision + 1})
+		}
+	}
+	return peers
 }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+
+	"github.com/varve-storage/varve/internal/audit"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+func TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog(t *testing.T) {
+	directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+	auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+	addRecord := func(offset time.Duration, method, request string, outcome codes.Code) {
+		auditLog.StartRequest(audit.Record{Time: backupTime.Add(offset), Role: "admin", Method: method, Request: request})(outcome)
+	}
+	addRecord(-time.Second, "SetPeer", `{"name":"earlier"}`, codes.OK)
+	addRecord(time.Second, "SetPeer", `{"name": "paired", "addresses":["trunc`, codes.OK)
+	addRecord(time.Second, "SetPeer", `{"name":"rejected"}`, codes.InvalidArgument)
+	addRecord(time.Second, "PrepareMove", `{"names":["peer"], "peer":"destination"}`, codes.Canceled)
+	addRecord(time.Second, "CreateVolume", `{"name":"orders"}`, codes.OK)
+	require.NoError(t, auditLog.Close())
+
+	backup := catalog.Backup{CreatedAt: clock.FromTime(backupTime), Entries: []catalog.Entry{{Key: "any", Revision: 7}}}
+	require.NoError(t, AddKnownPeers(directory, backup, catalog.Backup{}))
+	var revisions map[string]id.Revision
+	require.NoError(t, catalog.CacheFile{FS: vfs.Default, Path: filepath.Join(directory, knownPeersPath)}.Load(&revisions, slog.Default()))
+	require.Equal(t, map[string]id.Revision{"paired": 8, "destination": 8}, revisions)
+}

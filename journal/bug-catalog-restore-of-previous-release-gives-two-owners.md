@@ -1,0 +1,25 @@
+# Catalog restore on 0.1.0 disks gives two owners
+
+Found by a model testing known suspicions.
+
+## Symptom
+
+A cluster on 0.1.0 paired and moved a volume after its backup, and lost all five replicas. After `cluster restore --no-peers`, both clusters accepted flushed writes to that volume.
+
+## Cause
+
+The restore looked for omitted peers only in `membership/peers`, which 0.1.0 does not write, and in the old replica.
+
+## Fix
+
+0.1.0 also syncs each `SetPeer` and `PrepareMove` to the audit log of the node that serves it. `cluster restore` adds the peers of those since the backup to the node's known peers, so no volume attaches until they answer or are unpaired. A second confirmation was rejected: it would ask the question that `--no-peers` has answered wrongly.
+
+One case remains: no replica survives, and no voter keeps an audit record of the pairing or of a move. Then no voter's disk names the peer.
+
+## Cost
+
+The command reads the audit log once. A peer that was paired and unpaired since the backup must be unpaired again, as on newer disks.
+
+## Test
+
+`TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog`.
