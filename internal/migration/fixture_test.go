@@ -64,6 +64,8 @@ type fleet struct {
 	// listeners maps the name of each running cluster to its *bufconn.Listener.
 	listeners sync.Map
 	gate      transitionGate
+	// nodesWithoutLink has a key "CLUSTER-NODE" for each node whose dials to other clusters are not answered.
+	nodesWithoutLink sync.Map
 }
 
 // testCluster is a cluster of three nodes. The embedded service is that of the first, which also serves the peers.
@@ -163,7 +165,14 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	require.NoError(t, err)
 	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog})
 	index, moves, exporter := timeindex.NewStore(timeindex.Config{}), registry.New(node.Catalog), volumetest.NewExporter()
-	peerLink := link.New(moves, c.fleet.dialCluster, func() bool { return true }, logger)
+	dialCluster := func(ctx context.Context, name string) (net.Conn, error) {
+		if _, isCutOff := c.fleet.nodesWithoutLink.Load(c.name + "-" + string(node.Name)); isCutOff {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return c.fleet.dialCluster(ctx, name)
+	}
+	peerLink := link.New(moves, dialCluster, func() bool { return true }, logger)
 	pulls := gateway.New(gateway.Config{Endpoint: node.Endpoint, Members: node.Members, Registry: moves, Link: peerLink, Pool: node.Client, Index: index})
 	openReader := func(imports []id.Move) pool.Reader { return pulls.OpenReader(imports, gateway.PriorityDemand) }
 	volumes := volume.NewManager(volume.Config{

@@ -12,8 +12,15 @@ import (
 	"github.com/varve-storage/varve/internal/transport"
 )
 
-// raiseStampsTimeout is how long RaiseStamps waits for a silent owner.
-const raiseStampsTimeout = 300 * time.Millisecond
+const (
+	// raiseStampsTimeout is how long RaiseStamps waits for a silent owner.
+	raiseStampsTimeout = 300 * time.Millisecond
+	// An owner whose disk hangs is not silent. RaiseStamps waits for the last maxLateOwnerCount
+	// owners lateOwnerFactor times as long as for the others, and at least minLateOwnerTimeout.
+	maxLateOwnerCount   = placement.OwnerCount - 1
+	lateOwnerFactor     = 4
+	minLateOwnerTimeout = time.Second
+)
 
 type raiseStampsRequest struct {
 	Version    id.TableVersion
@@ -29,7 +36,7 @@ type raiseStampsReply struct {
 
 // RaiseStamps is a put without payloads, to the responsive owners. It returns for each
 // hash the number of owners that have synced an intact copy with at least generation.
-// A block with fewer than three still needs a Put.
+// A block with fewer than three still needs a Put. A count of zero does not prove that a block is absent.
 func (c *Client) RaiseStamps(ctx context.Context, hashes []block.Hash, generation id.Generation) (copyCounts []int, err error) {
 	copyCounts, overlapsRepair, err := c.attemptRaiseStamps(ctx, hashes, generation)
 	if err == nil && overlapsRepair {
@@ -55,24 +62,31 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 	replies := map[*route]raiseStampsReply{}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	start := readMonotonic()
+	start, startTime, pendingCount := readMonotonic(), time.Now(), len(indexesByOwner)
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var lateTimer *time.Timer
 	for owner, indexes := range indexesByOwner {
 		request := raiseStampsRequest{Version: routing.table.Version, Generation: generation}
 		for _, index := range indexes {
 			request.Hashes = append(request.Hashes, hashes[index])
 		}
 		calls.Go(func() {
-			reply, err := transport.CallMonitored[raiseStampsReply](ctx, c.config.Endpoint, owner.name, raiseStampsTimeout, raiseStampsMethod, request)
-			if err != nil || len(reply.IsPresent) != len(indexes) {
-				return
-			}
-			owner.recordConfirmation()
+			reply, err := transport.CallMonitored[raiseStampsReply](callContext, c.config.Endpoint, owner.name, raiseStampsTimeout, raiseStampsMethod, request)
 			mutex.Lock()
 			defer mutex.Unlock()
-			replies[owner] = reply
+			if pendingCount--; err == nil && len(reply.IsPresent) == len(indexes) {
+				owner.recordConfirmation()
+				replies[owner] = reply
+			}
+			if lateTimer == nil && len(replies) > 0 && pendingCount <= maxLateOwnerCount {
+				lateTimer = time.AfterFunc(max(lateOwnerFactor*time.Since(startTime), minLateOwnerTimeout), cancel)
+			}
 		})
 	}
-	calls.Wait()
+	if calls.Wait(); lateTimer != nil {
+		lateTimer.Stop()
+	}
 	copyCounts = make([]int, len(hashes))
 	members := c.config.Members.GetSnapshot()
 	for owner, reply := range replies {

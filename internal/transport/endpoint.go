@@ -63,7 +63,9 @@ type Config struct {
 	VerifyLegacyBoot func(call CallFunc, boot id.Boot) error
 	// WaitUntilReady, if set, delays the answers to the probes of CallMonitored.
 	WaitUntilReady func(context.Context) error
-	Logger         *slog.Logger
+	// ExtendsProbes makes a probe wait while its connection receives bytes. On a saturated link, its answer is behind other replies.
+	ExtendsProbes bool
+	Logger        *slog.Logger
 }
 
 type registeredHandler struct {

@@ -34,12 +34,43 @@ func CallMonitored[Response, Request any](
 	return CallTyped[Request, Response](ctx, endpoint, to, method, request)
 }
 
-// ProbePeer returns nil if the registered process of peer answers within timeout.
+// ProbePeer returns nil if the registered process of peer answers within timeout, which Config.ExtendsProbes extends.
 func (e *Endpoint) ProbePeer(ctx context.Context, peer id.Node, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	var cancel context.CancelFunc
+	if e.config.ExtendsProbes {
+		ctx, cancel = e.limitToSilence(ctx, route{peer: peer, lane: probeMethod.Lane}, timeout)
+	} else {
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+	}
 	defer cancel()
 	_, err := e.Call(ctx, peer, probeMethod)
 	return err
+}
+
+// limitToSilence returns a context that ends once the connection of key has received nothing for timeout.
+func (e *Endpoint) limitToSilence(ctx context.Context, key route, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	previousBytes := e.countReceivedBytes(key)
+	go func() {
+		for silence := time.Duration(0); silence < timeout && retry.Sleep(ctx, probeInterval) == nil; {
+			silence += probeInterval
+			if currentBytes := e.countReceivedBytes(key); currentBytes != previousBytes {
+				previousBytes, silence = currentBytes, 0
+			}
+		}
+		cancel(context.DeadlineExceeded)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// countReceivedBytes returns zero if key has no network connection.
+func (e *Endpoint) countReceivedBytes(key route) int64 {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	if caller := e.routes[key]; caller != nil && caller.watchdog != nil {
+		return caller.watchdog.stream.receivedBytes.Load()
+	}
+	return 0
 }
 
 // ProbePath sends a request of payloadBytes to peer, on the lane where a lost packet delays the least urgent calls.

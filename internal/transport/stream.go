@@ -34,6 +34,8 @@ type stream struct {
 	reader frameReader
 	// hasReceived is set whenever bytes arrive, also in the middle of a frame.
 	hasReceived atomic.Bool
+	// receivedBytes counts those bytes.
+	receivedBytes atomic.Int64
 	// startFlushFunc is startFlush, bound once so that a write does not allocate it.
 	startFlushFunc func()
 
@@ -72,6 +74,7 @@ func getUnderlyingConn(conn net.Conn) net.Conn {
 func (s *stream) Read(buffer []byte) (int, error) {
 	length, err := s.conn.Read(buffer)
 	s.hasReceived.Store(true)
+	s.receivedBytes.Add(int64(length))
 	return length, err
 }
 

@@ -30,6 +30,8 @@ const (
 	burstDuration = 5 * time.Millisecond
 	// windowMargin is the time that a background pull may spend at the source without slowing the link.
 	windowMargin = 50 * time.Millisecond
+	// demandWindowMargin is the same time for a demand read. It bounds the replies that a stall leaves queued on the link.
+	demandWindowMargin = 500 * time.Millisecond
 
 	// Stamping a block that is present reads its three copies. The link does not limit that, so
 	// it may run at stampRateFactor times the budget, or at minStampBytesPerSecond.
@@ -53,7 +55,7 @@ type budget struct {
 	chargedUntil time.Time
 	recentSizes  [priorityCount]int
 	minRoundTrip time.Duration
-	// pendingBytes is the estimate of the replies that have not arrived.
+	// pendingBytes is the estimate of the replies that have not arrived and are not overdue.
 	pendingBytes int
 	// stampedUntil is chargedUntil for blocks that were present.
 	stampedUntil time.Time
@@ -94,8 +96,10 @@ func (b *budget) getDelay(priority Priority, now time.Time) time.Duration {
 }
 
 // isWindowFull keeps background requests from queuing at a slow source, where a demand read could not overtake them.
-func (b *budget) isWindowFull() bool {
-	return b.pendingBytes > b.countBytes(b.minRoundTrip*3/2+windowMargin)
+func (b *budget) isWindowFull() bool { return b.pendingBytes > b.getWindowBytes(windowMargin) }
+
+func (b *budget) getWindowBytes(margin time.Duration) int {
+	return b.countBytes(b.minRoundTrip*3/2 + margin)
 }
 
 func (b *budget) getDuration(byteCount int) time.Duration {
@@ -123,12 +127,16 @@ type charge struct {
 
 func (b *budget) chargeRequest(priority Priority, blockCount int, now time.Time) charge {
 	byteCount := blockCount * b.estimateSize(priority)
+	b.chargeBytes(byteCount, now)
+	b.pendingBytes += byteCount
+	return charge{priority: priority, blockCount: blockCount, byteCount: byteCount, sentAt: now}
+}
+
+func (b *budget) chargeBytes(byteCount int, now time.Time) {
 	if earliest := now.Add(-burstDuration); b.chargedUntil.Before(earliest) {
 		b.chargedUntil = earliest
 	}
 	b.chargedUntil = b.chargedUntil.Add(b.getDuration(byteCount))
-	b.pendingBytes += byteCount
-	return charge{priority: priority, blockCount: blockCount, byteCount: byteCount, sentAt: now}
 }
 
 func (b *budget) settleRequest(request charge, replyBytes int, now time.Time) {

@@ -8,7 +8,8 @@
 //   - A block from a peer is verified against its hash before any use.
 //   - A peer reads the pool only under an outgoing move to it that still needs the source.
 //   - A source forwards a pull only to moves that are earlier than the pull's. A forwarded
-//     pull waits neither for the fetch of another move nor for the window, so no cycle of waits exists.
+//     pull waits neither for the fetch nor for the window of another move, so no cycle of waits exists.
+//   - A request that the source holds delays other moves for at most overdueTimeout.
 package gateway
 
 import (
@@ -96,6 +97,7 @@ func New(config Config) *Gateway {
 		servedBytes:   factory.NewCounter(newOptions("served_bytes", "Stored bytes of the blocks sent to peers.")),
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	config.Link.EnableRelays(config.Endpoint, config.Members)
 	transport.HandleTyped(config.Endpoint, demandReadMethod, g.handleRead)
 	transport.HandleTyped(config.Endpoint, backgroundReadMethod, g.handleRead)
 	transport.HandleTyped(config.Endpoint, storeMethod, g.handleStore)

@@ -106,6 +106,12 @@ func (r Reader) GetMany(ctx context.Context, hashes []block.Hash, options pool.G
 		case ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded):
 			return fmt.Errorf("pull %d blocks from other clusters: %w", len(remaining), err)
 		}
+		if timeout == localRetryInterval && pool.HasRemoteWaitLimit(ctx) {
+			remaining, _ = call.selectRemaining()
+			return &pool.RemoteWaitError{BlockCount: len(remaining), WaitForBlocks: func(ctx context.Context) error {
+				return r.GetMany(ctx, remaining, options, func(int, []byte) {})
+			}}
+		}
 	}
 }
 

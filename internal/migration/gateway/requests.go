@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
@@ -22,7 +21,7 @@ func (g *Gateway) handleRead(ctx context.Context, _ id.Node, request pullRequest
 		return nil, err
 	}
 	if len(request.Hashes) == 0 {
-		return callSource[[]block.Encoded](ctx, s, request.Move, request.Priority.getReadMethod(), pullRequest{Move: request.Move})
+		return callSource[[]block.Encoded](ctx, s, request.Move, request.Priority.getReadMethod(), pullRequest{Move: request.Move}, 0)
 	}
 	fetches, err := s.receiveBlocks(ctx, request, request.Hashes)
 	reply := make([]block.Encoded, len(fetches))
@@ -46,10 +45,12 @@ func (s *shard) receiveBlocks(ctx context.Context, request pullRequest, hashes [
 		s.readLocallyOrEnqueue(request.Priority, unchecked)
 	}
 	for index, awaited := range fetches {
-		if err := notify.Wait(ctx, awaited.received); err != nil {
+		switch isReceived, err := s.waitForFetch(ctx, awaited, awaited.received, request.Move); {
+		case err != nil:
 			return nil, err
-		}
-		switch {
+		case !isReceived:
+			remaining, err := s.receiveBlocks(ctx, request, hashes[index:])
+			return append(fetches[:index], remaining...), err
 		case awaited.encoded != nil:
 		case !slices.Contains(created, awaited): // The joined fetch had another move, or needed no content.
 			request.IsLocalMiss = false
@@ -127,10 +128,11 @@ func (g *Gateway) handleStore(ctx context.Context, _ id.Node, request pullReques
 	}
 	var unstamped []block.Hash
 	for _, awaited := range fetches {
-		if err := notify.Wait(ctx, awaited.finished); err != nil {
+		isFinished, err := s.waitForFetch(ctx, awaited, awaited.finished, request.Move)
+		if err != nil {
 			return result, err
 		}
-		if !awaited.isStored || awaited.generation < request.Generation {
+		if !isFinished || !awaited.isStored || awaited.generation < request.Generation {
 			unstamped = append(unstamped, awaited.hash)
 		}
 	}

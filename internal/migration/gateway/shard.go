@@ -56,8 +56,9 @@ type shard struct {
 
 	mutex   sync.Mutex
 	fetches map[block.Hash]*fetch
-	// queues may hold stale references to fetches that have moved to a higher priority.
-	queues         [priorityCount][]*fetch
+	moves   map[id.Move]*moveQueue
+	// entryCount is the sequence of the newest queueEntry.
+	entryCount     uint64
 	budget         budget
 	urgentPuts     putQueue
 	deferrablePuts putQueue
@@ -73,7 +74,7 @@ func (g *Gateway) getShard(ctx context.Context, moveID id.Move, channel int) (*s
 	route := link.Route{Peer: peer.Name, Channel: channel}
 	stored, exists := g.shards.Load(route)
 	if !exists {
-		stored, _ = g.shards.LoadOrStore(route, &shard{Gateway: g, route: route, wake: make(chan struct{}, 1), fetches: map[block.Hash]*fetch{}})
+		stored, _ = g.shards.LoadOrStore(route, &shard{Gateway: g, route: route, wake: make(chan struct{}, 1), fetches: map[block.Hash]*fetch{}, moves: map[id.Move]*moveQueue{}})
 	}
 	s := stored.(*shard)
 	s.setLinkRate(peer.BitsPerSecond)
@@ -90,14 +91,16 @@ func (s *shard) setLinkRate(bitsPerSecond uint64) {
 func (s *shard) claimFetches(request pullRequest, hashes []block.Hash) (fetches, created []*fetch, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// The lower limit of the background leaves room for demand reads.
-	if count := len(s.fetches); count >= maxFetchCount || count >= maxFetchCount/2 && request.Priority > PriorityHot {
+	// The lower limit of the background leaves room for demand reads. Stalled moves do not exclude one that has nothing queued.
+	hasBacklog := s.isStalled(request.Move) || s.moves[request.Move] != nil && s.moves[request.Move].hasEntries()
+	if count := len(s.fetches); hasBacklog && (count >= maxFetchCount || count >= maxFetchCount/2 && request.Priority > PriorityHot) {
 		return nil, nil, fmt.Errorf("%w: %d blocks from cluster %q", errShardFull, count, s.route.Peer)
 	}
 	for _, hash := range hashes {
 		existing := s.fetches[hash]
-		if existing != nil && existing.hasEndedEmpty() {
-			existing = nil // It stays registered until the rest of its batch is stored.
+		// An empty fetch stays registered until the rest of its batch is stored.
+		if existing != nil && (existing.hasEndedEmpty() || s.isBlockedByOtherMove(existing, request.Move)) {
+			existing = nil
 		}
 		canJoin := existing != nil && (existing.move == request.Move || !request.IsForwarded || defect.IsEnabled(defect.JoinLaterMove))
 		if canJoin && !s.config.Disabled.Merging {
@@ -121,7 +124,7 @@ func (s *shard) raisePriority(joined *fetch, priority Priority) {
 		return
 	}
 	if joined.priority = priority; joined.isQueued {
-		s.queues[priority] = append(s.queues[priority], joined)
+		s.addQueueEntry(joined)
 		s.wakeDispatcher()
 	}
 }
@@ -131,9 +134,16 @@ func (s *shard) enqueueFetches(fetches []*fetch) {
 	defer s.mutex.Unlock()
 	for _, queued := range fetches {
 		queued.isQueued = true
-		s.queues[queued.priority] = append(s.queues[queued.priority], queued)
+		s.addQueueEntry(queued)
 	}
 	s.wakeDispatcher()
+}
+
+// addQueueEntry requires s.mutex.
+func (s *shard) addQueueEntry(queued *fetch) {
+	queue := &s.getMoveQueue(queued.move).queues[queued.priority]
+	s.entryCount++
+	*queue = append(*queue, queueEntry{fetch: queued, sequence: s.entryCount})
 }
 
 // skipFetches ends fetches without asking the source.
@@ -189,38 +199,52 @@ func (s *shard) dispatchBatches() (delay time.Duration, isIdle bool) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for priority := range priorityCount {
-		for len(s.queues[priority]) > 0 {
+		for move := s.selectMove(priority); move != nil; move = s.selectMove(priority) {
 			if !s.config.Disabled.Priorities {
-				if priority > priorityForwarded && (s.budget.isWindowFull() || s.getPutQueue(priority).unstoredBytes > maxUnstoredBytes) {
+				if priority > priorityForwarded && s.getPutQueue(priority).unstoredBytes > maxUnstoredBytes {
 					return 0, false
 				}
 				if delay := s.budget.getDelay(priority, now); delay > 0 {
 					return delay, false
 				}
 			}
-			if batch := s.takeBatch(priority); len(batch) > 0 {
-				go s.transferBatch(batch, s.budget.chargeRequest(priority, len(batch), now))
+			if batch := s.takeBatch(move, priority); len(batch) > 0 {
+				go s.transferBatch(batch, s.startRequest(move, priority, len(batch), now))
 			}
 		}
-		s.queues[priority] = nil
 	}
 	s.isDispatching = false
-	return 0, true
+	for moveID, move := range s.moves {
+		if move.hasEntries() {
+			s.isDispatching = true
+		} else if move.requestCount == 0 {
+			delete(s.moves, moveID)
+		}
+	}
+	return 0, !s.isDispatching
 }
 
-// takeBatch dequeues consecutive fetches of one move. It requires s.mutex.
-func (s *shard) takeBatch(priority Priority) (batch []*fetch) {
-	queue, limit := s.queues[priority], s.budget.getBatchLimit(priority)
+// selectMove returns the move with the oldest entry of priority among those with window space, or nil. It requires s.mutex.
+func (s *shard) selectMove(priority Priority) (selected *moveQueue) {
+	for _, move := range s.moves {
+		queue := move.queues[priority]
+		if len(queue) > 0 && (selected == nil || queue[0].sequence < selected.queues[priority][0].sequence) && s.hasWindowSpace(move, priority) {
+			selected = move
+		}
+	}
+	return selected
+}
+
+// takeBatch requires s.mutex.
+func (s *shard) takeBatch(move *moveQueue, priority Priority) (batch []*fetch) {
+	queue, limit := move.queues[priority], s.budget.getBatchLimit(priority)
 	for ; len(queue) > 0 && len(batch) < limit; queue = queue[1:] {
-		if next := queue[0]; next.isQueued {
-			if len(batch) > 0 && next.move != batch[0].move {
-				break
-			}
+		if next := queue[0].fetch; next.isQueued {
 			next.isQueued, batch = false, append(batch, next)
 		}
-		queue[0] = nil
+		queue[0].fetch = nil
 	}
-	s.queues[priority] = queue
+	move.queues[priority] = queue
 	return batch
 }
 

@@ -57,7 +57,7 @@ func (r *recentSet) addHash(hash block.Hash) {
 func (r *recentSet) hasHash(hash block.Hash) bool { return r.newer[hash] || r.older[hash] }
 
 // acceptReply settles a request, and finishes its fetches once its verified blocks are put.
-func (s *shard) acceptReply(charged charge, blocks []block.Block, fetches []*fetch) {
+func (s *shard) acceptReply(charged *pendingRequest, blocks []block.Block, fetches []*fetch) {
 	byteCount := 0
 	for _, received := range blocks {
 		byteCount += len(received.Encoded)
@@ -67,7 +67,7 @@ func (s *shard) acceptReply(charged charge, blocks []block.Block, fetches []*fet
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.budget.settleRequest(charged, byteCount, time.Now())
+	s.endRequest(charged, byteCount, time.Now())
 	queue := s.getPutQueue(charged.priority)
 	if queue.next == nil {
 		queue.next = new(pendingPut)

@@ -49,6 +49,7 @@ type Link struct {
 	dialer        transport.Dialer
 	endpoint      *transport.Endpoint
 	failover      Failover[string]
+	relays        relays
 	logger        *slog.Logger
 	failureLog    rate.Sometimes
 	isReady       func() bool
@@ -62,7 +63,7 @@ type Link struct {
 func New(peers *registry.Registry, dialer transport.Dialer, isReady func() bool, logger *slog.Logger) *Link {
 	l := &Link{registry: peers, dialer: dialer, isReady: isReady, logger: cmp.Or(logger, slog.Default()), failureLog: rate.Sometimes{Interval: time.Minute}}
 	l.endpoint = transport.NewEndpoint(transport.Config{
-		Dial: l.dialPeer, VerifyServer: l.verifyPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, Logger: logger,
+		Dial: l.dialPeer, VerifyServer: l.verifyPeer, Identify: identifyPeer, WaitUntilReady: l.waitUntilReady, ExtendsProbes: true, Logger: logger,
 	})
 	transport.HandleTyped(l.endpoint, identifyMethod, l.handleIdentify)
 	return l
@@ -120,16 +121,32 @@ func (l *Link) dialPeer(ctx context.Context, target id.Node) (net.Conn, error) {
 	return l.dialer.DialTLS(ctx, fields[1], config)
 }
 
-// Call makes one attempt. After transport.ErrUnreachable, the next one uses another address.
+// Call makes one attempt. After transport.ErrUnreachable, later ones use another address or, if only other nodes reach the peer, a relay.
 func Call[Response, Request any](ctx context.Context, l *Link, route Route, method transport.Method, request Request) (response Response, err error) {
+	if relay := l.getRelay(route); relay != "" {
+		response, err = callThroughRelay[Response](ctx, l, relay, route, method, request)
+	} else {
+		response, err = callDirectly[Response](ctx, l, route, method, request)
+	}
+	if errors.Is(err, transport.ErrUnreachable) {
+		l.startRelaySearch(route)
+	}
+	return response, err
+}
+
+// formatTarget returns the argument of dialPeer.
+func formatTarget(peer registry.Peer, address string, channel int) id.Node {
+	return id.Node(fmt.Sprintf("%s %s %d %x", peer.Name, address, channel, xxhash.Sum64String(peer.Credential.Certificate)^xxhash.Sum64String(string(peer.Catalog))))
+}
+
+func callDirectly[Response, Request any](ctx context.Context, l *Link, route Route, method transport.Method, request Request) (response Response, err error) {
 	peer, err := l.registry.GetPeer(ctx, route.Peer)
 	if err != nil {
 		return response, err
 	}
 	count := len(peer.Addresses)
 	address := l.failover.SelectCandidate(count, func(rank int) string { return peer.Addresses[(route.Channel+rank)%count] })
-	target := id.Node(fmt.Sprintf("%s %s %d %x", peer.Name, address, route.Channel, xxhash.Sum64String(peer.Credential.Certificate)^xxhash.Sum64String(string(peer.Catalog))))
-	response, err = transport.CallMonitored[Response](ctx, l.endpoint, target, peerTimeout, method, request)
+	response, err = transport.CallMonitored[Response](ctx, l.endpoint, formatTarget(peer, address, route.Channel), peerTimeout, method, request)
 	if errors.Is(err, transport.ErrUnreachable) {
 		l.failover.RecordFailure(address)
 		l.failureLog.Do(func() { l.logger.Warn("a node of a peer cluster does not answer", "peer", peer.Name, "error", err) })
