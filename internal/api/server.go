@@ -149,5 +149,9 @@ func (s *Server) serveRequest(ctx context.Context, method string, request any, h
 			return status.Errorf(codes.Unavailable, "node %s belongs to another catalog (%s, expected %s)", s.config.Endpoint.GetSelf(), actual, expected)
 		}
 	}
-	return convertError(ctx, handle())
+	err = handle()
+	if self, _ := s.config.Members.GetSnapshot().GetNode(s.config.Endpoint.GetSelf()); self.IsPartlyConnected && errors.Is(err, volume.ErrNodeUnavailable) {
+		return status.Errorf(codes.Unavailable, "node %s cannot reach all other nodes: %v", self.Name, err) // The client selects another node.
+	}
+	return convertError(ctx, err)
 }

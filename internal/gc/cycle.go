@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -146,7 +147,7 @@ func (c *cycle) beginSessions(ctx context.Context) error {
 
 // markShards returns nil only after every shard was walked. The shard of a lost worker goes to another one.
 func (c *cycle) markShards(ctx context.Context) error {
-	workers := c.copySessions()
+	workers := c.selectWorkers()
 	shards := splitIntoShards(c.rootGroups, len(workers))
 	if len(shards) == 0 {
 		return nil
@@ -187,7 +188,27 @@ func (c *cycle) markShards(ctx context.Context) error {
 	return c.newNoNodeError()
 }
 
+// selectWorkers omits the partly connected nodes unless no other is left. They would wait for
+// index pages, and exclude each holder that they cannot reach.
+func (c *cycle) selectWorkers() map[id.Node]sessionID {
+	members, workers := c.config.Members.GetSnapshot(), c.copySessions()
+	maps.DeleteFunc(workers, func(name id.Node, _ sessionID) bool {
+		node, _ := members.GetNode(name)
+		return node.IsPartlyConnected
+	})
+	if len(workers) == 0 {
+		return c.copySessions()
+	}
+	return workers
+}
+
 func (c *cycle) markShard(ctx context.Context, worker id.Node, shard []root) error {
+	if initial, _ := c.config.Members.GetSnapshot().GetNode(worker); !initial.IsPartlyConnected {
+		isUsable := func(node membership.Node) bool { return !node.IsPartlyConnected }
+		var cancel context.CancelCauseFunc
+		ctx, cancel = membership.BindToNode(ctx, c.config.Members, worker, isUsable, fmt.Errorf("%w: node %q has restarted or cannot reach all other nodes", errInterrupted, worker))
+		defer cancel(nil)
+	}
 	response, err := callWhileUp[markResponse](ctx, c.config, worker, markMethod, markRequest{Sessions: c.copySessions(), Roots: shard})
 	for holder, cause := range response.FailedHolders {
 		if !defect.IsEnabled(defect.SweepWithIncompleteMarks) {

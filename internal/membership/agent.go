@@ -80,6 +80,10 @@ type Agent struct {
 	registered chan struct{}
 	// restoreTime is the catalog.Restore.Time of the catalog that has all nodes of the view.
 	restoreTime atomic.Int64
+	// heartbeatCount counts the heartbeats that have reached the catalog's leader.
+	heartbeatCount atomic.Int64
+	// reportedUnreachable is the newest nodeRecord.Unreachable of this node in the catalog.
+	reportedUnreachable atomic.Pointer[[]id.Boot]
 }
 
 // cacheFile lets a restarted node name its peers before the catalog is available.
@@ -118,6 +122,7 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 	}
 	for index := range cache.Nodes {
 		cache.Nodes[index].Up, cache.Nodes[index].DownSince = false, time.Now()
+		cache.Nodes[index].IsPartlyConnected, cache.Nodes[index].UnreachableCount = false, 0
 		cache.Nodes[index].MaxClusterVersion = max(cache.Nodes[index].MaxClusterVersion, version.Cluster1)
 	}
 	config.Self.MaxClusterVersion = cmp.Or(config.Self.MaxClusterVersion, version.MaxCluster)
@@ -169,6 +174,9 @@ func (a *Agent) runUntilError(ctx context.Context) error {
 	group.Go(func() error { return a.watchRestores(ctx) })
 	group.Go(func() error { return a.saveChanges(ctx) })
 	group.Go(func() error { return a.maintainClusterVersion(ctx) })
+	if a.config.Endpoint != nil {
+		group.Go(func() error { return a.monitorConnectivity(ctx) })
+	}
 	return group.Wait()
 }
 
@@ -192,6 +200,7 @@ func (a *Agent) watchNodes(ctx context.Context, needsLivenessRestore chan<- stru
 			return
 		}
 		snapshot = adopted
+		a.reportedUnreachable.Store(new(records[livenessKeyPrefix+string(a.config.Self.Name)].Value.Unreachable))
 		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) || snapshot.clusterVersion != a.GetSnapshot().clusterVersion {
 			revisions.observeRecords(records, a.config.Self)
 			a.updateEndpoint(snapshot, revisions)
@@ -240,6 +249,7 @@ func buildSnapshot(records map[string]catalog.Record[nodeRecord], previous *Snap
 		}
 		nodes = append(nodes, node)
 	}
+	markPartlyConnected(nodes, records)
 	return NewSnapshot(nodes).WithClusterVersion(records[catalog.ClusterVersionKey].Value.ClusterVersion)
 }
 

@@ -21,6 +21,7 @@ func (a *Agent) sendHeartbeats(ctx context.Context) (err error) {
 	for err == nil {
 		if err = retry.Sleep(ctx, heartbeatInterval); err == nil {
 			err = a.catalog.SendHeartbeat(ctx, a.config.Self.Boot)
+			a.heartbeatCount.Add(1)
 		}
 	}
 	return err

@@ -42,6 +42,8 @@ type nodeRecord struct {
 	MaintenanceEnd int64 `cbor:",omitempty"`
 
 	Locks []LockID `cbor:",omitempty"`
+	// Unreachable lists, sorted, the processes that are up but do not answer this one.
+	Unreachable []id.Boot `cbor:",omitempty"`
 	// Claimant is a process that replaces Boot unless Boot clears the field, as it does if RejectsClaims.
 	Claimant      id.Boot `cbor:",omitempty"`
 	RejectsClaims bool    `cbor:",omitempty"`

@@ -70,6 +70,10 @@ type Node struct {
 	MaxClusterVersion version.Cluster
 	// MaintenanceEnd is the wall-clock time until which downtime of the node is planned. It may have passed.
 	MaintenanceEnd time.Time
+	// IsPartlyConnected means that the node is up, but is the likely cause of a broken link to another node that is.
+	IsPartlyConnected bool `cbor:",omitempty"`
+	// UnreachableCount is the number of nodes that are up and that this one reports as unreachable.
+	UnreachableCount int `cbor:",omitempty"`
 }
 
 // IsStoreUp reports whether the node is up and its block store is available.
@@ -127,14 +131,14 @@ func (s *Snapshot) ListVoters() []id.Node {
 	return voters
 }
 
-// SelectOwner assigns key to one of the nodes that are up, by rendezvous hashing.
+// SelectOwner assigns key to one of the nodes that are up and not partly connected, by rendezvous hashing.
 // It returns the empty name if no node is up.
 func (s *Snapshot) SelectOwner(key uint64) id.Node {
 	var owner id.Node
 	var highestScore uint64
 	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), key)
 	for _, node := range s.nodes {
-		if !node.Up {
+		if !node.Up || node.IsPartlyConnected {
 			continue
 		}
 		if score := xxhash.Sum64(append(input, node.Name...)); score >= highestScore {

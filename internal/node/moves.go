@@ -18,7 +18,7 @@ import (
 
 func (p *process) openMoves() error {
 	moves := registry.New(p.catalog)
-	peerLink := link.New(moves, p.environment.Dial, p.readiness.isReady, p.logger)
+	peerLink := link.New(moves, p.environment.Dial, p.canServePeers, p.logger)
 	pulls := gateway.New(gateway.Config{
 		Endpoint: p.endpoint, Members: p.members, Registry: moves, Link: peerLink, Pool: p.pool, Index: p.index,
 		Disabled: p.options.DisabledMoveOptimizations, Scheduler: p.scheduler, Registerer: p.registry,
@@ -31,6 +31,19 @@ func (p *process) openMoves() error {
 		MeasurePool:   p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
 	})
 	return nil
+}
+
+// canServePeers reports whether this node reaches the catalog, and is not cut off from all owners of any block.
+// A smaller fault does not count, because a peer may know no other gateway.
+func (p *process) canServePeers() bool {
+	members := p.members.GetSnapshot()
+	if self, _ := members.GetNode(p.self.Name); self.IsPartlyConnected && self.UnreachableCount > 0 {
+		downNodes := slices.DeleteFunc(members.ListNodes(), func(node membership.Node) bool { return node.Up || node.State == membership.Destroyed })
+		if self.UnreachableCount+len(downNodes) >= placement.OwnerCount {
+			return false
+		}
+	}
+	return p.readiness.isReady()
 }
 
 // knownPeersPath is the file of registry.KnownPeers in the data directory.

@@ -15,7 +15,7 @@ type clusterService struct {
 }
 
 func (p *process) startAPI() (stop func()) {
-	auditLog := p.environment.NewAuditLog(p.getDataPath("audit"), p.logger)
+	auditLog := p.environment.NewAuditLog(p.getDataPath(auditDirectoryName), p.logger)
 	p.addCleanup(auditLog.Close)
 	service := &clusterService{process: p}
 	service.startClusterMetrics()
@@ -35,7 +35,8 @@ func (s *clusterService) IsStarted() bool { return s.isStarted.Load() }
 func (s *clusterService) Ping(_ context.Context, request *varvev1.PingRequest) (*varvev1.PingResponse, error) {
 	response := &varvev1.PingResponse{Node: string(s.self.Name), Address: s.self.Address, CatalogId: string(s.directories.GetCatalogID())}
 	if s.IsStarted() {
-		response.Ready = s.readiness.isReady()
+		self, _ := s.members.GetSnapshot().GetNode(s.self.Name)
+		response.Ready = !self.IsPartlyConnected && s.readiness.isReady()
 		addEndpoints(response, s.members.GetSnapshot(), request.GetConfiguredEndpoints())
 		response.Time = api.FormatTimestamp(s.clock.ReadInterval().Earliest)
 	}

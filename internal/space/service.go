@@ -155,7 +155,7 @@ func computeLocalGrant(measured *Measurement, level Level) grant {
 // selectLedgerNode returns a voter, because every node has a connection to each.
 func selectLedgerNode(members *membership.Snapshot) id.Node {
 	for _, name := range slices.Backward(members.ListVoters()) {
-		if node, _ := members.GetNode(name); node.Up {
+		if node, _ := members.GetNode(name); node.Up && !node.IsPartlyConnected {
 			return name
 		}
 	}

@@ -72,7 +72,7 @@ func (x *PingRequest) GetConfiguredEndpoints() []string {
 type PingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// True if the node has started and reaches a catalog quorum.
+	// True if the node has started, reaches a catalog quorum, and is not partly connected.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// A lower bound of cluster time. Unset until the node's clock is synchronized.
 	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
