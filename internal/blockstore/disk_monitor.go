@@ -1,20 +1,14 @@
 package blockstore
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-const (
-	diskCheckInterval = 5 * time.Second
-	// stallTimeout is how long one disk operation may take before the store reports itself as unavailable.
-	stallTimeout = 20 * time.Second
-)
+const diskCheckInterval = 5 * time.Second
 
 // monitorDisk finds the faults of d that no request reveals: those of an idle disk, and deleted packs,
 // which stay readable through their descriptors until the process ends.
@@ -54,42 +48,26 @@ func (e *engine) checkPackFiles(d *disk) error {
 		if p.disk != d {
 			continue
 		}
-		if _, err := d.fs.Stat(p.getPath()); errors.Is(err, fs.ErrNotExist) && !p.isObsolete.Load() {
+		if err := fileio.CheckLink(d.fs, p.getPath(), nil); err != nil && !p.isObsolete.Load() {
 			return err
 		}
 	}
 	return nil
 }
 
-// trackOperation makes the store unavailable from stallTimeout after the call until endOperation. A stall
+// trackOperation makes the store unavailable from fileio.StallTimeout after the call until endOperation. A stall
 // discards nothing and stops no engine: the copies are unknown, and an engine could not close before it ends.
 func (s *Store) trackOperation(d *disk) (endOperation func()) {
-	timer := time.AfterFunc(stallTimeout, func() {
-		s.addStalledOperations(d, 1)
-		s.config.Logger.Error("a disk operation has stalled", "directory", d.directory, "timeout", stallTimeout)
-	})
-	return func() {
-		if !timer.Stop() {
-			s.addStalledOperations(d, -1)
-		}
-	}
+	return s.stalls.TrackOperation(d.directory)
 }
 
-func (s *Store) addStalledOperations(d *disk, count int) {
+func (s *Store) handleStallChange(directory string, isStalled bool) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	d.stalledOperationCount += count
-	s.stallError = nil
-	for _, candidate := range s.disks {
-		if candidate.stalledOperationCount > 0 {
-			s.stallError = fmt.Errorf("an operation on disk %s has not completed within %s", candidate.directory, stallTimeout)
-		}
-	}
 	s.signalAvailabilityChange()
+	s.mutex.Unlock()
+	if isStalled {
+		s.config.Logger.Error("a disk operation has stalled", "directory", directory, "timeout", fileio.StallTimeout)
+	}
 }
 
-func (s *Store) getStallError() error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.stallError
-}
+func (s *Store) getStallError() error { return s.stalls.GetError() }

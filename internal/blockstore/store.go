@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/hashindex"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/version"
@@ -71,14 +72,13 @@ type Store struct {
 
 	hasWriteFailure chan struct{}
 	probes          sync.WaitGroup
+	stalls          fileio.StallDetector
 
 	mutex   sync.RWMutex
 	engine  *engine // nil while failure is set
 	failure error
 	// isUnwritable is set while no disk accepts writes. Reads continue.
-	isUnwritable bool
-	// stallError is set while an operation on some disk exceeds stallTimeout.
-	stallError          error
+	isUnwritable        bool
 	availabilityChanged chan struct{}
 }
 
@@ -104,6 +104,7 @@ func Open(config Config) (*Store, error) {
 		config.OnLoss = func(HashRange) {}
 	}
 	s := &Store{config: config, stopped: make(chan struct{}), availabilityChanged: make(chan struct{}), failure: ErrUnavailable}
+	s.stalls.OnChange = s.handleStallChange
 	s.hasWriteFailure = make(chan struct{}, 1)
 	s.unreadable.failureTimes = map[block.Hash]time.Time{}
 	for _, directory := range config.Directories {
@@ -159,7 +160,7 @@ func (s *Store) signalAvailabilityChange() {
 func (s *Store) GetAvailability() (isAvailable bool, changed <-chan struct{}) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.engine != nil && !s.isUnwritable && s.stallError == nil, s.availabilityChanged
+	return s.engine != nil && !s.isUnwritable && s.stalls.GetError() == nil, s.availabilityChanged
 }
 
 // startEngine recovers from cause, which has stopped the previous engine, if there was one.

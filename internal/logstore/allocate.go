@@ -126,8 +126,7 @@ func (s *Store) takeEmptyFile() (empty *logFile, spareCount int) {
 }
 
 func (s *Store) recycleFile(file *logFile) {
-	s.checkLink(file)
-	if !s.isFileDamaged(file) {
+	if s.checkLink(file) == nil && !s.isFileDamaged(file) {
 		err := file.resetHeader()
 		if err == nil {
 			s.addSpareFile(file)
@@ -173,7 +172,7 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 	temporaryPath := file.path + temporarySuffix
 	var err error
 	if file.handle, err = s.openHandle(temporaryPath); err != nil {
-		return err
+		return errors.Join(err, s.restoreDirectory())
 	}
 	if err = initialize(file); err == nil {
 		file.identity, err = file.handle.Stat()
@@ -195,6 +194,16 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 	}
 	s.addSpareFile(file)
 	return nil
+}
+
+// restoreDirectory creates the directory again if another program has deleted it, but not its parent.
+func (s *Store) restoreDirectory() error {
+	fileSystem := s.config.FS
+	parent := fileSystem.PathDir(s.config.Directory)
+	if fileio.CheckLink(fileSystem, s.config.Directory, nil) == nil || fileio.CheckLink(fileSystem, parent, nil) != nil {
+		return nil
+	}
+	return s.createDirectory()
 }
 
 // allocateFile is prewriteFile for a log that grows under load, where zeros would double the bytes on a disk that is

@@ -127,8 +127,11 @@ func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
 	return makeContiguous(padded)
 }
 
-// recordWrite logs or counts the outcome of a group's write and sync.
+// recordWrite logs or counts the outcome of a group's write and sync. It fails a commit to a deleted file.
 func (s *Store) recordWrite(current *group, err error) error {
+	if err == nil {
+		err = s.checkLink(s.activeFile)
+	}
 	if file := s.activeFile; err != nil {
 		s.config.Logger.Error("log commit failed", "file", file.path, "offset", file.writeOffset, "error", err)
 		return fmt.Errorf("commit to %s at offset %d: %w", file.path, file.writeOffset, err)

@@ -11,10 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/fileio"
 )
 
-// fileCheckInterval separates the searches for deleted files, and the attempts to replace damaged ones.
+// fileCheckInterval separates the checks of the disk, and the attempts to replace damaged ones.
 const fileCheckInterval = 2 * time.Second
-
-var errUnlinked = errors.New("file was deleted or replaced")
 
 // isUnreadable reports whether err means that the disk has failed a read, or that the file was truncated.
 func isUnreadable(err error) bool { return isMediaError(err) || errors.Is(err, io.EOF) }
@@ -64,20 +62,47 @@ func (s *Store) isFileDamaged(file *logFile) bool {
 	return file.isDamaged
 }
 
-func (s *Store) checkLink(file *logFile) {
-	if fileio.IsUnlinked(s.config.FS, file.path, file.identity) {
-		s.markFileLost(file, errUnlinked)
+// checkLink marks file as lost, and returns an error, if another program has deleted or replaced it.
+func (s *Store) checkLink(file *logFile) error {
+	err := fileio.CheckLink(s.config.FS, file.path, file.identity)
+	if err != nil {
+		s.markFileLost(file, err)
+	}
+	return err
+}
+
+func (s *Store) checkAllLinks() {
+	for _, file := range s.listAllFiles() {
+		_ = s.checkLink(file) // The file is marked as lost.
 	}
 }
 
-// runLinkChecker is separate from runFileReplacer, which can wait for a scrub.
-func (s *Store) runLinkChecker() {
+// runDiskMonitor finds deleted files and a stalled disk. It is separate from runFileReplacer, which can wait for a scrub.
+func (s *Store) runDiskMonitor() {
 	for s.waitForFileCheck() {
-		for _, file := range s.listAllFiles() {
-			s.checkLink(file)
-		}
+		endOperation := s.stalls.TrackOperation(s.config.Directory)
+		s.checkAllLinks()
+		_ = s.scrubHistory() // Its read reveals a stall of an idle disk. The next check repeats a failed write.
+		s.waitForQueuedCommits()
+		endOperation()
 	}
 }
+
+func (s *Store) waitForQueuedCommits() {
+	done := make(chan struct{})
+	s.mutex.Lock()
+	isBusy := !s.isClosed && (s.isCommitting || len(s.queue) > 0)
+	if isBusy {
+		s.enqueueBarrierLocked(func(error) { close(done) })
+	}
+	s.mutex.Unlock()
+	if isBusy {
+		<-done
+	}
+}
+
+// GetStallError returns an error while a disk operation of the store exceeds fileio.StallTimeout. A stall discards nothing.
+func (s *Store) GetStallError() error { return s.stalls.GetError() }
 
 // runFileReplacer deletes each damaged file once its batches are relocated or published.
 func (s *Store) runFileReplacer() {
@@ -86,7 +111,7 @@ func (s *Store) runFileReplacer() {
 		if !s.HasDamagedFile() {
 			continue
 		}
-		err := errors.Join(s.eraseFiles(context.Background(), s.isFileDamaged), s.scrubHistory())
+		err := s.eraseFiles(context.Background(), s.isFileDamaged)
 		if err != nil && !errors.Is(err, ErrClosed) {
 			failureLog.Do(func() { s.config.Logger.Warn("cannot replace a damaged log file yet", "error", err) })
 		}

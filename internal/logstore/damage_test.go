@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -145,4 +146,65 @@ func TestCorruptionFoundByReadIsRemovedFromItsFile(t *testing.T) {
 		time.Sleep(replacementTimeout)
 		store.requireRunAfterRestart(Run{2, 4, 4})
 	})
+}
+
+func TestNoAppendIsAcknowledgedInDeletedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		require.NoError(t, disk.Remove(firstFilePath))
+		require.ErrorIs(t, store.appendBatch(testSegment, newBatch(3, 100)), os.ErrNotExist)
+		require.True(t, store.HasDamagedSegment())
+		store.appendRange(testSegment, 3, 5, 100)
+		time.Sleep(replacementTimeout)
+		store.requireRunAfterRestart(Run{1, 5, 5})
+	})
+}
+
+func TestDeletedDirectoryIsCreatedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		require.NoError(t, disk.RemoveAll(testDirectory))
+		time.Sleep(2 * replacementTimeout)
+		require.False(t, store.HasDamagedFile())
+		store.requireRunAfterRestart(Run{1, 3, 3})
+	})
+}
+
+func TestStalledDiskIsReportedAndLosesNothing(t *testing.T) {
+	for name, kind := range map[string]errorfs.OpKind{"idle": errorfs.OpFileRead, "read": errorfs.OpFileReadAt, "commit": errorfs.OpFileSyncData} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var isStalled atomic.Bool
+				resumed := make(chan struct{})
+				store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == kind && isStalled.Load() {
+						<-resumed
+					}
+					return nil
+				})), firstBoot, testSegment)
+				store.appendRange(testSegment, 1, 3, 100)
+				synctest.Wait()
+				isStalled.Store(true)
+				result := make(chan error, 1)
+				go func() {
+					_, err := store.ReadBatches(testSegment, 1, 2, 1)
+					result <- errors.Join(err, store.appendBatch(testSegment, newBatch(3, 100)))
+				}()
+				time.Sleep(time.Minute)
+				stallError := store.GetStallError()
+				close(resumed)
+				require.ErrorContains(t, stallError, testDirectory)
+				require.NoError(t, <-result)
+				synctest.Wait()
+				require.NoError(t, store.GetStallError())
+				require.False(t, store.HasDamagedFile())
+				store.requireRunAfterRestart(Run{1, 4, 4})
+			})
+		})
+	}
 }

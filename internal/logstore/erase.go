@@ -175,6 +175,7 @@ func (s *Store) runPaced(ctx context.Context, operation func() error) error {
 	if err := s.maintenance.Acquire(ctx, backgroundChunkSize); err != nil {
 		return err
 	}
+	defer s.stalls.TrackOperation(s.config.Directory)()
 	if err := operation(); err != nil {
 		return err
 	}

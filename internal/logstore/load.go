@@ -125,15 +125,19 @@ func isMediaError(err error) bool {
 	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
-func (s *Store) lockDirectory() (err error) {
+func (s *Store) createDirectory() error {
 	fileSystem, directory := s.config.FS, s.config.Directory
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	if err := fileio.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+	return fileio.SyncDirectory(fileSystem, fileSystem.PathDir(directory))
+}
+
+func (s *Store) lockDirectory() (err error) {
+	if err := s.createDirectory(); err != nil {
 		return err
 	}
-	s.directoryLock, err = fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
+	s.directoryLock, err = s.config.FS.Lock(s.config.FS.PathJoin(s.config.Directory, "LOCK"))
 	return err
 }
 

@@ -45,6 +45,7 @@ func (s *Store) readSelection(segmentID id.Segment, selectLocked func(*segment) 
 	s.mutex.Unlock()
 	defer s.workers.Done()
 	defer s.releaseReaders(selected)
+	defer s.stalls.TrackOperation(s.config.Directory)()
 	return s.readLocations(source, selected)
 }
 

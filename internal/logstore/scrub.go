@@ -14,7 +14,7 @@ import (
 func (s *Store) Scrub(ctx context.Context) error {
 	var readFailures error
 	err := s.eraseFiles(ctx, func(file *logFile) bool {
-		s.checkLink(file)
+		_ = s.checkLink(file) // The file is marked as damaged.
 		switch err := s.verifyFile(ctx, file); {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Info("rewriting a log file that is corrupt or has changed during its scrub", "file", file.path)
@@ -74,11 +74,15 @@ func (s *Store) readPaced(ctx context.Context, file *logFile) ([]byte, error) {
 	return content, nil
 }
 
+// scrubHistory replaces a missing or unreadable history file, once no file is damaged: the manifest may be missing too.
 func (s *Store) scrubHistory() error {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
 	_, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, historyFileName))
 	if s.isHistoryErased || err == nil {
+		return nil
+	}
+	if s.checkAllLinks(); s.HasDamagedFile() {
 		return nil
 	}
 	return s.writeHistory(s.history)

@@ -4,7 +4,7 @@
 // commit is one overwrite and one sync. Memory holds only their locations and summaries.
 //
 // Invariants:
-//   - A batch is acknowledged, listed and readable only after it is synced.
+//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name.
 //   - Only a segment that this process opened, and has not sealed or dropped,
 //     accepts appends. Seals therefore need not be stored.
 //   - Seal returns after all accepted appends have been synced or have failed.
@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
@@ -97,6 +98,7 @@ type Store struct {
 	lastFileNumber uint64
 	eraseLock      *semaphore.Weighted
 	padding        paddingSelector
+	stalls         fileio.StallDetector
 	// maintenance paces erasures and scrubs.
 	maintenance *scheduling.Flow
 
@@ -159,7 +161,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.workers.Go(s.runAllocator)
 	s.workers.Go(s.runRelocator)
-	s.workers.Go(s.runLinkChecker)
+	s.workers.Go(s.runDiskMonitor)
 	s.workers.Go(s.runFileReplacer)
 	return s, nil
 }
