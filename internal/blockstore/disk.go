@@ -38,8 +38,6 @@ type disk struct {
 	// readmissionCount and readmissionTime belong to Store.rereadSkippedData.
 	readmissionCount int
 	readmissionTime  time.Time
-	// stalledOperationCount is guarded by Store.mutex.
-	stalledOperationCount int
 	// hasLabel is false if the last recovery could not create the label, as on a full disk.
 	hasLabel atomic.Bool
 	// refusalTime is that of the last ENOSPC or EDQUOT beside free bytes.

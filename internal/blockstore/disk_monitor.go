@@ -42,13 +42,13 @@ func (s *Store) checkDisk(d *disk, hasFailed bool) error {
 	return err
 }
 
-// checkPackFiles returns an error if another program has deleted a pack of d.
+// checkPackFiles returns an error if another program has deleted or truncated a pack of d.
 func (e *engine) checkPackFiles(d *disk) error {
 	for _, p := range e.listPacks() {
 		if p.disk != d {
 			continue
 		}
-		if err := fileio.CheckLink(d.fs, p.getPath(), nil); err != nil && !p.isObsolete.Load() {
+		if err := fileio.CheckLink(d.fs, p.getPath(), nil, int64(p.size.Load())); err != nil && !p.isObsolete.Load() {
 			return err
 		}
 	}
@@ -69,5 +69,3 @@ func (s *Store) handleStallChange(directory string, isStalled bool) {
 		s.config.Logger.Error("a disk operation has stalled", "directory", directory, "timeout", fileio.StallTimeout)
 	}
 }
-
-func (s *Store) getStallError() error { return s.stalls.GetError() }

@@ -47,6 +47,11 @@ func TestIdleStoreReportsTheLossOfADisk(t *testing.T) {
 		"deleted pack": func(t *testing.T, fs vfs.FS, _ *faultInjector) {
 			require.NoError(t, fs.Remove(listFiles(t, fs, "/disk1", ".pack")[0]))
 		},
+		"truncated pack": func(t *testing.T, fs vfs.FS, _ *faultInjector) {
+			file, err := fs.Create(listFiles(t, fs, "/disk1", ".pack")[0], vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		},
 		"read errors": func(_ *testing.T, _ vfs.FS, injector *faultInjector) { injector.failReads("/disk1/" + labelName) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -149,7 +149,7 @@ func (s *Store) GetUsage() Usage {
 	for _, d := range s.disks {
 		usage.Disks = append(usage.Disks, d.getStatus())
 	}
-	if err := s.getStallError(); err != nil { // A query of the free space could block too.
+	if err := s.stalls.GetError(); err != nil { // A query of the free space could block too.
 		usage.Failure = err.Error()
 		return usage
 	}

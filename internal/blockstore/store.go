@@ -169,7 +169,8 @@ func (s *Store) startEngine(cause error) (*engine, error) {
 	var indexFaultTime time.Time
 	for {
 		e := newEngine(s)
-		e.recoveredWithLoss = errors.Is(cause, fs.ErrNotExist) // A deleted pack can be newer than the checkpoint.
+		// A deleted or truncated pack can be newer than the checkpoint.
+		e.recoveredWithLoss = errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, fileio.ErrFileLost)
 		err := e.recoverState(discardIndex)
 		if err == nil && !discardIndex && errors.Is(cause, errIndexFault) {
 			err = e.verifyIndex()

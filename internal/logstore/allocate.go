@@ -200,7 +200,7 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 func (s *Store) restoreDirectory() error {
 	fileSystem := s.config.FS
 	parent := fileSystem.PathDir(s.config.Directory)
-	if fileio.CheckLink(fileSystem, s.config.Directory, nil) == nil || fileio.CheckLink(fileSystem, parent, nil) != nil {
+	if fileio.CheckLink(fileSystem, s.config.Directory, nil, 0) == nil || fileio.CheckLink(fileSystem, parent, nil, 0) != nil {
 		return nil
 	}
 	return s.createDirectory()

@@ -119,6 +119,9 @@ func (s *Store) writeGroup(current *group) error {
 // on a page of its own, so a torn write cannot damage an earlier one.
 func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
 	current.writeLength = s.padding.computeWriteLength(len(current.buffer), s.activeFile.sectorSize)
+	if file := s.activeFile; file.writeOffset+int64(current.writeLength) == file.size {
+		_ = s.checkLink(file) // This write would give a truncated file its size again. recordWrite returns the error.
+	}
 	padded := current.buffer[:current.writeLength]
 	clear(padded[len(current.buffer):])
 	for _, queued := range current.entries {
@@ -127,7 +130,7 @@ func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
 	return makeContiguous(padded)
 }
 
-// recordWrite logs or counts the outcome of a group's write and sync. It fails a commit to a deleted file.
+// recordWrite logs or counts the outcome of a group's write and sync. It fails a commit to a lost file.
 func (s *Store) recordWrite(current *group, err error) error {
 	if err == nil {
 		err = s.checkLink(s.activeFile)
@@ -152,6 +155,9 @@ func (s *Store) finishCommit(current *group, err error) {
 	s.mutex.Lock()
 	if file := s.activeFile; file != nil {
 		file.usedSize = max(file.usedSize, min(file.size, file.writeOffset+int64(alignUp(len(current.buffer)))))
+	}
+	if len(current.entries) > 0 {
+		s.commitError = err
 	}
 	if err != nil {
 		// The written range has unknown content now, and a second fsync would not report that.

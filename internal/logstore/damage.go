@@ -27,11 +27,11 @@ func (g *segment) markDamaged(lost location) {
 // an I/O error can pass, and the descriptor of a deleted file still reads.
 func (s *Store) markFileLost(file *logFile, cause error) {
 	s.mutex.Lock()
-	if file.isLost || file.isDeleted {
+	if file.lossError != nil || file.isDeleted {
 		s.mutex.Unlock()
 		return
 	}
-	file.isLost, file.isDamaged = true, true
+	file.lossError, file.isDamaged = cause, true
 	hasLiveBatch := file.liveBytes > 0
 	for _, source := range s.segments {
 		for _, stored := range source.locations {
@@ -62,13 +62,14 @@ func (s *Store) isFileDamaged(file *logFile) bool {
 	return file.isDamaged
 }
 
-// checkLink marks file as lost, and returns an error, if another program has deleted or replaced it.
+// checkLink marks file as lost if another program has deleted, replaced or truncated it. It returns the cause of any loss of file.
 func (s *Store) checkLink(file *logFile) error {
-	err := fileio.CheckLink(s.config.FS, file.path, file.identity)
-	if err != nil {
+	if err := fileio.CheckLink(s.config.FS, file.path, file.identity, file.size); err != nil {
 		s.markFileLost(file, err)
 	}
-	return err
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return file.lossError
 }
 
 func (s *Store) checkAllLinks() {
@@ -76,33 +77,6 @@ func (s *Store) checkAllLinks() {
 		_ = s.checkLink(file) // The file is marked as lost.
 	}
 }
-
-// runDiskMonitor finds deleted files and a stalled disk. It is separate from runFileReplacer, which can wait for a scrub.
-func (s *Store) runDiskMonitor() {
-	for s.waitForFileCheck() {
-		endOperation := s.stalls.TrackOperation(s.config.Directory)
-		s.checkAllLinks()
-		_ = s.scrubHistory() // Its read reveals a stall of an idle disk. The next check repeats a failed write.
-		s.waitForQueuedCommits()
-		endOperation()
-	}
-}
-
-func (s *Store) waitForQueuedCommits() {
-	done := make(chan struct{})
-	s.mutex.Lock()
-	isBusy := !s.isClosed && (s.isCommitting || len(s.queue) > 0)
-	if isBusy {
-		s.enqueueBarrierLocked(func(error) { close(done) })
-	}
-	s.mutex.Unlock()
-	if isBusy {
-		<-done
-	}
-}
-
-// GetStallError returns an error while a disk operation of the store exceeds fileio.StallTimeout. A stall discards nothing.
-func (s *Store) GetStallError() error { return s.stalls.GetError() }
 
 // runFileReplacer deletes each damaged file once its batches are relocated or published.
 func (s *Store) runFileReplacer() {

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/id"
 )
 
 const replacementTimeout = 10 * time.Second
@@ -196,15 +198,53 @@ func TestStalledDiskIsReportedAndLosesNothing(t *testing.T) {
 					result <- errors.Join(err, store.appendBatch(testSegment, newBatch(3, 100)))
 				}()
 				time.Sleep(time.Minute)
-				stallError := store.GetStallError()
+				stallError := store.GetFailure()
 				close(resumed)
 				require.ErrorContains(t, stallError, testDirectory)
 				require.NoError(t, <-result)
 				synctest.Wait()
-				require.NoError(t, store.GetStallError())
+				require.NoError(t, store.GetFailure())
 				require.False(t, store.HasDamagedFile())
 				store.requireRunAfterRestart(Run{1, 4, 4})
 			})
 		})
 	}
+}
+
+func TestNoAppendIsAcknowledgedInTruncatedFile(t *testing.T) {
+	for name, end := range map[string]id.Sequence{"first pages": 3, "last page": MinFileSize/pageSize - 2} {
+		t.Run(name, func(t *testing.T) {
+			const bodySize = pageSize - entryHeaderSize
+			directory := t.TempDir()
+			store := openWithConfig(t, Config{Directory: directory, Boot: firstBoot}, testSegment)
+			store.appendRange(testSegment, 1, end, bodySize)
+			require.NoError(t, os.Truncate(filepath.Join(directory, filepath.Base(firstFilePath)), 0))
+			if err := store.appendBatch(testSegment, newBatch(end, bodySize)); err != nil { // The monitor may have retired the file.
+				require.ErrorContains(t, err, "truncated")
+			}
+			require.True(t, store.HasDamagedSegment())
+		})
+	}
+}
+
+func TestFailingCommitsAreReportedUntilTheDiskRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFailing atomic.Bool
+		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return unix.EROFS
+			}
+			return nil
+		})), firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		isFailing.Store(true)
+		require.Error(t, store.appendBatch(testSegment, newBatch(3, 100)))
+		time.Sleep(time.Minute)
+		failure := store.GetFailure()
+		isFailing.Store(false)
+		require.ErrorIs(t, failure, unix.EROFS)
+		time.Sleep(replacementTimeout)
+		require.NoError(t, store.GetFailure())
+		store.requireRunAfterRestart(Run{1, 3, 3})
+	})
 }

@@ -38,8 +38,9 @@ type logFile struct {
 	usedSize int64
 	// synced describes the entries of the file's latest use. They are invalid once the header has another salt.
 	synced syncedEntries
-	// A file with isDamaged is deleted instead of reused. With isLost too, none of its batches counts as a copy.
-	isDamaged, isLost bool
+	// A file with isDamaged is deleted instead of reused. With lossError too, none of its batches counts as a copy.
+	isDamaged bool
+	lossError error
 	// isDeleted is true once the store itself has begun to delete the file.
 	isDeleted bool
 }

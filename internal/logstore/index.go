@@ -86,7 +86,7 @@ func (s *Store) insertLocationLocked(target *segment, added location) {
 	if added.end-1 <= target.published {
 		return
 	}
-	if added.file.isLost {
+	if added.file.lossError != nil {
 		target.markDamaged(added)
 	}
 	added.file.liveBytes += int64(added.size)

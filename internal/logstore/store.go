@@ -4,7 +4,7 @@
 // commit is one overwrite and one sync. Memory holds only their locations and summaries.
 //
 // Invariants:
-//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name.
+//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name and size.
 //   - Only a segment that this process opened, and has not sealed or dropped,
 //     accepts appends. Seals therefore need not be stored.
 //   - Seal returns after all accepted appends have been synced or have failed.
@@ -110,6 +110,8 @@ type Store struct {
 	queue        []*group
 	idleGroups   []*group
 	isCommitting bool
+	// commitError is the result of the last commit, and probeError that of the last probeCommits.
+	commitError, probeError error
 	// lastSmallTime is the arrival of the last small append.
 	lastSmallTime time.Time
 	groupQueued   sync.Cond

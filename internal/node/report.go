@@ -78,9 +78,9 @@ func (p *process) buildReport() report {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
 	}
 	if p.logServer.HasLostCopies() {
-		result.Problems = append(result.Problems, "a log file was corrupt, unreadable or deleted; its records lack that copy until their volumes have published them; check the disk")
+		result.Problems = append(result.Problems, "a log file was corrupt, unreadable, truncated or deleted; its records lack that copy until their volumes have published them; check the disk")
 	}
-	if err := p.logServer.GetStallError(); err != nil {
+	if err := p.logServer.GetFailure(); err != nil {
 		result.Problems = append(result.Problems, "the log store is unavailable: "+err.Error())
 	}
 	for _, loss := range p.volumes.ListLostLogs() {

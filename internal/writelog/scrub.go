@@ -8,5 +8,5 @@ func (s *Server) ScrubFiles(ctx context.Context) error { return s.store.Scrub(ct
 // HasLostCopies reports whether this node has lost a record that may be unpublished, or has yet to replace a damaged file.
 func (s *Server) HasLostCopies() bool { return s.store.HasDamagedSegment() || s.store.HasDamagedFile() }
 
-// GetStallError returns an error while the disk of this node's log files is stalled.
-func (s *Server) GetStallError() error { return s.store.GetStallError() }
+// GetFailure returns an error while this node cannot store log records, unless it only lacks space.
+func (s *Server) GetFailure() error { return s.store.GetFailure() }
