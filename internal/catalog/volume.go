@@ -198,7 +198,7 @@ func (c *Catalog) getAttachmentEntry(volume Volume) (key string, entry AttachedV
 		return "", AttachedVolume{}
 	}
 	return fmt.Sprintf("%s%s/%s", c.attachments.prefix, volume.Attachment.Node, volume.ID),
-		AttachedVolume{Volume: volume.ID, Name: volume.Name, Epoch: volume.Epoch, Attachment: *volume.Attachment}
+		AttachedVolume{Volume: volume.ID, Name: volume.Name, Epoch: volume.Epoch, Attachment: *volume.Attachment, WriteLimits: volume.WriteLimits}
 }
 
 func convertVolume(record Record[Volume]) Volume {

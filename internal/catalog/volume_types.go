@@ -148,6 +148,8 @@ type AttachedVolume struct {
 	Name       string
 	Epoch      id.Epoch
 	Attachment Attachment
+	// WriteLimits makes a change of the limits reach the node's watch. Older releases omit it.
+	WriteLimits WriteLimits `cbor:",omitzero"`
 }
 
 // VolumeRestore identifies a restore, so that a repetition of it can be recognized.

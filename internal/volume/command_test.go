@@ -174,7 +174,7 @@ func TestRepeatedAttachExportsTheSizeOfAResizeThatMissedTheWriter(t *testing.T) 
 	f := newFixture(t, volumetest.Options{})
 	f.createDisk("data")
 	f.IsolateNode(0)
-	require.NoError(t, getError(f.manager.Resize(f.ctx, "data", 2*volumeBytes)))
+	require.NoError(t, f.manager.ResizeAsOlderRelease(f.ctx, f.getRecord("data").ID, 2*volumeBytes))
 	f.Heal()
 	var attachment volume.Attachment
 	f.waitUntil("the node is reachable again", func() bool {
@@ -197,6 +197,20 @@ func TestResizeFailsUntilTheDeviceHasGrown(t *testing.T) {
 	f.Heal()
 	f.waitUntil("the node is reachable again", func() bool { return getError(f.manager.Resize(f.ctx, "data", 2*volumeBytes)) == nil })
 	require.EqualValues(t, 2*volumeBytes, target.GetSize())
+}
+
+func TestResizeNeedsTheWriterAndChangesNoEarlierInstant(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	target := f.createDisk("data")
+	target.writeData(0, generateBlock(1))
+	before := f.readInstant()
+	f.IsolateNode(0)
+	require.ErrorIs(t, f.resizeVolume("data", 2*volumeBytes), volume.ErrNodeUnavailable)
+	require.EqualValues(t, volumeBytes, f.getRecord("data").SizeBytes)
+	f.Heal()
+	f.waitUntil("the node is reachable again", func() bool { return f.resizeVolume("data", 2*volumeBytes) == nil })
+	target.writeData(volumeBytes, generateBlock(2))
+	require.Len(t, f.readAt("data", before), volumeBytes)
 }
 
 func TestHistoryAndDiff(t *testing.T) {

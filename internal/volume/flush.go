@@ -38,6 +38,8 @@ type flushRequest struct {
 	IsDeferrable bool `cbor:",omitempty"`
 	// IsOptional lets a writer keep a tail whose destage would delay commits, as TrimBefore does.
 	IsOptional bool `cbor:",omitempty"`
+	// needsWriter, which is not sent, is set for a change that the writer of an attached volume must apply.
+	needsWriter bool
 }
 
 // Flusher publishes the log of a volume on request, through its writer or without one.
@@ -54,7 +56,7 @@ type Flusher struct {
 
 // flushVolume publishes every write that was acknowledged before the call, and then the
 // change of request. The writer does that if it answers, and otherwise this node does.
-// Neither way ends an attachment. Only the writer can grow a block device, so that resize waits for it.
+// Neither way ends an attachment. With request.needsWriter, a silent writer gives ErrNodeUnavailable instead.
 func (f *Flusher) flushVolume(ctx context.Context, request flushRequest) error {
 	for start := time.Now(); ; {
 		volume, err := f.config.Catalog.GetVolume(ctx, request.Volume)
@@ -62,7 +64,7 @@ func (f *Flusher) flushVolume(ctx context.Context, request flushRequest) error {
 			return err
 		}
 		request.Epoch, err = volume.Epoch, errNoWriter
-		needsWriter := request.SizeBytes != 0 && volume.Attachment != nil && volume.Attachment.Device
+		needsWriter := request.needsWriter && volume.Attachment != nil
 		if needsWriter {
 			_, err = callTarget[empty](ctx, f.peers, volume.Attachment.Node, flushMethod, request)
 		} else if volume.Attachment != nil {
@@ -72,7 +74,7 @@ func (f *Flusher) flushVolume(ctx context.Context, request flushRequest) error {
 			if errors.Is(err, errNoWriter) && time.Since(start) < targetTimeout && retry.Sleep(ctx, writerRetryInterval) == nil {
 				continue // The writer is starting or being replaced.
 			}
-			return fmt.Errorf("%w: %s has not grown the block device of volume %q; see `varve cluster status`, and repeat the resize",
+			return fmt.Errorf("%w: %s has not applied the change to volume %q; see `varve cluster status`, and repeat the command",
 				ErrNodeUnavailable, volume.Attachment.Node, volume.Name)
 		}
 		if isWriterAbsent(err) {

@@ -31,3 +31,18 @@ func TestWriteLimitDelaysOnlyItsVolumeUntilItIsRemoved(t *testing.T) {
 	require.NoError(t, f.waitForResult(result))
 	limited.requireData(0, generateBlock(2))
 }
+
+func TestRemovedWriteLimitReachesAWriterThatWasCutOff(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	_, err := f.manager.Create(f.ctx, volume.CreateRequest{Name: "data", SizeBytes: volumeBytes, WriteLimits: catalog.WriteLimits{BytesPerSecond: 1}})
+	require.NoError(t, err)
+	limited := f.attachVolume("data", 0)
+	limited.writeData(0, generateBlock(1))
+	f.publishVolume("data")
+	result := limited.connectClient().queueRequest(generateBlock(2))
+	f.IsolateNode(0)
+	_, limitError := f.manager.SetWriteLimits(f.ctx, "data", nil, new(uint64(0)))
+	f.Heal()
+	require.NoError(t, f.waitForResult(result))
+	require.ErrorIs(t, limitError, volume.ErrNodeUnavailable)
+}

@@ -41,6 +41,7 @@ func (w *Writers) observeAttachments(attached []catalog.AttachedVolume) {
 	epochs := map[id.Volume]id.Epoch{}
 	for _, entry := range attached {
 		epochs[entry.Volume] = entry.Epoch
+		w.observeWriteLimits(entry)
 	}
 	w.mutex.Lock()
 	for volumeID, attachment := range w.attachments {
@@ -53,6 +54,15 @@ func (w *Writers) observeAttachments(attached []catalog.AttachedVolume) {
 	w.mutex.Unlock()
 	for volumeID := range epochs {
 		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
+	}
+}
+
+// observeWriteLimits reaches a writer that a command has missed. One that is still starting reads its record afterwards.
+func (w *Writers) observeWriteLimits(entry catalog.AttachedVolume) {
+	if attachment := w.getAttachment(entry.Volume); attachment != nil {
+		if writer := attachment.getWriter(); writer != nil {
+			writer.ObserveWriteLimits(entry.WriteLimits)
+		}
 	}
 }
 

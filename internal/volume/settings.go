@@ -19,7 +19,8 @@ type Settings struct {
 	flusher   *Flusher
 }
 
-// Resize grows a volume to sizeBytes, rounded up to whole blocks. It may be attached.
+// Resize grows a volume to sizeBytes, rounded up to whole blocks. If it is attached, its writer must take part:
+// only that can grow the export, and order the resize among the writes.
 func (s *Settings) Resize(ctx context.Context, name string, sizeBytes uint64) (info Info, err error) {
 	defer translateError(&err)
 	if sizeBytes, err = roundSize(sizeBytes); err != nil {
@@ -34,7 +35,7 @@ func (s *Settings) Resize(ctx context.Context, name string, sizeBytes uint64) (i
 	}
 	// A repeated request still reaches the writer, whose export may not have grown yet.
 	if sizeBytes > volume.SizeBytes || volume.Attachment != nil {
-		if err := s.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID, SizeBytes: sizeBytes}); err != nil {
+		if err := s.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID, SizeBytes: sizeBytes, needsWriter: true}); err != nil {
 			return Info{}, err
 		}
 	}
@@ -55,8 +56,8 @@ func (s *Settings) SetRetention(ctx context.Context, name string, retention time
 	})
 }
 
-// SetWriteLimits changes the limits that are not nil. Zero removes a limit. A writer that
-// is reachable has applied the change when the call returns.
+// SetWriteLimits changes the limits that are not nil. Zero removes a limit. After success, the writer
+// has applied the change. After ErrNodeUnavailable, it does so once it reaches the catalog.
 func (s *Settings) SetWriteLimits(ctx context.Context, name string, writesPerSecond, bytesPerSecond *uint64) (info Info, err error) {
 	defer translateError(&err)
 	info, err = s.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
@@ -68,7 +69,7 @@ func (s *Settings) SetWriteLimits(ctx context.Context, name string, writesPerSec
 	if err != nil || info.AttachedNode == "" {
 		return info, err
 	}
-	return info, ignoreFullPool(s.flusher.flushVolume(ctx, flushRequest{Volume: info.ID}))
+	return info, ignoreFullPool(s.flusher.flushVolume(ctx, flushRequest{Volume: info.ID, needsWriter: true}))
 }
 
 // SetHold suspends or resumes the expiry of a volume's history. The volume may be deleted.

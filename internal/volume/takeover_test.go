@@ -78,8 +78,7 @@ func TestIsolatedWriterAdoptsTheRootOfAnotherNode(t *testing.T) {
 	copy(expected, "acknowledged")
 	copy(expected[100:], "pending")
 
-	_, err := f.manager.Resize(f.ctx, "data", 2*volumeBytes)
-	require.NoError(t, err)
+	require.NoError(t, f.manager.ResizeAsOlderRelease(f.ctx, f.getRecord("data").ID, 2*volumeBytes))
 	f.expireHistory(2 * time.Hour)
 	require.False(t, f.hasBlock(generateBlock(1)), "the writer's view is collected")
 	f.Heal()

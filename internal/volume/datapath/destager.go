@@ -62,7 +62,7 @@ type destager struct {
 	// refusedBatchCount counts the puts for which even the pool's reserve had no room.
 	refusedBatchCount int
 
-	batchStored, mergeReady, flushNeeded signal
+	batchStored, mergeReady, flushNeeded, reloadNeeded signal
 }
 
 const maxBackgroundFlushDelay = 3 * time.Second
@@ -219,14 +219,36 @@ func (d *destager) startStores() {
 	}
 }
 
-func (d *destager) storeBatch(batch *frozenBatch) error {
-	defect.PauseAt(d.ctx, defect.PointDestage)
+// getBase returns the state before batch, unless another node has published that.
+func (d *destager) getBase(batch *tail.Batch) (_ tail.Image, isUnpublished bool) {
 	base := d.addViewCheck(d.tail.getImage())
-	position := slices.Index(base.Batches, batch.Batch)
+	position := slices.Index(base.Batches, batch)
 	if position < 0 {
-		return nil // Another node has published the batch.
+		return tail.Image{}, false
 	}
 	base.Batches, base.Log = base.Batches[:position], d.payloads
+	base.ConfirmView = func(ctx context.Context) error {
+		err := d.reloadVolume(ctx)
+		if err == nil && d.tail.getImage().View != base.View {
+			return catalog.ErrRootChanged
+		}
+		return err
+	}
+	base.GetLatest = func() tail.Image {
+		if latest, isUnpublished := d.getBase(batch); isUnpublished {
+			return latest
+		}
+		return base
+	}
+	return base, true
+}
+
+func (d *destager) storeBatch(batch *frozenBatch) error {
+	defect.PauseAt(d.ctx, defect.PointDestage)
+	base, isUnpublished := d.getBase(batch.Batch)
+	if !isUnpublished {
+		return nil
+	}
 	stored, err := d.config.Destage.StoreBatch(d.ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
 	d.stopIfFatal(err)
 	if errors.Is(err, pool.ErrFull) {
@@ -264,6 +286,8 @@ func (d *destager) runPublisher() {
 			change.Index.Events = d.sequencer.clock.takeBoundEvents(d.config.Clock.ReadInterval().Earliest)
 			d.mutex.Unlock()
 			d.publishStoredPrefix("publish", func(prefix []*destage.StoredBatch) error { return d.publisher.Publish(d.ctx, prefix, change) })
+		case <-d.reloadNeeded:
+			d.retryUntilStopped("reload", func() error { return d.usePublisher(func() error { return d.publisher.Reload(d.ctx) }) })
 		case <-d.mergeReady:
 			d.publishStoredPrefix("publish merges", func(prefix []*destage.StoredBatch) error { return d.publisher.PublishMerges(d.ctx, prefix) })
 		}

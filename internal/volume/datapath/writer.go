@@ -63,7 +63,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.destager = destager{
 		writerCore: core, stager: &w.stager, sequencer: &w.sequencer, tail: &w.tail, hold: &w.hold, space: &w.space, onVolumeChanged: w.installSettings,
 		publisherJobs: make(chan publisherJob), payloads: config.Destage.OpenLog(w.getLogVolume),
-		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(),
+		batchStored: newSignal(), mergeReady: newSignal(), flushNeeded: newSignal(), reloadNeeded: newSignal(),
 	}
 	return w
 }
@@ -142,6 +142,15 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 func (w *Writer) installSettings(volume catalog.Volume) {
 	w.sizeBytes.Store(volume.SizeBytes)
 	w.admission.throttle.setLimits(volume.WriteLimits)
+}
+
+// ObserveWriteLimits makes the writer read its volume record again if it has other limits than observed, which may be stale. It does not block.
+func (w *Writer) ObserveWriteLimits(observed catalog.WriteLimits) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if observed != w.admission.throttle.limits {
+		w.destager.reloadNeeded.notify()
+	}
 }
 
 // CheckEpoch returns ErrFenced unless volume has the expected epoch.

@@ -116,6 +116,13 @@ func (p *Publisher) publishPrefix(ctx context.Context, batches []*tail.Batch, fl
 func (p *Publisher) extendImage(batches []*tail.Batch, options pool.GetOptions) tail.Image {
 	image, volume := p.GetImage(), p.volume
 	image.GetOptions = options
+	image.ConfirmView = func(ctx context.Context) error {
+		latest, err := p.service.config.Catalog.GetVolume(ctx, volume.ID)
+		if err == nil && latest.Root != volume.Root {
+			return catalog.ErrRootChanged
+		}
+		return err
+	}
 	if image.Batches, image.Log = batches, p.options.Log; image.Log == nil {
 		image.Log = p.service.OpenLog(func() catalog.Volume { return volume })
 	}

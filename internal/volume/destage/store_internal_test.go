@@ -56,7 +56,7 @@ func TestLogReadsForPartialWritesAreBoundedPerNode(t *testing.T) {
 		base.Batches[0].EvictPayloads()
 		service, batch := NewService(Config{Pool: blocks}), writeSector(1)
 		var stores sync.WaitGroup
-		for range StoreConcurrency {
+		for range 2 * maxLogReadCount { // Each store needs one log read.
 			stores.Go(func() {
 				_, err := service.StoreBatch(t.Context(), batch, base, pool.PutOptions{})
 				assert.NoError(t, err)

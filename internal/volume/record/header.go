@@ -64,3 +64,6 @@ func (h Header) ListExtents(buffer []Extent) []Extent {
 	}
 	return extents
 }
+
+// GetPayloadSize returns the length of the record in the log.
+func (h Header) GetPayloadSize() int { return h.payloadSize }

@@ -34,15 +34,16 @@ type write struct {
 	previous writeIndex
 }
 
-// recordInfo is the stamp and the record.Cost of one record.
+// recordInfo is the stamp, the payload size and the record.Cost of one record.
 type recordInfo struct {
 	stamp                              clock.Timestamp
 	byteCount, indexBytes, budgetBytes int32
+	payloadSize                        int32
 }
 
 func newRecordInfo(header record.Header) recordInfo {
 	cost := header.EstimateCost()
-	return recordInfo{header.Stamp, int32(cost.Bytes), int32(cost.IndexBytes), int32(cost.BudgetBytes)}
+	return recordInfo{header.Stamp, int32(cost.Bytes), int32(cost.IndexBytes), int32(cost.BudgetBytes), int32(header.GetPayloadSize())}
 }
 
 // batchIndex is the part of a Batch that stays in memory.

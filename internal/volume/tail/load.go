@@ -47,7 +47,7 @@ func (b *Batch) VisitParts(ctx context.Context, base Image, getPartBytes func() 
 		for remainingBytes := max(getPartBytes(), 1); index < len(b.records) && remainingBytes > 0; index++ {
 			remainingBytes -= int64(b.records[index].byteCount)
 		}
-		part, partBase := new(Batch), base
+		part := new(Batch)
 		err := base.Log.ReadPayloads(ctx, from, b.first+id.Sequence(index), func(sequence id.Sequence, payload []byte) error {
 			if err := part.Append(sequence, payload); err != nil {
 				return err
@@ -57,8 +57,12 @@ func (b *Batch) VisitParts(ctx context.Context, base Image, getPartBytes func() 
 		if err != nil {
 			return err
 		}
+		partBase := base
 		if slices.ContainsFunc(part.writes, write.IsPartial) { // Nothing else reads the state before the part.
-			partBase.Batches = append(slices.Clip(base.Batches), b.copyRange(b.first, from))
+			if base.GetLatest != nil {
+				partBase = base.GetLatest()
+			}
+			partBase.Batches = append(slices.Clip(partBase.Batches), b.copyRange(b.first, from))
 		}
 		if err := visit(part, partBase); err != nil {
 			return err
@@ -86,15 +90,19 @@ func (s source) isEvicted() bool { return s.payload == nil && !s.extent.IsZero()
 
 func (r *Read) needsLog() bool { return slices.ContainsFunc(r.sources, source.isEvicted) }
 
-// loadSources reads the payloads of the evicted sources, with one log read for each run of consecutive records.
 func (r *Read) loadSources(ctx context.Context, log Log) error {
 	if !r.needsLog() {
 		return nil
 	}
+	return loadEvictedSources(ctx, log, r.sources, func(previous, next id.Sequence) bool { return next <= previous+1 })
+}
+
+// loadEvictedSources reads the payloads of the evicted sources. Two of them share a log read if canJoin accepts their sequences.
+func loadEvictedSources(ctx context.Context, log Log, sources []source, canJoin func(previous, next id.Sequence) bool) error {
 	var evicted []*source
-	for index := range r.sources {
-		if r.sources[index].isEvicted() {
-			evicted = append(evicted, &r.sources[index])
+	for index := range sources {
+		if sources[index].isEvicted() {
+			evicted = append(evicted, &sources[index])
 		}
 	}
 	slices.SortFunc(evicted, func(a, b *source) int { return cmp.Compare(a.sequence, b.sequence) })
@@ -102,7 +110,7 @@ func (r *Read) loadSources(ctx context.Context, log Log) error {
 	group.SetLimit(loadConcurrency)
 	for len(evicted) > 0 {
 		count := 1
-		for count < len(evicted) && evicted[count].sequence <= evicted[count-1].sequence+1 {
+		for count < len(evicted) && canJoin(evicted[count-1].sequence, evicted[count].sequence) {
 			count++
 		}
 		run := evicted[:count]
@@ -116,6 +124,9 @@ func (r *Read) loadSources(ctx context.Context, log Log) error {
 func loadRun(ctx context.Context, log Log, run []*source) error {
 	var extents []record.Extent
 	return log.ReadPayloads(ctx, run[0].sequence, run[len(run)-1].sequence+1, func(sequence id.Sequence, payload []byte) (err error) {
+		if sequence != run[0].sequence {
+			return nil
+		}
 		if _, extents, err = record.Decode(payload, extents); err != nil {
 			return fmt.Errorf("sequence %d: %w", sequence, err)
 		}

@@ -2,8 +2,10 @@ package tail
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,6 +59,50 @@ func TestCostOfAReadIsIndependentOfTheRewritesOfItsSectors(t *testing.T) {
 	require.Len(t, read.sources, sectorCount)
 	image.Batches[0].visitWrites(0, func(*write) { visitCount++ })
 	require.Equal(t, sectorCount, visitCount)
+}
+
+// countingLog counts the calls of ReadPayloads, each of which costs at least one whole log batch.
+type countingLog struct {
+	Log
+	callCount atomic.Int64
+}
+
+func (l *countingLog) ReadPayloads(ctx context.Context, from, end id.Sequence, visit func(id.Sequence, []byte) error) error {
+	l.callCount.Add(1)
+	return l.Log.ReadPayloads(ctx, from, end, visit)
+}
+
+func TestBasesOfSectorWritesShareTheirLogReads(t *testing.T) {
+	const blockCount, sectorSize, batchCount, writesPerBatch = 128, 512, 4, 1000
+	image, log := newEvictedImage(t, make([]byte, block.Size))
+	source := rand.NewChaCha8([32]byte{})
+	content := make([]byte, blockCount*block.Size)
+	var expected []block.Hash
+	for range batchCount {
+		batch := new(Batch)
+		for expected = nil; len(expected) < writesPerBatch; {
+			offset := block.Offset(rand.New(source).IntN(len(content)/sectorSize) * sectorSize)
+			_, _ = source.Read(content[offset:][:sectorSize])
+			log.appendRecord(t, batch, record.EncodeWrite(offset, content[offset:][:sectorSize])[0])
+			expected = append(expected, block.ComputeHash(content[offset.Index().Offset():][:block.Size]))
+		}
+		batch.Freeze()
+		batch.EvictPayloads()
+		image.Batches = append(image.Batches, batch)
+	}
+	counter, last, partCount := &countingLog{Log: log}, image.Batches[batchCount], 0
+	image.Batches, image.Log = image.Batches[:batchCount], counter
+	var actual []block.Hash
+	require.NoError(t, last.VisitParts(t.Context(), image, func() int64 { return 1 << 20 }, func(part *Batch, base Image) error {
+		entries, _, err := part.Resolve(t.Context(), base)
+		for _, entry := range entries {
+			actual = append(actual, entry.Hash)
+		}
+		partCount++
+		return err
+	}))
+	require.Equal(t, expected, actual)
+	require.LessOrEqual(t, int(counter.callCount.Load()), 5*partCount)
 }
 
 func TestAnotherRecordAtTheSameSequenceIsRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	patchSize         = patchContentField + block.Size
 )
 
-// patch is the stored form of the partial writes to a block whose content is in another cluster:
+// patch is the stored form of the partial writes to a block whose content is lost or in another cluster:
 // a version, one bit for each written byte, and the bytes. It has all such writes since the
 // block's last published content, and may repeat earlier ones.
 type patch [patchSize]byte
@@ -86,26 +87,22 @@ func (r *Read) applyPatches() {
 	}
 }
 
-// collectPatch returns the partial writes to target since its last whole-block write or published
+// collectPatch returns the partial writes to a block since its last whole-block write or published
 // content. The result is valid whether the batches of the image publish patches or contents.
-func (i Image) collectPatch(ctx context.Context, target block.Index) (*patch, error) {
-	r := Read{offset: target.Offset(), isCovered: []bool{false}}
-	r.addBatches(i)
-	if err := r.loadSources(ctx, i.Log); err != nil {
-		return nil, err
-	}
-	published, err := i.readPatches(ctx, target, r.isCovered)
+func (i Image) collectPatch(ctx context.Context, base *blockBase) (*patch, error) {
+	published, err := i.readPatches(ctx, base.target, []bool{base.isCovered})
 	if err != nil {
 		return nil, err
 	}
-	collected := published[0]
-	if collected == nil {
-		collected = newPatch()
-	}
-	for _, source := range slices.Backward(r.sources) {
+	return cmp.Or(published[0], newPatch()).addSources(base.sources), nil
+}
+
+// addSources takes the writes newest first, and returns p.
+func (p *patch) addSources(sources []source) *patch {
+	for _, source := range slices.Backward(sources) {
 		if source.extent.IsPartial() {
-			collected.addWrite(source.extent, source.payload)
+			p.addWrite(source.extent, source.payload)
 		}
 	}
-	return collected, nil
+	return p
 }

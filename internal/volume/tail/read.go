@@ -23,6 +23,11 @@ type Image struct {
 	Batches []*Batch
 	// Log is required if a batch may lack its payloads.
 	Log Log
+	// ConfirmView returns nil only if View is still the published one, which proves that a missing block is lost
+	// rather than collected. Without it, Resolve fails on a missing block.
+	ConfirmView func(context.Context) error
+	// GetLatest, if set, returns the same state with the newest view. The log frees the records of published batches.
+	GetLatest func() Image
 }
 
 // Read is one read in progress. It collects the writes that determine its range,
