@@ -5,6 +5,7 @@
 //   - The changes of a Queue reach the Backend in the order of Start, each as one call.
 //   - A change is reported only after the Backend reported it durable, so a flush needs no work.
 //   - The memory of a reply is reserved from the node's budget before it is allocated. No other request waits for that.
+//   - A read that waits in the Backend keeps that memory from other reads only for a bounded time.
 package blockio
 
 import (
@@ -27,7 +28,7 @@ type Backend interface {
 	ReserveWrite(client *scheduling.Client, length int) (release func(), err error)
 	// StartWrite sequences a write in call order. data is valid only during the call. It blocks
 	// only for backpressure, after dispatching. done runs once, when the write is durable or
-	// has failed, and does not block. A write that would follow one issued after the close of
+	// has failed, and does not block. A write that would follow a write or read issued after the close of
 	// client fails with scheduling.ErrClientClosed.
 	StartWrite(client *scheduling.Client, offset block.Offset, data []byte, done func(error))
 	// StartZero is StartWrite for a range of zeros.
@@ -35,7 +36,8 @@ type Backend interface {
 	// Dispatch submits the writes that were started. The server calls it before it waits.
 	Dispatch()
 	// StartRead fills all of buffer, and waits for nothing, except for a stalled disk while poller.IsParallel.
-	// Calls are concurrent. done runs once, possibly during the call, and does not block.
+	// Calls are concurrent. done runs once, possibly during the call, and does not block. The result
+	// includes the started writes of closed clients, unless they have failed.
 	StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error))
 	// ListExtents visits consecutive extents from offset until visit returns false.
 	// An extent that is not allocated reads as zeros.

@@ -1,6 +1,10 @@
 package blockio
 
-import "github.com/varve-storage/varve/internal/scheduling"
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/scheduling"
+)
 
 // maxSmallReplyBytes selects the account of a reply.
 const maxSmallReplyBytes = 512 << 10
@@ -11,16 +15,73 @@ type Memory struct {
 	Buffers *scheduling.MemoryAccount
 	// With two accounts, a small read does not wait for the large ones of its own export.
 	smallReplies, largeReplies *scheduling.MemoryAccount
+	// A preempted read takes repeatQuota and then repeatedReplies, so it keeps no first attempt of its export waiting.
+	repeatQuota, repeatedReplies *scheduling.MemoryAccount
+
+	budget *scheduling.MemoryBudget
 }
 
 // NewMemory returns the accounts of a new export.
 func NewMemory(budget *scheduling.MemoryBudget) *Memory {
-	return &Memory{Buffers: budget.ConnectionBuffers.NewAccount(), smallReplies: budget.Replies.NewAccount(), largeReplies: budget.Replies.NewAccount()}
+	return &Memory{
+		Buffers: budget.ConnectionBuffers.NewAccount(), smallReplies: budget.Replies.NewAccount(), largeReplies: budget.Replies.NewAccount(),
+		repeatQuota: budget.RepeatedReads.NewAccount(), repeatedReplies: budget.Replies.NewAccount(), budget: budget,
+	}
 }
 
-func (m *Memory) selectReplyAccount(byteCount int64) *scheduling.MemoryAccount {
+// replyMemory is the memory of one readQueue.
+type replyMemory interface {
+	tryReserve(byteCount int64) bool
+	reserve(ctx context.Context, byteCount int64) error
+	release(byteCount int64)
+	// isContended reports whether a read of any export waits for this memory.
+	isContended() bool
+}
+
+type firstAttemptMemory struct{ *Memory }
+
+func (m firstAttemptMemory) selectAccount(byteCount int64) *scheduling.MemoryAccount {
 	if byteCount <= maxSmallReplyBytes {
 		return m.smallReplies
 	}
 	return m.largeReplies
 }
+
+func (m firstAttemptMemory) tryReserve(byteCount int64) bool {
+	return m.selectAccount(byteCount).TryReserve(byteCount)
+}
+
+func (m firstAttemptMemory) reserve(ctx context.Context, byteCount int64) error {
+	return m.selectAccount(byteCount).Reserve(ctx, byteCount)
+}
+
+func (m firstAttemptMemory) release(byteCount int64) { m.selectAccount(byteCount).Release(byteCount) }
+
+func (m firstAttemptMemory) isContended() bool { return m.budget.Replies.CountWaiting() > 0 }
+
+type repeatMemory struct{ *Memory }
+
+func (m repeatMemory) computeQuota(byteCount int64) int64 {
+	return min(byteCount, m.budget.RepeatedReads.GetHeavyCapacity())
+}
+
+// tryReserve leaves every reservation to the goroutine that drains the backlog.
+func (repeatMemory) tryReserve(int64) bool { return false }
+
+func (m repeatMemory) reserve(ctx context.Context, byteCount int64) error {
+	if err := m.repeatQuota.Reserve(ctx, m.computeQuota(byteCount)); err != nil {
+		return err
+	}
+	err := m.repeatedReplies.Reserve(ctx, byteCount)
+	if err != nil {
+		m.repeatQuota.Release(m.computeQuota(byteCount))
+	}
+	return err
+}
+
+func (m repeatMemory) release(byteCount int64) {
+	m.repeatedReplies.Release(byteCount)
+	m.repeatQuota.Release(m.computeQuota(byteCount))
+}
+
+func (m repeatMemory) isContended() bool { return m.budget.HasWaitingReads() }

@@ -30,7 +30,8 @@ type Config struct {
 type Queue struct {
 	config Config
 	ctx    context.Context
-	reads  *readQueue
+	// reads runs the first attempts, and repeatedReads those after a preemption.
+	reads, repeatedReads *readQueue
 	// activeCount is the number of requests between their start and their result.
 	activeCount   atomic.Int32
 	needsDispatch bool
@@ -39,7 +40,9 @@ type Queue struct {
 // NewQueue returns a queue whose reads end with ctx. Close must follow.
 func NewQueue(ctx context.Context, config Config) *Queue {
 	config.Metrics.connections.Inc()
-	return &Queue{config: config, ctx: ctx, reads: newReadQueue(ctx, config.Memory)}
+	return &Queue{
+		config: config, ctx: ctx, reads: newReadQueue(ctx, firstAttemptMemory{config.Memory}), repeatedReads: newReadQueue(ctx, repeatMemory{config.Memory}),
+	}
 }
 
 // Accept notes the arrival of r, and returns an error unless Start may follow.
@@ -92,12 +95,15 @@ func (q *Queue) SetStalled(isStalled bool) {
 	if isStalled {
 		q.config.Memory.smallReplies.NoteStall()
 		q.config.Memory.largeReplies.NoteStall()
+		q.config.Memory.repeatedReplies.NoteStall()
 	}
 	q.reads.setStalled(isStalled)
+	q.repeatedReads.setStalled(isStalled)
 }
 
 // Close ends the queue. A read that still waits for memory gets no result.
 func (q *Queue) Close() {
 	q.reads.close()
+	q.repeatedReads.close()
 	q.config.Metrics.connections.Dec()
 }

@@ -21,7 +21,7 @@ const (
 // and starts those that do not run inline. Only drainBacklog blocks.
 type readQueue struct {
 	ctx    context.Context
-	memory *Memory
+	memory replyMemory
 
 	mutex sync.Mutex
 	// changed is signaled when hasWindow or isClosed may have become true.
@@ -32,9 +32,12 @@ type readQueue struct {
 	// so that a slow client causes at most as many repeated reads as it receives replies.
 	reservedBytes, windowBytes int64
 	isStalled, isClosed        bool
+	// openGroup, if not nil, takes the next first attempts. idleGroups have no reads.
+	openGroup  *readGroup
+	idleGroups []*readGroup
 }
 
-func newReadQueue(ctx context.Context, memory *Memory) *readQueue {
+func newReadQueue(ctx context.Context, memory replyMemory) *readQueue {
 	q := &readQueue{ctx: ctx, memory: memory, windowBytes: unlimitedWindowBytes}
 	q.changed.L = &q.mutex
 	return q
@@ -53,7 +56,7 @@ func (q *readQueue) tryReserveMemory(r *Request) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	byteCount := r.computeReplyMemory()
-	isReserved := len(q.backlog) == 0 && q.hasWindow() && q.memory.selectReplyAccount(byteCount).TryReserve(byteCount)
+	isReserved := len(q.backlog) == 0 && q.hasWindow() && q.memory.tryReserve(byteCount)
 	if isReserved {
 		q.reservedBytes += byteCount
 	}
@@ -62,7 +65,7 @@ func (q *readQueue) tryReserveMemory(r *Request) bool {
 
 func (q *readQueue) releaseMemory(r *Request, wasSent bool) {
 	byteCount := r.computeReplyMemory()
-	q.memory.selectReplyAccount(byteCount).Release(byteCount)
+	q.memory.release(byteCount)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.reservedBytes -= byteCount
@@ -81,6 +84,9 @@ func (q *readQueue) queueRequest(r *Request) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.isStalled {
+		r.endPreemption()
+	}
 	q.backlog = append(q.backlog, r)
 	if len(q.backlog) == 1 {
 		go q.drainBacklog(r)
@@ -94,7 +100,7 @@ func (q *readQueue) drainBacklog(next *Request) {
 		if q.ctx.Err() != nil {
 			return
 		}
-		if err := q.memory.selectReplyAccount(byteCount).Reserve(q.ctx, byteCount); err != nil {
+		if err := q.memory.reserve(q.ctx, byteCount); err != nil {
 			return
 		}
 		q.mutex.Lock()
@@ -120,6 +126,9 @@ func (q *readQueue) waitForWindow() {
 func (q *readQueue) startRequest(r *Request) {
 	q.mutex.Lock()
 	isClosed, isStalled := q.isClosed, q.isStalled
+	if !isClosed && !isStalled {
+		r.readQueue, r.group = q, q.joinGroup(r.preemptionCount)
+	}
 	q.mutex.Unlock()
 	if !isClosed && !isStalled {
 		r.startQuery()
@@ -136,6 +145,9 @@ func (q *readQueue) setStalled(isStalled bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isStalled, q.windowBytes = isStalled, 0
+	for _, r := range q.backlog {
+		r.endPreemption() // It has waited for its client, which is no stall of the Backend.
+	}
 	q.changed.Signal()
 }
 

@@ -1,6 +1,7 @@
 package blockio
 
 import (
+	"context"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -40,7 +41,7 @@ type Replier interface {
 // ExtentEncoder is the Replier of an OperationBlockStatus.
 type ExtentEncoder interface {
 	// AppendExtents produces the payload of the reply. It may block.
-	AppendExtents(buffer []byte) ([]byte, error)
+	AppendExtents(ctx context.Context, buffer []byte) ([]byte, error)
 }
 
 // Request is one request of a Queue. It may be used again once its result was sent and its payload released.
@@ -53,7 +54,13 @@ type Request struct {
 	replier      Replier
 	completeFunc func(error) // Bound once, so that a request does not allocate.
 	acceptedAt   time.Time
-	payload      *bufferpool.Buffer // Reserved by queue.reads.
+	payload      *bufferpool.Buffer // Reserved by readQueue.
+	readQueue    *readQueue
+	// group is set while the Backend runs a read or block status request.
+	group *readGroup
+	// preemption, unless it is nil, is the first of preemptionCount since the last result.
+	preemption      *preemption
+	preemptionCount int
 }
 
 // NewRequest returns a request whose results go to replier.
@@ -68,7 +75,7 @@ func (r *Request) ReleasePayload(wasSent bool) {
 	if r.payload != nil {
 		r.payload.Release()
 		r.payload = nil
-		r.queue.reads.releaseMemory(r, wasSent)
+		r.readQueue.releaseMemory(r, wasSent)
 	}
 }
 
@@ -81,10 +88,30 @@ func (r *Request) Repeat() {
 
 func (r *Request) completeBackendCall(err error) {
 	if r.Operation == OperationRead {
-		r.complete(r.payload.Bytes, err)
+		r.completeQuery(r.payload.Bytes, err)
 	} else {
 		r.complete(nil, err)
 	}
+}
+
+// completeQuery repeats the whole request if a preemption has made it fail.
+func (r *Request) completeQuery(payload []byte, err error) {
+	preempted := r.readQueue.leaveGroup(r.group)
+	r.group = nil
+	if preempted != nil && r.preemption != nil {
+		preempted.removeRead()
+	} else if preempted != nil {
+		r.preemption = preempted
+	}
+	if preempted != nil && err != nil {
+		r.preemptionCount++
+		r.ReleasePayload(false)
+		r.queue.repeatedReads.queueRequest(r)
+		return
+	}
+	r.endPreemption()
+	r.preemptionCount = 0
+	r.complete(payload, err)
 }
 
 func (r *Request) complete(payload []byte, err error) {
@@ -116,7 +143,7 @@ func (r *Request) allocatePayload() []byte {
 func (r *Request) startQuery() {
 	switch {
 	case r.Operation == OperationBlockStatus:
-		go func() { r.complete(r.replier.(ExtentEncoder).AppendExtents(r.allocatePayload()[:0])) }()
+		go func() { r.completeQuery(r.replier.(ExtentEncoder).AppendExtents(r.group.ctx, r.allocatePayload()[:0])) }()
 	case r.Length > maxInlineReadLength:
 		go r.startRead()
 	case poller.IsParallel():
@@ -127,5 +154,5 @@ func (r *Request) startQuery() {
 }
 
 func (r *Request) startRead() {
-	r.queue.config.Backend.StartRead(r.queue.ctx, r.Offset, r.allocatePayload(), r.completeFunc)
+	r.queue.config.Backend.StartRead(r.group.ctx, r.Offset, r.allocatePayload(), r.completeFunc)
 }

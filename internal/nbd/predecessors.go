@@ -11,12 +11,12 @@ import (
 const (
 	// drainTimeout is how long a closed client's unread requests are still started after a new client has connected.
 	drainTimeout = 100 * time.Millisecond
-	// settleTimeout keeps an export readable while its log accepts no writes.
+	// settleTimeout keeps an export readable while its log accepts no writes. The Backend then delays only the reads of their ranges.
 	settleTimeout = time.Second
 )
 
 // settlePredecessors waits until the writes of the clients that closed before successor connected have completed
-// or were dropped, so that successor does not see data change. The order of writes does not depend on this wait.
+// or were dropped. Neither the order of writes nor what successor reads depends on this wait.
 func (s *Server) settlePredecessors(successor *connection) {
 	s.mutex.Lock()
 	s.unsettled = slices.DeleteFunc(s.unsettled, (*connection).isSettled)

@@ -1,6 +1,7 @@
 package nbd
 
 import (
+	"context"
 	"errors"
 	"syscall"
 
@@ -98,7 +99,7 @@ func (r *request) sendData(buffer []byte) {
 }
 
 // AppendExtents implements blockio.ExtentEncoder. It encodes the extents of the requested range, merging neighbors of equal state.
-func (r *request) AppendExtents(descriptors []byte) ([]byte, error) {
+func (r *request) AppendExtents(ctx context.Context, descriptors []byte) ([]byte, error) {
 	remaining, maxExtents := uint64(r.length), maxExtentsPerReply
 	if r.flags&flagRequestOne != 0 {
 		maxExtents = 1
@@ -120,7 +121,7 @@ func (r *request) AppendExtents(descriptors []byte) ([]byte, error) {
 		remaining -= length
 		return remaining > 0
 	}
-	err := r.connection.backend.ListExtents(r.connection.ctx, block.Offset(r.offset), remaining, visit)
+	err := r.connection.backend.ListExtents(ctx, block.Offset(r.offset), remaining, visit)
 	if err == nil && len(descriptors) == 0 {
 		err = newReplyError(ErrIO, "backend reported no extent at offset %d", r.offset)
 	}

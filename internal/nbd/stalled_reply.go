@@ -13,7 +13,7 @@ import (
 const rereadChunkSize = 32 << 10
 
 // isMemoryNeeded implements stallHandler.
-func (c *connection) isMemoryNeeded() bool { return c.memory.budget.Replies.CountWaiting() > 0 }
+func (c *connection) isMemoryNeeded() bool { return c.memory.budget.HasWaitingReads() }
 
 // setStalled implements stallHandler.
 func (c *connection) setStalled(isStalled bool) { c.queue.SetStalled(isStalled) }

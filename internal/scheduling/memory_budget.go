@@ -30,6 +30,8 @@ type MemoryBudget struct {
 	Payloads *MemoryPool
 	// Tails has the writes from their admission until they are published.
 	Tails *MemoryPool
+	// RepeatedReads is no further memory. It bounds the part of Replies that preempted reads hold in their later attempts.
+	RepeatedReads *MemoryPool
 	// Replies has the data of reads until it is sent.
 	Replies *MemoryPool
 	// PeerRequests has the blocks and log records that other nodes send, until they are stored.
@@ -61,6 +63,7 @@ func NewMemoryBudget(totalBytes int64, registerer prometheus.Registerer) *Memory
 	b.Payloads = addPool("payloads", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
 	b.Tails = addPool("tails", b.ScaleSize(288<<20), 1)
 	b.Replies = addPool("replies", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
+	b.RepeatedReads = NewMemoryPool(b.Replies.capacityBytes/3, b.Replies.capacityBytes/8)
 	b.PeerRequests = addPool("peer_requests", b.ScaleSize(64<<20), 2)
 	return b
 }
@@ -73,4 +76,9 @@ func (b *MemoryBudget) ScaleSize(defaultBytes int64) int64 {
 // HasWaitingWrites reports whether a write waits for memory.
 func (b *MemoryBudget) HasWaitingWrites() bool {
 	return b.Payloads.CountWaiting() > 0 || b.Tails.CountWaiting() > 0
+}
+
+// HasWaitingReads reports whether a read waits for memory.
+func (b *MemoryBudget) HasWaitingReads() bool {
+	return b.Replies.CountWaiting() > 0 || b.RepeatedReads.CountWaiting() > 0
 }

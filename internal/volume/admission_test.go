@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
@@ -156,6 +158,58 @@ func TestUnreadWriteOfAClosedClientDoesNotFollowItsSuccessor(t *testing.T) {
 		require.ErrorIs(t, closed.runRequest(generateBlock(4)), scheduling.ErrClientClosed)
 		d.requireData(0, append(data, make([]byte, block.Size)...))
 	}
+}
+
+func TestUnreadWriteOfAClosedClientDoesNotFollowARead(t *testing.T) {
+	d := newFixture(t, volumetest.Options{}).createDisk("data")
+	closed := d.connectClient()
+	require.NoError(t, closed.runRequest(generateBlock(1)))
+	closed.hasPeerClosed.Store(true)
+	d.requireData(0, generateBlock(1))
+	require.ErrorIs(t, closed.runRequest(generateBlock(2)), scheduling.ErrClientClosed)
+}
+
+func TestReadWaitsOnlyForAnOverlappingWriteOfAClosedClient(t *testing.T) {
+	f := newFixture(t, newDirectOptions())
+	d := f.createStableDisk("data")
+	previous, data, paused := d.writeDirectly(0, 1), generateData(2, directWriteBytes), newBreakpoint()
+	f.interceptPuts(data, func(ctx context.Context, _ pool.PutOptions) error { return paused.waitForResume(ctx) })
+	closed := d.connectClient()
+	writeResult := closed.startRequest(data)
+	f.waitUntil("the write is admitted", paused.isReached.Load)
+	d.requireData(0, previous)
+
+	closed.hasPeerClosed.Store(true)
+	buffer, readResult := make([]byte, block.Size), make(chan error, 1)
+	d.StartRead(f.ctx, block.Size, buffer, func(err error) { readResult <- err })
+	d.requireData(directWriteBytes, make([]byte, block.Size))
+	close(paused.resumed)
+	require.NoError(t, f.waitForResult(readResult))
+	requireSameBytes(t, data[block.Size:][:block.Size], buffer)
+	require.NoError(t, f.waitForResult(writeResult))
+}
+
+func TestWriteStallIsReportedAtEveryGateButTheWriteLimit(t *testing.T) {
+	f := newFixture(t, volumetest.Options{Limits: smallLimits})
+	limited, blocked := f.createDisk("limited"), f.createDisk("blocked")
+	_, err := f.manager.SetWriteLimits(f.ctx, "limited", nil, new(uint64(1)))
+	require.NoError(t, err)
+	limited.writeData(0, generateBlock(1))
+	limited.connectClient().queueRequest(generateBlock(2))
+
+	paused, client := newBreakpoint(), blocked.connectClient()
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error { return paused.waitForResume(ctx) }})
+	require.NoError(t, client.runRequest(generateData(3, volumeBytes)))
+	result := client.queueRequest(generateBlock(4))
+	var stalls []string
+	f.waitUntil("a stall is reported", func() bool {
+		stalls = f.Nodes[0].Manager.DetectStalls()
+		return len(stalls) > 0
+	})
+	require.Len(t, stalls, 1)
+	require.Regexp(t, "^volume blocked is stalled: writes have waited .* for destage to free the log budget$", stalls[0])
+	close(paused.resumed)
+	require.NoError(t, f.waitForResult(result))
 }
 
 func TestMissingPayloadDoesNotBlockItsVolume(t *testing.T) {

@@ -25,7 +25,7 @@ type admissionQueue struct {
 
 	// tickets are the writes that wait or whose payload is being received, in their order of arrival.
 	tickets []*ticket
-	// lastClient sent the last admitted write. Its next one can overtake no other client's.
+	// lastClient sent the last admitted write, unless a read has followed. Its next one can overtake no other request.
 	lastClient *scheduling.Client
 	// refusal is the error of new writes.
 	refusal  error
@@ -122,6 +122,9 @@ func (q *admissionQueue) releaseWrite(t *ticket) {
 // noteSkippedWrite accounts for a write that is acknowledged without being admitted.
 func (q *admissionQueue) noteSkippedWrite() { q.lastClient = nil }
 
+// noteRead keeps a closed connection from changing what a read has seen.
+func (q *admissionQueue) noteRead() { q.lastClient = nil }
+
 func (q *admissionQueue) finishAdmission(t *ticket, err error) (reservedBytes int64, _ error) {
 	if err != nil {
 		q.cancelReservations(t)
@@ -181,9 +184,9 @@ func (q *admissionQueue) wakeFirstTicket() {
 
 // passGates advances t.nextGate up to end. If a gate stops the write, it returns the longest time until the next attempt.
 //
-// A write of a closed connection is dropped if another client's write was admitted since that
+// A write of a closed connection is dropped if another client's write was admitted, or a read was started, since that
 // connection's last one. The mutex is held from this check to the admission, so the write cannot
-// follow one that was issued after the close, even if it was unread in the socket until now.
+// follow a request that was issued after the close, even if it was unread in the socket until now.
 func (q *admissionQueue) passGates(t *ticket, end gate) (time.Duration, error) {
 	if q.ctx.Err() != nil { // An earlier write may already have failed for this reason.
 		return 0, context.Cause(q.ctx)

@@ -56,7 +56,7 @@ func (v *PastView) StartRead(ctx context.Context, offset block.Offset, buffer []
 	}
 	readCount := v.activeReads.addRead()
 	tail.NewRead(offset, buffer).Start(ctx, v.image, func(err error) {
-		readCount.Add(-1)
+		endRead(ctx, readCount, err)
 		done(err)
 	})
 	v.readahead.observeRead(v.ctx, v.image, offset, len(buffer))

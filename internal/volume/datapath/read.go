@@ -5,6 +5,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
@@ -23,15 +24,27 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 	}
 	w.config.Scheduler.NoteRequests(1)
 	w.heat.RecordRead(offset, len(buffer))
-	read, readCount := tail.NewRead(offset, buffer), w.stalls.activeReads.addRead()
+	end, readCount := offset+block.Offset(len(buffer)), w.stalls.activeReads.addRead()
+	finish := func(err error) {
+		endRead(ctx, readCount, err)
+		done(err)
+	}
 	w.mutex.Lock()
+	if !w.tryAdmitRead(offset, end) {
+		w.mutex.Unlock()
+		go func() {
+			if err := w.admitRead(ctx, offset, end); err != nil {
+				finish(err)
+			} else {
+				w.StartRead(ctx, offset, buffer, finish)
+			}
+		}()
+		return
+	}
+	read := tail.NewRead(offset, buffer)
 	read.AddBatch(w.tail.active)
 	image := w.tail.image
 	w.mutex.Unlock()
-	finish := func(err error) {
-		readCount.Add(-1)
-		done(err)
-	}
 	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
 		// As in checkLease, the test of w.ctx follows that of the lease.
 		if err == nil && (w.log.HasLease() || defect.IsEnabled(defect.SkipReadLease)) && w.ctx.Err() == nil {
@@ -54,6 +67,9 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 	if err := checkRange(offset, length, w.GetSize()); err != nil {
 		return err
 	}
+	if err := w.admitRead(ctx, offset, offset+block.Offset(length)); err != nil {
+		return err
+	}
 	return visitExtents(offset, length, visit, func(offset, end block.Offset) (extents []extent, err error) {
 		err = w.readUnderLease(ctx, func() (image tail.Image, err error) {
 			w.mutex.Lock()
@@ -69,9 +85,39 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 	})
 }
 
+// tryAdmitRead fails while a closed connection has an unacknowledged write to the bytes [offset, end). Its successor
+// cannot know of that write, and would see the data change. It requires the mutex.
+func (w *Writer) tryAdmitRead(offset, end block.Offset) bool {
+	w.admission.noteRead()
+	for _, group := range w.stager.groups {
+		if hasWriteOfClosedClient(group.requests, offset, end) {
+			return false
+		}
+	}
+	return !hasWriteOfClosedClient(w.sequencer.pending, offset, end)
+}
+
+func (w *Writer) admitRead(ctx context.Context, offset, end block.Offset) error {
+	return w.waitUntil(ctx, func() bool { return w.tryAdmitRead(offset, end) })
+}
+
+func hasWriteOfClosedClient(requests []request, offset, end block.Offset) bool {
+	var openClient *scheduling.Client // It saves the system calls for further writes of that client.
+	for index := range requests {
+		if write := &requests[index]; write.offset < end && offset < write.end && write.client != openClient {
+			if write.client.IsClosed() {
+				return true
+			}
+			openClient = write.client
+		}
+	}
+	return false
+}
+
 // readUnderLease runs read, which returns the image that it used, until checkRead accepts its result.
-func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) error {
-	defer w.stalls.activeReads.addRead().Add(-1)
+func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) (err error) {
+	readCount := w.stalls.activeReads.addRead()
+	defer func() { endRead(ctx, readCount, err) }()
 	for w.ctx.Err() == nil {
 		image, err := read()
 		if isSuperseded, err := w.checkRead(ctx, image, err); !isSuperseded {
@@ -87,7 +133,9 @@ func (w *Writer) checkRead(ctx context.Context, image tail.Image, readErr error)
 	if readErr == nil {
 		return false, w.checkLease(ctx)
 	}
-	w.stopIfFatal(readErr)
+	if w.stopIfFatal(readErr); ctx.Err() != nil {
+		return false, readErr
+	}
 	if w.tail.getImage().View == image.View {
 		if err := w.destager.reloadVolume(ctx); err != nil {
 			return false, err

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/bufferpool"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -14,6 +15,9 @@ import (
 
 // request is a write that is started but not yet acknowledged.
 type request struct {
+	// client has sent the request, which changes the bytes [offset, end).
+	client       *scheduling.Client
+	offset, end  block.Offset
 	payloads     [][]byte
 	lastSequence id.Sequence
 	stamp        clock.Timestamp

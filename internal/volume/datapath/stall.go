@@ -1,10 +1,12 @@
 package datapath
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -34,11 +36,20 @@ type readCounter struct {
 	counts     [2]atomic.Int64
 }
 
-// addRead returns the count that the caller decrements at the end of the read.
+// addRead returns the count that the caller must pass to endRead.
 func (c *readCounter) addRead() *atomic.Int64 {
 	count := &c.counts[c.generation.Load()%2]
 	count.Add(1)
 	return count
+}
+
+// endRead takes the result of addRead. A preempted read counts until its repetitions have ended.
+func endRead(ctx context.Context, count *atomic.Int64, err error) {
+	if err == nil {
+		count.Add(-1)
+	} else {
+		blockio.AfterRead(ctx, func() { count.Add(-1) })
+	}
 }
 
 // advanceGeneration starts a generation if all reads of the previous one have ended, and returns the current one.

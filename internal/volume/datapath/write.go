@@ -45,8 +45,8 @@ func (w *Writer) StartWrite(client *scheduling.Client, offset block.Offset, data
 	}
 	w.heat.RecordWrite(offset, len(data))
 	started := w.stager.encodeWrite(offset, data)
-	started.done = done
-	w.startRequest(client, started, true)
+	started.client, started.offset, started.end, started.done = client, offset, offset+block.Offset(len(data)), done
+	w.startRequest(started, true)
 }
 
 // StartZero is StartWrite for a range of zeros of any length. A full pool does not
@@ -62,7 +62,8 @@ func (w *Writer) StartZero(client *scheduling.Client, offset block.Offset, lengt
 		return
 	}
 	needsPoolSpace := offset%block.Size != 0 || length%block.Size != 0
-	w.startRequest(client, request{payloads: [][]byte{record.EncodeZero(offset, length)}, done: done}, needsPoolSpace)
+	payloads := [][]byte{record.EncodeZero(offset, length)}
+	w.startRequest(request{client: client, offset: offset, end: offset + block.Offset(length), payloads: payloads, done: done}, needsPoolSpace)
 }
 
 // Dispatch sends the started writes to the log, on the calling goroutine, or to the pool.
@@ -75,11 +76,11 @@ func (w *Writer) CountQueuedWrites() int {
 	return len(w.admission.tickets)
 }
 
-func (w *Writer) startRequest(client *scheduling.Client, started request, needsPoolSpace bool) {
+func (w *Writer) startRequest(started request, needsPoolSpace bool) {
 	w.config.Scheduler.NoteRequests(1)
 	cost := started.estimateCost()
 	tailBytes := cost.Bytes + estimateTransferMemory(started.dataBytes)
-	arrived := ticket{client: client, dataBytes: started.dataBytes, tailBytes: tailBytes, needsPoolSpace: needsPoolSpace}
+	arrived := ticket{client: started.client, dataBytes: started.dataBytes, tailBytes: tailBytes, needsPoolSpace: needsPoolSpace}
 	if needsPoolSpace {
 		started.spaceBytes = cost.Bytes
 		arrived.spaceBytes = started.spaceBytes
