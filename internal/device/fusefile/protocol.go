@@ -77,6 +77,7 @@ func negotiateFeatures(connection int) error {
 func writeMessage(connection int, requestID uint64, status int32, payload []byte) error {
 	header := fuse.OutHeader{Status: status, Unique: requestID}
 	header.Length = uint32(unsafe.Sizeof(header)) + uint32(len(payload))
+	prefaultForReading(payload)
 	_, err := unix.Writev(connection, [][]byte{encodeMessage(&header), payload})
 	return err
 }

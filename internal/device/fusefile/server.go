@@ -108,6 +108,7 @@ func (s *Server) receiveRequests() error {
 // readMessage takes a buffer per call, so that an idle device has none.
 func readMessage(connection int) (*bufferpool.Buffer, error) {
 	buffer := bufferpool.Get(requestBufferSize)
+	prefaultForWriting(buffer.Bytes)
 	length, err := unix.Read(connection, buffer.Bytes)
 	if err != nil {
 		buffer.Release()
