@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -152,4 +153,29 @@ func TestUnpartitionedNBDDeviceResumesAfterCrashDuringResize(t *testing.T) {
 	interval, err := os.ReadFile(filepath.Join("/sys/block", filepath.Base(file.Name()), "queue/io_timeout"))
 	require.NoError(t, err)
 	require.Equal(t, "2000\n", string(interval))
+}
+
+func TestDeviceResumesWhileQueueAttributeIsWritten(t *testing.T) {
+	for name, isFormat1 := range map[string]bool{"format 1": true, "format 2": false} {
+		t.Run(name, func(t *testing.T) {
+			s, successor := newTestSet(t), newTestBackend()
+			s.config.CanUseFormat2 = func() bool { return !isFormat1 }
+			backend, waitAndRelease := newBlockingBackend(t, errStopped)
+			file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
+			var write errgroup.Group
+			startTransfers(&write, file.WriteAt, data, testOffset)
+			waitAndRelease(1)
+			s.Suspend(testKey)
+			// The last argument lets isFreezingQueue find the process.
+			path := filepath.Join("/sys/block", s.entries[testKey].device.GetName(), "queue/nr_requests")
+			tuner := exec.CommandContext(t.Context(), "sh", "-c", "echo 64 >"+path, s.ownerID)
+			require.NoError(t, tuner.Start())
+			require.Eventually(t, func() bool { return isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)
+
+			require.NoError(t, startAttach(t, s, successor)())
+			require.NoError(t, write.Wait())
+			require.NoError(t, tuner.Wait())
+			require.Equal(t, data, successor.CopyContent()[testOffset:][:block.Size])
+		})
+	}
 }

@@ -38,6 +38,8 @@ type session struct {
 	// resizeMutex is held for writing during the resize of an unpartitioned NBD device. It precedes mutex.
 	resizeMutex  sync.RWMutex
 	deferredStop sync.Once
+	// resendIntervalMutex limits the reconnections to one child process that may wait for the requests in flight.
+	resendIntervalMutex sync.Mutex
 
 	mutex  sync.Mutex
 	server io.Closer
@@ -181,12 +183,23 @@ func (s *session) reconnectNBDDevice() {
 		if s.ctx.Err() != nil || !s.device.Exists() {
 			return nil
 		}
-		err := s.connectNBDDevice(s.device.Reconnect)
-		if err != nil && s.ctx.Err() == nil {
+		err := s.connectNBDDevice(func(ctx context.Context, socket *os.File) error { return s.device.Reconnect(ctx, socket, s.IsReadOnly()) })
+		if err == nil {
+			s.restoreResendInterval()
+		} else if s.ctx.Err() == nil {
 			s.logger.Warn("cannot reconnect the block device; retrying", "error", err)
 		}
 		return err
 	})
+}
+
+// restoreResendInterval may wait for the requests in flight. If the kernel has ignored the socket, connectNBDDevice offers another meanwhile.
+func (s *session) restoreResendInterval() {
+	s.resendIntervalMutex.Lock()
+	defer s.resendIntervalMutex.Unlock()
+	if err := s.device.RestoreResendInterval(s.ctx); err != nil && s.ctx.Err() == nil {
+		s.logger.Warn("cannot restore the resend interval of the block device", "error", err)
+	}
 }
 
 // connectNBDDevice serves one end of a socket pair, and gives the other to passSocket. The next

@@ -54,8 +54,9 @@ func (d Device) Create(ctx context.Context, source *os.File, sizeBytes uint64, r
 }
 
 // Reconnect offers socket to an NBD device. The kernel takes it only once it has seen the old one close.
-func (d Device) Reconnect(ctx context.Context, socket *os.File) error {
-	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect}, socket)
+// It waits for no change of a queue attribute. RestoreResendInterval must follow.
+func (d Device) Reconnect(ctx context.Context, socket *os.File, readOnly bool) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect, ReadOnly: readOnly}, socket)
 	return err
 }
 
@@ -72,7 +73,7 @@ func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
 	return err
 }
 
-// RestoreResendInterval must follow the Resize of an NBD device. It may wait for the requests in flight, but does not block Reconnect.
+// RestoreResendInterval must follow the Resize or Reconnect of an NBD device. It may wait for the requests in flight, but does not block Reconnect.
 func (d Device) RestoreResendInterval(ctx context.Context) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationSetResendInterval})
 	return err

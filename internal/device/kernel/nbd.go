@@ -88,10 +88,12 @@ func controlNBD(request controlRequest) error {
 	case operationCreate:
 		return createNBDDevice(request)
 	case operationReconnect:
-		if request.readAttribute("queue/io_timeout") != resendIntervalMilliseconds { // A resize may have been interrupted.
+		// A resize may have been interrupted. Nothing under queue/ may be read to find out: the
+		// writer of an attribute holds the lock of all of them while it waits for the requests in flight.
+		if request.CanResizeBlockReconnect() && !request.ReadOnly {
 			addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
 		}
-		return passSocket(request.Device, nbdCommandReconfigure, attributes)
+		return passSocket(nbdCommandReconfigure, attributes)
 	case operationResize:
 		// The driver accepts no socket while a resize waits for the requests in flight, so only a timeout can end those
 		// of a dead server. It applies the timeouts of a message after the size, so the second message restores them.
@@ -127,7 +129,10 @@ func createNBDDevice(request controlRequest) error {
 	attributes.Uint64(nbdAttributeSizeBytes, diskSizeBytes)
 	attributes.Uint64(nbdAttributeBlockSizeBytes, uint64(request.SectorSize))
 	addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
-	if err := passSocket(request.Device, nbdCommandConnect, attributes); err != nil {
+	if err := passSocket(nbdCommandConnect, attributes); err != nil {
+		return err
+	}
+	if err := request.writeResendInterval(); err != nil {
 		return err
 	}
 	if err := request.disableQueueScheduling(); err != nil || !request.IsPartitioned {
@@ -136,7 +141,7 @@ func createNBDDevice(request controlRequest) error {
 	return request.resizePartition()
 }
 
-func passSocket(device Device, command uint8, attributes *netlink.AttributeEncoder) error {
+func passSocket(command uint8, attributes *netlink.AttributeEncoder) error {
 	attributes.Nested(nbdAttributeSockets, func(sockets *netlink.AttributeEncoder) error {
 		sockets.Nested(nbdSocketItem, func(item *netlink.AttributeEncoder) error {
 			item.Uint32(nbdSocketDescriptor, inheritedDescriptor)
@@ -144,14 +149,11 @@ func passSocket(device Device, command uint8, attributes *netlink.AttributeEncod
 		})
 		return nil
 	})
-	if err := sendNBDCommand(command, attributes); err != nil {
-		return err
-	}
-	return device.writeResendInterval()
+	return sendNBDCommand(command, attributes)
 }
 
 func (d Device) writeResendInterval() error {
-	// The write can wait for the requests in flight, which never end if the kernel has ignored the socket.
+	// On some kernels even a write of the current value waits for the requests in flight.
 	if d.readAttribute("queue/io_timeout") == resendIntervalMilliseconds {
 		return nil
 	}
