@@ -29,19 +29,24 @@ func (s *Server) startRequest(requestID uint64, operation blockio.Operation, off
 		r.SendResult(nil, err)
 		return
 	}
+	if operation.IsChange() && s.refusals.refuseFencedChange(r) {
+		return
+	}
 	s.queue.Start(r.Request, data)
+}
+
+func (r *request) sendError(errno unix.Errno) {
+	r.server.config.Metrics.CountErrorReply()
+	r.server.sendReply(r.id, nil, errno)
 }
 
 // SendResult implements blockio.Replier.
 func (r *request) SendResult(payload []byte, err error) {
 	switch {
+	case errors.Is(err, unix.ENOSPC):
+		r.server.refusals.refuseChange(r)
 	case err != nil:
-		errno := unix.EIO
-		if errors.Is(err, unix.ENOSPC) {
-			errno = unix.ENOSPC
-		}
-		r.server.config.Metrics.CountErrorReply()
-		r.server.sendReply(r.id, nil, errno)
+		r.sendError(unix.EIO)
 	case r.Operation == blockio.OperationWrite:
 		r.server.confirmations.addWrite(r)
 	default:

@@ -37,6 +37,7 @@ type Server struct {
 	queue      *blockio.Queue // set by Serve
 
 	confirmations confirmationQueue
+	refusals      refusalFence
 }
 
 // deviceConnection is /dev/fuse as a net.Conn.
@@ -82,7 +83,10 @@ func (s *Server) Close() error {
 func (s *Server) receiveRequests() error {
 	var message *bufferpool.Buffer
 	read := func(descriptor int) (_ int, err error) {
-		if message, err = readMessage(descriptor); errors.Is(err, unix.EAGAIN) && s.queue.NeedsDispatch() {
+		state := s.refusals.getState()
+		message, err = readMessage(descriptor)
+		s.refusals.noteRead(state, message != nil)
+		if errors.Is(err, unix.EAGAIN) && s.queue.NeedsDispatch() {
 			return 0, nil // Dispatch must run outside this function, because a completion may call Close, which waits for it.
 		}
 		return 0, err
