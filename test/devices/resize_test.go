@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/testenv"
@@ -82,6 +83,20 @@ func TestMountSurvivesCrashesDuringResizes(t *testing.T) {
 	workload.verifyFiles(t, f.device)
 }
 
+// pauseAllThreads returns once no thread of a node is in a system call.
+func pauseAllThreads(t *testing.T, cluster *harness.Cluster, node string) {
+	pid := cluster.GetNode(t, node).PID
+	cluster.SignalNodes(t, syscall.SIGSTOP, node)
+	harness.WaitUntil(t, "all threads of "+node+" are paused", func() bool {
+		threads, err := procfs.AllThreads(pid)
+		require.NoError(t, err)
+		return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+			stat, err := thread.Stat()
+			return err != nil || stat.State != "T"
+		})
+	})
+}
+
 func TestMountSurvivesUpgradeAndRollback(t *testing.T) {
 	const node = "a-0"
 	t.Parallel()
@@ -90,7 +105,14 @@ func TestMountSurvivesUpgradeAndRollback(t *testing.T) {
 	current := *previous
 	current.Binary = harness.GetBinary(t)
 	t.Cleanup(func() { current.StopAllNodes(t) }) // The previous release does not remove devices of a later format.
+	isUpgraded := map[string]bool{}
 	restartNode := func(release *harness.Cluster, name string) {
+		// The previous release fails a request if SIGKILL meets a page fault in its read of /dev/fuse, which
+		// no later process can undo. The pause ends that read, and leaves the requests in flight unanswered.
+		if !isUpgraded[name] {
+			pauseAllThreads(t, release, name)
+		}
+		isUpgraded[name] = release == &current
 		release.KillNodes(t, name)
 		release.StartNode(t, name)
 	}
