@@ -25,7 +25,7 @@ func openExport(ctx context.Context, uri, _ string, _ int) (storage, error) {
 		return nil, err
 	}
 	devices := device.NewSet(device.Config{Owner: rand.Text(), IsBackendStopped: func(error) bool { return false }})
-	path, err := devices.Attach(device.Key{}, exportBackend{client}, block.SectorSize512)
+	path, err := devices.Attach(ctx, device.Key{}, exportBackend{client}, block.SectorSize512)
 	return exportDevice{givenDevice(path), devices, client}, err
 }
 

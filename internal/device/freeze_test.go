@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"os/exec"
@@ -33,7 +34,7 @@ func isFreezingQueue(s *Set) bool {
 func startAttach(t *testing.T, s *Set, backend *testBackend) (waitForResult func() error) {
 	result := make(chan error, 1)
 	go func() {
-		_, err := s.Attach(testKey, backend, backend.sectorSize)
+		_, err := s.Attach(t.Context(), testKey, backend, backend.sectorSize)
 		result <- err
 	}()
 	require.Eventually(t, func() bool { return len(result) > 0 || isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)
@@ -178,4 +179,27 @@ func TestDeviceResumesWhileQueueAttributeIsWritten(t *testing.T) {
 			require.Equal(t, data, successor.CopyContent()[testOffset:][:block.Size])
 		})
 	}
+}
+
+func TestContextAbortsResizeThatWaitsForRead(t *testing.T) {
+	s := newTestSet(t)
+	s.config.CanUseFormat2 = func() bool { return false } // The resize of a partition waits for no request.
+	backend, waitForRequest, _ := newStalledBackend(t)
+	var read errgroup.Group
+	startTransfers(&read, attachAndOpen(t, s, testKey, backend).ReadAt, generateBlocks(t, 1), testOffset)
+	waitForRequest()
+	backend.addedBytes.Store(block.Size)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() {
+		_, err := s.Attach(ctx, testKey, backend, backend.sectorSize)
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return len(result) > 0 || isFreezingQueue(s) }, testTimeout, 10*time.Millisecond)
+	cancel()
+	require.Eventually(t, func() bool { return len(result) > 0 }, testTimeout, time.Millisecond)
+	s.Suspend(testKey)
+	require.NoError(t, s.Prune(func(Key) (bool, error) { return true, nil }))
+	require.Error(t, read.Wait())
 }

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -54,7 +56,13 @@ func (s *Set) listDevices() (map[kernel.Device]Key, error) {
 
 func (e *entry) hasDevice() bool { return e.device != kernel.Device{} }
 
+func (e *entry) setDevice(device kernel.Device) {
+	e.device = device
+	e.deviceCopy.Store(&device)
+}
+
 func (e *entry) stopSession() {
+	e.backend = nil
 	if e.session != nil {
 		e.session.stop()
 		e.session = nil
@@ -71,15 +79,15 @@ func (s *Set) loadEntries() error {
 	keys, err := s.listDevices()
 	devices := slices.Collect(maps.Keys(keys))
 	if err == nil && s.connections == nil {
+		if slices.ContainsFunc(devices, func(device kernel.Device) bool { return device.Driver == kernel.DriverLoop }) {
+			s.waitForHolderSocket()
+		}
 		err = retry.UntilSuccess(s.ctx, func() (err error) {
 			if s.connections, err = holder.Open(s.ctx, s.getHolderConfig()); err != nil {
 				s.config.Logger.Warn("cannot recover FUSE connections; retrying", "error", err)
 			}
 			return err
 		})
-	}
-	if err == nil {
-		err = s.removeUnusedOverlays(devices)
 	}
 	if err != nil {
 		return err
@@ -90,39 +98,67 @@ func (s *Set) loadEntries() error {
 		}
 	}
 	entries := map[Key]*entry{}
+	var intactDevices []kernel.Device
 	for device, key := range keys {
-		e := &entry{device: device}
-		if _, isConnected := s.connections.Get(device.GetName()); isConnected || device.Driver == kernel.DriverNBD {
-			entries[key] = e
+		switch _, isConnected := s.connections.Get(device.GetName()); {
+		case !isConnected && device.Driver == kernel.DriverLoop:
+			s.config.Logger.Error("block device has failed, because the node and its holder both exited", "device", device.GetPath())
+		case isOverlayLost(device):
+			s.logLostOverlay(device)
+		default:
+			entries[key], intactDevices = new(entry), append(intactDevices, device)
+			entries[key].setDevice(device)
 			continue
 		}
-		s.config.Logger.Error("block device has failed, because the node and its holder both exited", "device", device.GetPath())
-		if err := s.removeDevice(e); err != nil {
+		// An intact device may have the same label, and thus the same overlay file.
+		if err := s.disconnectDevice(device); err != nil {
 			return err
 		}
+	}
+	if err := s.removeUnusedOverlays(intactDevices); err != nil {
+		return err
 	}
 	s.entries = entries
 	return nil
 }
 
-func (s *Set) createDevice(e *entry, key Key, backend blockio.Backend, sectorSize block.SectorSize) error {
-	if err := s.replayJournal(key, backend, sectorSize); err != nil {
+func (s *Set) logLostOverlay(device kernel.Device) {
+	s.config.Logger.Error("block device has failed, because its overlay file was deleted", "device", device.GetPath(), "path", getOverlayPath(device.Label))
+}
+
+// removeFailedDevice removes the device of e if no session can serve it. An open session keeps a deleted overlay file.
+func (s *Set) removeFailedDevice(e *entry, backend blockio.Backend) error {
+	switch {
+	case !e.hasDevice():
+		return nil
+	case e.backend != backend && isOverlayLost(e.device):
+		s.logLostOverlay(e.device)
+	case e.device.Exists():
+		return nil
+	}
+	return s.removeDevice(e)
+}
+
+func (s *Set) createDevice(ctx context.Context, e *entry, key Key, backend blockio.Backend, sectorSize block.SectorSize) error {
+	overlayLabel, err := s.replayJournal(ctx, key, backend, sectorSize)
+	if err != nil {
 		return err
 	}
 	driver, l := kernel.SelectDriver(s.ctx), layoutWholeDisk
 	if driver.SupportsPartitions() && !backend.IsReadOnly() && s.config.canUseFormat2() { // A read-only backend has a constant size.
 		l = layoutPartitioned
 	}
-	label := s.formatLabel(l, key)
+	label := cmp.Or(overlayLabel, s.formatLabel(l, key))
 	device, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), driver, label)
 	device.SectorSize, device.IsPartitioned = sectorSize, l == layoutPartitioned
 	if err == nil {
-		backend, err = e.applyOverlay(label, backend)
+		err = s.startSession(e, device, backend)
 	}
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(getOverlayPath(label)))
 	}
-	e.device, e.session = device, s.newSession(device, backend)
+	e.setDevice(device)
+	defer context.AfterFunc(ctx, e.session.stop)()
 	if device.Driver == kernel.DriverNBD {
 		err = e.session.createNBDDevice()
 	} else {
@@ -136,14 +172,24 @@ func (s *Set) createDevice(e *entry, key Key, backend blockio.Backend, sectorSiz
 	return err
 }
 
-func (s *Set) resumeDevice(e *entry, backend blockio.Backend) error {
-	if e.session == nil || e.session.Backend != backend {
-		e.stopSession()
-		backend, err := e.applyOverlay(e.device.Label, backend)
-		if err != nil {
+func (s *Set) startSession(e *entry, device kernel.Device, backend blockio.Backend) error {
+	e.stopSession()
+	withOverlay, err := e.applyOverlay(device.Label, backend)
+	if err == nil {
+		e.backend, e.session = backend, s.newSession(device, withOverlay)
+	}
+	return err
+}
+
+func (s *Set) resumeDevice(ctx context.Context, e *entry, backend blockio.Backend) error {
+	needsSession := e.backend != backend
+	if needsSession {
+		if err := s.startSession(e, e.device, backend); err != nil {
 			return err
 		}
-		e.session = s.newSession(e.device, backend)
+	}
+	defer context.AfterFunc(ctx, e.session.stop)()
+	if needsSession {
 		if connection, isLoop := s.connections.Get(e.device.GetName()); !isLoop {
 			e.session.reconnectNBDDevice()
 		} else if err := e.session.startFUSEServer(connection); err != nil {
@@ -159,13 +205,17 @@ func (s *Set) removeDevice(e *entry) error {
 		return nil
 	}
 	e.stopSession()
-	s.connections.Remove(e.device.GetName())
-	if err := e.device.Remove(s.ctx); err != nil {
+	if err := s.disconnectDevice(e.device); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(getOverlayPath(e.device.Label)); err != nil {
 		return err
 	}
-	e.device = kernel.Device{}
+	e.setDevice(kernel.Device{})
 	return nil
+}
+
+func (s *Set) disconnectDevice(device kernel.Device) error {
+	s.connections.Remove(device.GetName())
+	return device.Remove(s.ctx)
 }

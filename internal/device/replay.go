@@ -3,13 +3,16 @@ package device
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockio"
@@ -27,6 +30,19 @@ const (
 	ext4NeedsRecovery      = 0x4
 	xfsMagic               = "XFSB"
 )
+
+// overlayLabelMarker precedes a random number in the label of a device that needs an overlay file. The number separates
+// the devices of one attachment, because a failed device keeps its label until its last close.
+const overlayLabelMarker = "-overlay"
+
+// isOverlayLost reports whether the overlay file that device needs was deleted.
+func isOverlayLost(device kernel.Device) bool {
+	if !strings.Contains(device.Label, overlayLabelMarker) {
+		return false
+	}
+	_, err := os.Lstat(getOverlayPath(device.Label))
+	return errors.Is(err, fs.ErrNotExist)
+}
 
 func getOverlayPath(label string) string { return filepath.Join(stateDirectory, label+".overlay") }
 
@@ -46,42 +62,44 @@ func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
 }
 
 // replayJournal writes the overlay file of a new read-only device, if its file system has an unreplayed journal.
-// Without one, a mount would fail, or skip the journal and hide synced files.
-func (s *Set) replayJournal(key Key, backend blockio.Backend, sectorSize block.SectorSize) error {
+// Without one, a mount would fail, or skip the journal and hide synced files. It returns the label that the
+// device must have, or "" if it needs no overlay.
+func (s *Set) replayJournal(ctx context.Context, key Key, backend blockio.Backend, sectorSize block.SectorSize) (label string, err error) {
 	if !backend.IsReadOnly() || !s.config.canUseFormat2() {
-		return nil
+		return "", nil
 	}
 	var firstBlock [block.Size]byte
-	if err := blockio.Read(s.ctx, backend, 0, firstBlock[:]); err != nil {
-		return fmt.Errorf("read the superblock: %w", err)
+	if err := blockio.Read(ctx, backend, 0, firstBlock[:]); err != nil {
+		return "", fmt.Errorf("read the superblock: %w", err)
 	}
 	fileSystem := detectJournal(&firstBlock)
 	if fileSystem == "" {
-		return nil
+		return "", nil
 	}
-	path := getOverlayPath(s.formatLabel(layoutWholeDisk, key))
-	writable, err := createOverlay(s.ctx, path, backend)
+	label = fmt.Sprintf("%s%s%08x", s.formatLabel(layoutWholeDisk, key), overlayLabelMarker, rand.Uint32())
+	path := getOverlayPath(label)
+	writable, err := createOverlay(ctx, path, backend)
 	if err != nil {
-		return err
+		return "", err
 	}
-	isReplayed, err := s.replayOnTemporaryDevice(key.Volume, writable, sectorSize, fileSystem)
+	isReplayed, err := s.replayOnTemporaryDevice(ctx, key.Volume, writable, sectorSize, fileSystem)
 	if err = cmp.Or(writable.close(), err); err != nil {
 		err = fmt.Errorf("replay the %s journal: %w; use `varve volume clone`, or attach without --device", fileSystem, err)
 	}
 	if err != nil || !isReplayed {
-		return errors.Join(err, os.Remove(path))
+		return "", errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return label, nil
 }
 
 func (s *Set) replayOnTemporaryDevice(
-	volume id.Volume, writable *overlay, sectorSize block.SectorSize, fileSystem kernel.FileSystem,
+	ctx context.Context, volume id.Volume, writable *overlay, sectorSize block.SectorSize, fileSystem kernel.FileSystem,
 ) (isReplayed bool, err error) {
 	// No attachment has this key, so Prune removes the device after a crash.
 	key := Key{Volume: volume, Attachment: id.NewRandom[id.Attachment]()}
-	e, device, err := s.attachEntry(key, writable, sectorSize)
+	e, device, err := s.attachEntry(ctx, key, writable, sectorSize)
 	if err == nil {
-		isReplayed, err = device.ReplayJournal(s.ctx, fileSystem)
+		isReplayed, err = device.ReplayJournal(ctx, fileSystem)
 	}
 	if e != nil {
 		s.Suspend(key)
@@ -90,13 +108,14 @@ func (s *Set) replayOnTemporaryDevice(
 	return isReplayed, err
 }
 
-// applyOverlay returns backend with the overlay file of a device, if it has one.
+// applyOverlay returns backend with the overlay file of a device, if it has one. A device
+// of an earlier release may have one without overlayLabelMarker.
 func (e *entry) applyOverlay(label string, backend blockio.Backend) (blockio.Backend, error) {
 	if !backend.IsReadOnly() {
 		return backend, nil
 	}
 	opened, err := openOverlay(getOverlayPath(label), backend)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !strings.Contains(label, overlayLabelMarker) {
 		return backend, nil
 	}
 	if err != nil {
@@ -106,7 +125,7 @@ func (e *entry) applyOverlay(label string, backend blockio.Backend) (blockio.Bac
 	return opened, nil
 }
 
-// removeUnusedOverlays deletes the files that a crash has left without a device.
+// removeUnusedOverlays deletes the files that belong to none of devices.
 func (s *Set) removeUnusedOverlays(devices []kernel.Device) error {
 	paths, err := filepath.Glob(getOverlayPath(s.getLabelPrefix(layoutWholeDisk) + "*"))
 	for _, path := range paths {

@@ -183,7 +183,9 @@ func (s *session) reconnectNBDDevice() {
 		if s.ctx.Err() != nil || !s.device.Exists() {
 			return nil
 		}
-		err := s.connectNBDDevice(func(ctx context.Context, socket *os.File) error { return s.device.Reconnect(ctx, socket, s.IsReadOnly()) })
+		err := s.connectNBDDevice(func(ctx context.Context, socket *os.File) error {
+			return s.device.Reconnect(ctx, socket, s.IsReadOnly())
+		})
 		if err == nil {
 			s.restoreResendInterval()
 		} else if s.ctx.Err() == nil {

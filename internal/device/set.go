@@ -10,6 +10,7 @@
 //   - The path of a device is reported only after the kernel confirmed its label.
 //   - A read-only device presents its file system with the journal replayed. The blocks that this
 //     changes are in an overlay file, which is complete before the device exists and ends with it.
+//     A device whose overlay file is lost fails, and never presents the bytes without the replay.
 package device
 
 import (
@@ -21,8 +22,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockio"
@@ -76,11 +77,14 @@ type Set struct {
 type entry struct {
 	// isAttached is true from Attach to Suspend. Set.mutex guards it.
 	isAttached bool
+	// deviceCopy lets FindUser read device while a resize holds mutex.
+	deviceCopy atomic.Pointer[kernel.Device]
 
 	mutex   sync.Mutex
-	device  kernel.Device // zero if there is none
-	session *session      // nil while requests wait
-	overlay *overlay      // nil unless session reads one
+	device  kernel.Device   // zero if there is none
+	session *session        // nil while requests wait
+	backend blockio.Backend // that of session, without overlay
+	overlay *overlay        // nil unless session reads one
 }
 
 // NewSet returns the Set of config.Owner, which includes the devices of its earlier processes.
@@ -98,9 +102,10 @@ func NewSet(config Config) *Set {
 }
 
 // Attach serves the device of key from backend, with the backend's present size, and returns
-// its path. If there is no device, it creates one with sectorSize.
-func (s *Set) Attach(key Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error) {
-	_, device, err := s.attachEntry(key, backend, sectorSize)
+// its path. If there is no device, it creates one with sectorSize. The call may wait for reads of backend.
+// If ctx ends before it returns, it fails, and the requests of the device wait for the next Attach.
+func (s *Set) Attach(ctx context.Context, key Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error) {
+	_, device, err := s.attachEntry(ctx, key, backend, sectorSize)
 	if errors.Is(err, fs.ErrPermission) {
 		err = fmt.Errorf("%w; run the node as root, or attach without --device", err)
 	}
@@ -111,7 +116,12 @@ func (s *Set) Attach(key Key, backend blockio.Backend, sectorSize block.SectorSi
 }
 
 // attachEntry returns the entry of key also with an error, if it has added one.
-func (s *Set) attachEntry(key Key, backend blockio.Backend, sectorSize block.SectorSize) (e *entry, _ kernel.Device, err error) {
+func (s *Set) attachEntry(
+	ctx context.Context, key Key, backend blockio.Backend, sectorSize block.SectorSize,
+) (e *entry, _ kernel.Device, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
 	if err := s.useEntries(func() {
 		e = cmp.Or(s.entries[key], new(entry))
 		s.entries[key], e.isAttached = e, true
@@ -120,16 +130,20 @@ func (s *Set) attachEntry(key Key, backend blockio.Backend, sectorSize block.Sec
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if err = s.ctx.Err(); err == nil && e.hasDevice() && !e.device.Exists() {
-		err = s.removeDevice(e)
+	if err = cmp.Or(s.ctx.Err(), ctx.Err()); err == nil {
+		err = s.removeFailedDevice(e, backend)
 	}
 	switch {
 	case err != nil:
 	case e.hasDevice():
 		e.device.SectorSize = sectorSize
-		err = s.resumeDevice(e, backend)
+		err = s.resumeDevice(ctx, e, backend)
 	default:
-		err = s.createDevice(e, key, backend, sectorSize)
+		err = s.createDevice(ctx, e, key, backend, sectorSize)
+	}
+	if ctx.Err() != nil {
+		e.stopSession()
+		err = context.Cause(ctx)
 	}
 	return e, e.device, err
 }
@@ -146,15 +160,12 @@ func (s *Set) Suspend(key Key) {
 }
 
 // FindUser returns a description such as "/dev/nbd1000 is mounted at /mnt", or "" if key has no device in use.
+// A suspended device counts too. Before it returns "", it waits for the write-back of the device's page cache.
 func (s *Set) FindUser(ctx context.Context, key Key) (string, error) {
-	s.mutex.Lock()
-	e := cmp.Or(s.entries[key], new(entry))
-	s.mutex.Unlock()
-	e.mutex.Lock()
-	device, isServed := e.device, e.session != nil
-	e.mutex.Unlock()
-	if !isServed {
-		return "", nil
+	var device *kernel.Device
+	err := s.useEntries(func() { device = cmp.Or(s.entries[key], new(entry)).deviceCopy.Load() })
+	if device == nil || *device == (kernel.Device{}) {
+		return "", err
 	}
 	user, err := device.FindUser(ctx)
 	if user == "" {
@@ -224,15 +235,4 @@ func (s *Set) useEntries(use func()) error {
 	}
 	use()
 	return nil
-}
-
-func (s *Set) getHolderConfig() holder.Config {
-	config := holder.Config{SocketPath: s.config.HolderSocket, Logger: s.config.Logger}
-	if config.SocketPath == "" {
-		config.SocketPath = filepath.Join(stateDirectory, s.ownerID+".sock")
-		config.StartHolder = func() error {
-			return kernel.StartDetached("device", "hold", "--socket", config.SocketPath, "--exit-when-empty")
-		}
-	}
-	return config
 }

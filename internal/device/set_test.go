@@ -125,7 +125,7 @@ func newTestSet(t *testing.T) *Set {
 }
 
 func attachAndOpen(t *testing.T, s *Set, key Key, backend *testBackend) *os.File {
-	path, err := s.Attach(key, backend, backend.sectorSize)
+	path, err := s.Attach(t.Context(), key, backend, backend.sectorSize)
 	require.NoError(t, err)
 	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DIRECT, 0)
 	require.NoError(t, err)

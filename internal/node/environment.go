@@ -92,12 +92,14 @@ type SocketDirectory interface {
 	// GetPath returns the same path after a restart.
 	GetPath(attachment id.Attachment) string
 	Listen(attachment id.Attachment) (net.Listener, error)
+	// HasSocket reports whether the socket that Listen has created still exists.
+	HasSocket(attachment id.Attachment) bool
 	Remove() error
 }
 
 // DeviceSet is the part of device.Set that a node uses.
 type DeviceSet interface {
-	Attach(key device.Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error)
+	Attach(ctx context.Context, key device.Key, backend blockio.Backend, sectorSize block.SectorSize) (path string, err error)
 	Suspend(key device.Key)
 	FindUser(ctx context.Context, key device.Key) (string, error)
 	Prune(hasEnded func(device.Key) (bool, error)) error

@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 
 	"github.com/varve-storage/varve/internal/blockio"
@@ -26,8 +29,10 @@ type exporter struct {
 }
 
 type export struct {
-	backend volume.Backend
-	server  *nbd.Server
+	backend  volume.Backend
+	server   *nbd.Server
+	logger   *slog.Logger
+	listener net.Listener
 	// serving ends once the socket is unlinked.
 	serving sync.WaitGroup
 }
@@ -37,12 +42,12 @@ func newExporter(directory SocketDirectory, devices DeviceSet, metrics *blockio.
 }
 
 // Export implements volume.Exporter.
-func (e *exporter) Export(request volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
+func (e *exporter) Export(ctx context.Context, request volume.Export, backend volume.Backend) (volume.ExportInfo, error) {
 	info, err := e.exportSocket(request, backend)
 	if err != nil || !request.Device {
 		return info, err
 	}
-	if info.Device, err = e.devices.Attach(getDeviceKey(request), backend, request.SectorSize); err != nil {
+	if info.Device, err = e.devices.Attach(ctx, getDeviceKey(request), backend, request.SectorSize); err != nil {
 		return volume.ExportInfo{}, fmt.Errorf("%w: %w", volume.ErrDeviceUnavailable, err)
 	}
 	return info, nil
@@ -58,22 +63,40 @@ func (e *exporter) exportSocket(request volume.Export, backend volume.Backend) (
 	path := e.directory.GetPath(request.Attachment)
 	info := volume.ExportInfo{URI: nbd.FormatURI(path, request.Name)}
 	if existing := e.exports[request.Attachment]; existing != nil && existing.backend == backend {
-		return info, nil
+		return info, e.ensureListening(request.Attachment, existing)
 	}
 	e.removeExport(request.Attachment)
-	listener, err := e.directory.Listen(request.Attachment)
-	if err != nil {
+	logger := e.logger.With("volume", request.Name)
+	server := nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: e.metrics, Memory: e.memory})
+	added := &export{backend: backend, server: server, logger: logger}
+	if err := e.ensureListening(request.Attachment, added); err != nil {
 		return volume.ExportInfo{}, err
 	}
-	logger := e.logger.With("volume", request.Name)
-	added := &export{backend: backend, server: nbd.NewServer(backend, nbd.Options{ExportName: request.Name, Logger: logger, Metrics: e.metrics, Memory: e.memory})}
-	added.serving.Go(func() {
-		if err := added.server.Serve(listener); err != nil {
-			logger.Error("NBD server stopped accepting connections", "error", err)
-		}
-	})
 	e.exports[request.Attachment] = added
 	return info, nil
+}
+
+// ensureListening creates the socket of an export, also after it was deleted. The connections stay open.
+func (e *exporter) ensureListening(attachment id.Attachment, exported *export) error {
+	if exported.listener != nil {
+		if e.directory.HasSocket(attachment) {
+			return nil
+		}
+		_ = exported.listener.Close() // It unlinks the path, so it must precede the next Listen.
+		exported.serving.Wait()
+		exported.listener = nil
+	}
+	listener, err := e.directory.Listen(attachment)
+	if err != nil {
+		return err
+	}
+	exported.listener = listener
+	exported.serving.Go(func() {
+		if err := exported.server.Serve(listener); err != nil && !errors.Is(err, net.ErrClosed) {
+			exported.logger.Error("NBD server stopped accepting connections", "error", err)
+		}
+	})
+	return nil
 }
 
 // Unexport closes the socket and the connections of an attachment, and suspends its device.

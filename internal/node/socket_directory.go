@@ -32,14 +32,22 @@ func createSocketDirectory(runtimeDirectory, dataDirectory string) (SocketDirect
 	if excess := len(unixSocketDirectory(directory).GetPath(0)) - maxSocketPathLength; excess > 0 {
 		return nil, fmt.Errorf("runtime directory %s is %d bytes too long for Unix sockets; pass a shorter --runtime-dir", parent, excess)
 	}
-	var attributes unix.Stat_t
-	if err := cmp.Or(os.MkdirAll(parent, 0o700), unix.Lstat(parent, &attributes)); err != nil {
-		return nil, fmt.Errorf("runtime directory %s: %w", parent, err)
-	}
-	if int(attributes.Uid) != os.Geteuid() || attributes.Mode&0o022 != 0 {
-		return nil, fmt.Errorf("runtime directory %s is a symbolic link or writable by other users; pass a private --runtime-dir", parent)
+	if err := createRuntimeDirectory(parent); err != nil {
+		return nil, err
 	}
 	return unixSocketDirectory(directory), cmp.Or(os.RemoveAll(directory), os.Mkdir(directory, 0o700))
+}
+
+// createRuntimeDirectory accepts an existing directory only if it is private.
+func createRuntimeDirectory(path string) error {
+	var attributes unix.Stat_t
+	if err := cmp.Or(os.MkdirAll(path, 0o700), unix.Lstat(path, &attributes)); err != nil {
+		return fmt.Errorf("runtime directory %s: %w", path, err)
+	}
+	if int(attributes.Uid) != os.Geteuid() || attributes.Mode&0o022 != 0 {
+		return fmt.Errorf("runtime directory %s is a symbolic link or writable by other users; pass a private --runtime-dir", path)
+	}
+	return nil
 }
 
 func (d unixSocketDirectory) GetPath(attachment id.Attachment) string {
@@ -48,7 +56,10 @@ func (d unixSocketDirectory) GetPath(attachment id.Attachment) string {
 
 func (d unixSocketDirectory) Listen(attachment id.Attachment) (net.Listener, error) {
 	path := d.GetPath(attachment)
-	// A cleaner of /tmp may have removed the directory while it was empty.
+	// A cleaner of /tmp may have removed both directories.
+	if err := createRuntimeDirectory(filepath.Dir(string(d))); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -60,6 +71,11 @@ func (d unixSocketDirectory) Listen(attachment id.Attachment) (net.Listener, err
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil
+}
+
+func (d unixSocketDirectory) HasSocket(attachment id.Attachment) bool {
+	info, err := os.Lstat(d.GetPath(attachment))
+	return err == nil && info.Mode().Type() == os.ModeSocket
 }
 
 func (d unixSocketDirectory) Remove() error { return os.RemoveAll(string(d)) }

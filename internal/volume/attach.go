@@ -104,7 +104,8 @@ func newDetachedError(name string) error {
 	return fmt.Errorf("%w: another command detached volume %q; run the command again", ErrPreconditionFailed, name)
 }
 
-// Detach ends the attachment of a volume, if it has one. A writer that does not answer is fenced.
+// Detach ends the attachment of a volume, if it has one. A writer that does not answer is fenced,
+// but one with a block device only if its node is down or reports that the device is unused.
 func (a *Attachments) Detach(ctx context.Context, request DetachRequest) error {
 	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
@@ -125,6 +126,12 @@ func (a *Attachments) Detach(ctx context.Context, request DetachRequest) error {
 	err = a.peers.callWriter(ctx, volume, detachMethod, getWriterID(volume))
 	if !isWriterAbsent(err) {
 		return err
+	}
+	if volume.Attachment.Device {
+		export := Export{Volume: volume.ID, Attachment: volume.Attachment.ID, Name: volume.Name, Device: true}
+		if err := a.peers.confirmDeviceUnused(ctx, volume.Attachment.Node, export); err != nil {
+			return err
+		}
 	}
 	var ended catalog.Volume
 	errAttachmentEnded := errors.New("attachment has ended")

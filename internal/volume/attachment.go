@@ -30,10 +30,14 @@ type localAttachment struct {
 	writer    *datapath.Writer
 	openError error
 	opening   scheduling.ProgressWatch
+	// Only the field Device of export changes.
+	export Export
+	// cancelExport aborts the call of exporter.Export that is running, if any.
+	cancelExport  context.CancelFunc
+	isUnexporting bool
 
-	// exportMutex serializes the calls of exporter, which may be slow.
+	// exportMutex serializes the calls of exporter, which may be slow. It precedes mutex.
 	exportMutex  sync.Mutex
-	export       Export
 	isUnexported bool
 }
 
@@ -69,33 +73,52 @@ func (a *localAttachment) waitForWriter(ctx context.Context) (*datapath.Writer, 
 }
 
 // exportWriter exports the opened writer, or updates its export. An attachment keeps a device once it has one.
+// The resize of a device may wait for a read that never ends, so unexportWriter and the end of the writer abort the call.
 func (a *localAttachment) exportWriter(needsDevice bool) (Attachment, error) {
 	a.exportMutex.Lock()
 	defer a.exportMutex.Unlock()
-	if a.isUnexported {
-		return Attachment{}, newDetachedError(a.export.Name)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	a.mutex.Lock()
+	export, writer, isUnexporting := a.export, a.writer, a.isUnexporting
+	a.cancelExport = cancel
+	a.mutex.Unlock()
+	if isUnexporting {
+		return Attachment{}, newDetachedError(export.Name)
 	}
-	export := a.export
+	go func() {
+		_ = notify.Wait(ctx, writer.Stopped()) // It fails once ctx is canceled anyway.
+		cancel()
+	}()
 	export.Device = export.Device || needsDevice
-	info, err := a.exporter.Export(export, a.getWriter())
-	if err != nil {
+	info, err := a.exporter.Export(ctx, export, writer)
+	if err != nil && ctx.Err() != nil {
+		return Attachment{}, newDetachedError(export.Name)
+	} else if err != nil {
 		return Attachment{}, fmt.Errorf("export volume %q on node %s: %w", export.Name, a.node, err)
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.export.Device = export.Device
 	return Attachment{ExportInfo: info, ID: export.Attachment, Node: a.node, Epoch: a.epoch}, nil
 }
 
 func (a *localAttachment) getExport() Export {
-	a.exportMutex.Lock()
-	defer a.exportMutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	return a.export
 }
 
 func (a *localAttachment) unexportWriter() {
+	a.mutex.Lock()
+	if a.isUnexporting = true; a.cancelExport != nil {
+		a.cancelExport()
+	}
+	a.mutex.Unlock()
 	a.exportMutex.Lock()
 	defer a.exportMutex.Unlock()
 	if !a.isUnexported {
 		a.isUnexported = true
-		a.exporter.Unexport(a.export)
+		a.exporter.Unexport(a.getExport())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
@@ -24,6 +25,33 @@ func (d *deviceSet) checkDeviceUnused(ctx context.Context, export Export) error 
 		return fmt.Errorf("%w: on node %s, %s; unmount or close it, and then detach volume %q", ErrDeviceInUse, d.config.Self, user, export.Name)
 	}
 	return err
+}
+
+// confirmDeviceUnused runs checkDeviceUnused on node. Only a node that is down and gives no answer cannot object.
+func (p *peerClient) confirmDeviceUnused(ctx context.Context, node id.Node, export Export) error {
+	// The check waits for the device's write-back. That may never end on a node that is cut off from the catalog, but answers probes.
+	waitUntilDown := func(ctx context.Context) {
+		for retry.Sleep(ctx, writerProgressTimeout) == nil {
+			if !p.isUp(node) {
+				return
+			}
+		}
+	}
+	for deadline := time.Now().Add(targetTimeout); ; {
+		if err := p.callWithWatch(ctx, node, checkDeviceMethod, export, waitUntilDown); !isWriterAbsent(err) {
+			return err
+		}
+		if !p.isUp(node) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%w: %s is up, but has not reported whether the block device of volume %q is in use; "+
+				"see `varve cluster status`, and repeat the detach", ErrNodeUnavailable, node, export.Name)
+		}
+		if err := retry.Sleep(ctx, writerRetryInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // pruneDevices removes the block devices of ended attachments. Only the catalog decides that:

@@ -17,7 +17,9 @@ type Backend = blockio.Backend
 
 // Exporter makes a Backend reachable for clients on this node.
 type Exporter interface {
-	Export(Export, Backend) (ExportInfo, error)
+	// Export may wait for reads of the Backend. The context aborts it, and Unexport must then follow.
+	// A repeated call keeps the clients of the same Backend, and replaces a deleted socket.
+	Export(context.Context, Export, Backend) (ExportInfo, error)
 	// Unexport stops serving a Backend. The requests of a block device then wait for the next
 	// Export or for PruneDevices. Manager.Close does not call it.
 	Unexport(Export)

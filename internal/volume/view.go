@@ -98,7 +98,7 @@ func (v *Views) removeLeakedViews(ctx context.Context) error {
 	})
 }
 
-// checkViewsUnused is checkDeviceUnused for the views that DetachView selects. A node that does not answer cannot object.
+// checkViewsUnused is confirmDeviceUnused for the views that DetachView selects.
 func (v *Views) checkViewsUnused(ctx context.Context, volumeID id.Volume, view id.Attachment) error {
 	records, err := v.records.listViewRecords(ctx, "", volumeID)
 	if err != nil {
@@ -108,10 +108,7 @@ func (v *Views) checkViewsUnused(ctx context.Context, volumeID id.Volume, view i
 		if !record.Device || view != 0 && record.Attachment.ID != view {
 			return nil
 		}
-		if err := v.peers.callOptionalNode(ctx, record.Attachment.Node, checkDeviceMethod, record.getExport()); !isWriterAbsent(err) {
-			return err
-		}
-		return nil
+		return v.peers.confirmDeviceUnused(ctx, record.Attachment.Node, record.getExport())
 	})
 }
 

@@ -38,15 +38,21 @@ type viewSet struct {
 // localView is a view that this node exports, or is resuming.
 type localView struct {
 	record viewRecord
-	// resumed is closed when no resumption is running. info is then constant, and zero if the view ended first.
+	// resumed is closed when no resumption is running. exported is then constant, and zero if the view ended first.
 	resumed          chan struct{}
 	cancelResumption context.CancelFunc
-	info             ExportInfo
+	exported         viewExport
+}
+
+// viewExport is the result of exportView.
+type viewExport struct {
+	info    ExportInfo
+	backend Backend
 }
 
 func (v *localView) getAttachment() Attachment {
 	attachment := v.record.Attachment
-	attachment.ExportInfo = v.info
+	attachment.ExportInfo = v.exported.info
 	return attachment
 }
 
@@ -60,8 +66,8 @@ func (s *viewSet) findIdenticalLocked(requested viewRecord) *localView {
 	return nil
 }
 
-func newExportedView(record viewRecord, info ExportInfo) *localView {
-	view := &localView{record: record, info: info, resumed: make(chan struct{}), cancelResumption: func() {}}
+func newExportedView(record viewRecord, exported viewExport) *localView {
+	view := &localView{record: record, exported: exported, resumed: make(chan struct{}), cancelResumption: func() {}}
 	close(view.resumed)
 	return view
 }
@@ -109,7 +115,7 @@ func (s *viewSet) startViewResumption(record viewRecord) *localView {
 		defer close(view.resumed)
 		failureLog := rate.Sometimes{Interval: s.config.MaintenanceInterval}
 		_ = retry.UntilSuccess(ctx, func() (err error) { // It fails only when ctx ends.
-			if view.info, err = s.resumeView(ctx, record); err != nil {
+			if view.exported, err = s.resumeView(ctx, record); err != nil {
 				failureLog.Do(func() {
 					s.tasks.logFailure(ctx, err, "cannot export a read-only view; retrying", "volume", record.Name)
 				})
@@ -117,34 +123,35 @@ func (s *viewSet) startViewResumption(record viewRecord) *localView {
 			return err
 		})
 		if ctx.Err() != nil && s.tasks.ctx.Err() == nil { // The export may have followed the unexportView of syncViews.
-			view.info = ExportInfo{}
+			view.exported = viewExport{}
 			s.unexportView(record.getExport())
 		}
 	})
 	return view
 }
 
-func (s *viewSet) resumeView(ctx context.Context, record viewRecord) (ExportInfo, error) {
+func (s *viewSet) resumeView(ctx context.Context, record viewRecord) (viewExport, error) {
 	pin, err := s.config.Catalog.GetPin(ctx, record.Pin)
 	if err != nil {
-		return ExportInfo{}, err
+		return viewExport{}, err
 	}
-	return s.exportView(ctx, record, pinnedState{pin: pin, time: record.Attachment.Time, isNewest: record.IsNewest})
+	return s.exportView(ctx, ctx, record, pinnedState{pin: pin, time: record.Attachment.Time, isNewest: record.IsNewest})
 }
 
-func (s *viewSet) exportView(ctx context.Context, record viewRecord, state pinnedState) (ExportInfo, error) {
+// exportView opens the view under ctx, and creates its socket and device under exportContext.
+func (s *viewSet) exportView(ctx, exportContext context.Context, record viewRecord, state pinnedState) (viewExport, error) {
 	view, err := s.pins.openView(ctx, state)
 	if err != nil {
-		return ExportInfo{}, err
+		return viewExport{}, err
 	}
 	backend := datapath.NewPastView(s.tasks.ctx, tail.Image{View: view, Reader: s.destage.OpenReader(state.pin.Imports)})
 	s.stalls.addView(record.getExport(), backend)
-	info, err := s.config.Exporter.Export(record.getExport(), backend)
+	info, err := s.config.Exporter.Export(exportContext, record.getExport(), backend)
 	if err != nil {
 		s.unexportView(record.getExport())
-		return ExportInfo{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, s.config.Self, err)
+		return viewExport{}, fmt.Errorf("export a view of volume %q on node %s: %w", record.Name, s.config.Self, err)
 	}
-	return info, nil
+	return viewExport{info: info, backend: backend}, nil
 }
 
 func (s *viewSet) unexportView(view Export) {
@@ -199,15 +206,32 @@ func (s *viewSet) findIdenticalView(ctx context.Context, requested viewRecord) (
 	if view == nil {
 		return Attachment{}, nil
 	}
-	if err := notify.Wait(ctx, view.resumed); err != nil || view.info == (ExportInfo{}) {
+	if err := notify.Wait(ctx, view.resumed); err != nil || view.exported.backend == nil {
 		return Attachment{}, err
+	}
+	return s.restoreSocket(ctx, view)
+}
+
+// restoreSocket replaces the socket of a resumed view if it was deleted. It returns the zero Attachment if the view has ended.
+func (s *viewSet) restoreSocket(ctx context.Context, view *localView) (Attachment, error) {
+	if err := s.lock.Acquire(ctx, 1); err != nil {
+		return Attachment{}, err
+	}
+	defer s.lock.Release(1)
+	export := view.record.getExport()
+	if s.exports[export.Attachment] != view {
+		return Attachment{}, nil
+	}
+	export.Device = false // The device stays as it is.
+	if _, err := s.config.Exporter.Export(ctx, export, view.exported.backend); err != nil {
+		return Attachment{}, fmt.Errorf("export a view of volume %q on node %s: %w", export.Name, s.config.Self, err)
 	}
 	return view.getAttachment(), nil
 }
 
 // createView exports a view and then stores its record and pin.
 func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState) (_ Attachment, err error) {
-	info, err := s.exportView(ctx, record, state)
+	exported, err := s.exportView(ctx, s.tasks.ctx, record, state)
 	if err != nil {
 		return Attachment{}, err
 	}
@@ -224,7 +248,7 @@ func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinne
 	if s.findIdenticalLocked(record) != nil {
 		return Attachment{}, errIdenticalView
 	}
-	record.Attachment.URI = info.URI // The device is not recorded, because it changes with a reboot.
+	record.Attachment.URI = exported.info.URI // The device is not recorded, because it changes with a reboot.
 	pin := state.pin
 	pin.ID, pin.Owner = record.Pin, catalog.Member{}
 	_, err = s.config.Catalog.Transact(s.tasks.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
@@ -232,7 +256,7 @@ func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinne
 	if err != nil {
 		return Attachment{}, err
 	}
-	view := newExportedView(record, info)
+	view := newExportedView(record, exported)
 	s.exports[record.Attachment.ID] = view
 	return view.getAttachment(), nil
 }

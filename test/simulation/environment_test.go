@@ -108,12 +108,13 @@ func (d socketDirectory) Listen(attachment id.Attachment) (net.Listener, error) 
 	return d.stack.Listen(d.GetPath(attachment))
 }
 
-func (socketDirectory) Remove() error { return nil }
+func (socketDirectory) HasSocket(id.Attachment) bool { return true }
+func (socketDirectory) Remove() error                { return nil }
 
 // emptyDeviceSet is that of a machine without block devices.
 type emptyDeviceSet struct{}
 
-func (emptyDeviceSet) Attach(device.Key, blockio.Backend, block.SectorSize) (string, error) {
+func (emptyDeviceSet) Attach(context.Context, device.Key, blockio.Backend, block.SectorSize) (string, error) {
 	return "", errors.ErrUnsupported
 }
 func (emptyDeviceSet) Suspend(device.Key)                                   {}

@@ -131,3 +131,46 @@ func TestPacketFormatIsUnchangedAndUnknownVersionIsRefused(t *testing.T) {
 	_, err = parsePacket("\x02\x03")
 	require.ErrorContains(t, err, "version 1")
 }
+
+func TestStoreReplacesHolderThatDoesNotListenAgain(t *testing.T) {
+	var holders sync.WaitGroup
+	defer holders.Wait()
+	config := Config{SocketPath: createSocketPath(t), Logger: slog.New(slog.DiscardHandler)}
+	ctx, stopHolders := context.WithCancel(t.Context())
+	defer stopHolders()
+	started := make(chan struct{})
+	config.StartHolder = func() error {
+		holders.Go(func() { assert.NoError(t, Run(ctx, config.SocketPath, true)) })
+		close(started)
+		return nil
+	}
+	// This is the holder of an earlier release.
+	listener, err := listenPrivately(config.SocketPath)
+	require.NoError(t, err)
+	holders.Go(func() {
+		socket, err := listener.AcceptUnix()
+		if assert.NoError(t, err) {
+			descriptors := table{}
+			serveStore(ctx, socket, descriptors)
+			assert.Empty(t, descriptors)
+			assert.NoError(t, errors.Join(listener.Close(), socket.Close()))
+		}
+	})
+	store, err := Open(ctx, config)
+	require.NoError(t, err)
+	descriptor, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	require.NoError(t, err)
+	require.NoError(t, store.Add("file", descriptor))
+	require.NoError(t, os.Remove(config.SocketPath))
+	select {
+	case <-started:
+	case <-time.After(time.Minute):
+		require.Fail(t, "no holder was started")
+	}
+	store.ListNames() // This waits until the new holder has its copy.
+	store.Close()
+	store, err = Open(ctx, config)
+	require.NoError(t, err)
+	defer store.Close()
+	require.Equal(t, []string{"file"}, store.ListNames())
+}

@@ -18,13 +18,13 @@ const firstConnectionTimeout = 10 * time.Second
 
 // Run is the holder process. It serves one Store at a time, so a restarted Store sees every
 // change of its predecessor. It returns when ctx ends or, with exitWhenEmpty, when it has
-// neither a Store nor a descriptor.
+// neither a Store nor a descriptor. It listens again if socketPath is deleted.
 func Run(ctx context.Context, socketPath string, exitWhenEmpty bool) error {
-	listener, err := listenPrivately(socketPath)
+	listener, err := newRestoringListener(socketPath)
 	if err != nil {
 		return err
 	}
-	closeListener := func() { _ = listener.Close() } // A second call fails harmlessly.
+	closeListener := listener.close
 	defer closeListener()
 	defer context.AfterFunc(ctx, closeListener)()
 	stopTimer := func() bool { return false }
@@ -34,7 +34,7 @@ func Run(ctx context.Context, socketPath string, exitWhenEmpty bool) error {
 	descriptors := table{}
 	defer descriptors.closeAll()
 	for {
-		socket, err := listener.AcceptUnix()
+		socket, err := listener.acceptSocket()
 		stopTimer()
 		if errors.Is(err, net.ErrClosed) {
 			return nil

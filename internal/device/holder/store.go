@@ -171,12 +171,38 @@ func (s *Store) adoptSocket(socket *net.UnixConn) (table, error) {
 		held.applyMessage(m)
 	}
 	s.socket = socket
+	if s.config.StartHolder != nil {
+		s.watchers.Go(func() { s.watchSocketPath(ctx, socket) })
+	}
 	s.watchers.Go(func() {
 		_, _ = receiveMessage(socket) // The holder sends nothing more, so this waits for the end of the connection.
 		closeSocket()
 		s.replaceHolder()
 	})
 	return held, nil
+}
+
+// watchSocketPath ends the holder on socket if its path stays deleted, which makes this Store start another.
+// A holder of an earlier release does not listen again, so the next Store could not reach it.
+func (s *Store) watchSocketPath(ctx context.Context, socket *net.UnixConn) {
+	for missCount := 0; missCount < 2; {
+		if retry.Sleep(ctx, 2*pathCheckInterval) != nil {
+			return
+		}
+		if missCount++; !IsSocketMissing(s.config.SocketPath) {
+			missCount = 0
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Close empties the table, and the holder must then keep its copies. A failed call means that the connection has ended.
+	if ctx.Err() == nil {
+		s.config.Logger.Warn("replacing the device holder, because its socket was deleted", "path", s.config.SocketPath)
+		for name := range s.descriptors {
+			_ = sendMessage(socket, message{kind: kindRemove, name: name})
+		}
+		_ = socket.CloseWrite()
+	}
 }
 
 func (s *Store) replaceHolder() {

@@ -161,7 +161,7 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 	case isMissing:
 		return fmt.Errorf("device has label %q, expected %q", request.readLabel(), request.Label)
 	case request.Operation == operationFindUser:
-		user, err := findUser(request.GetPath())
+		user, err := request.findUser()
 		fmt.Fprint(stdout, user)
 		return err
 	case request.Operation == operationReplay:

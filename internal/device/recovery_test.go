@@ -1,0 +1,109 @@
+package device
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/testenv"
+)
+
+// restartSet closes s and returns its successor, as a restart of the node does. whileStopped runs between the two.
+func restartSet(t *testing.T, s *Set, whileStopped func()) *Set {
+	s.Close()
+	whileStopped()
+	next := NewSet(s.config)
+	t.Cleanup(next.Close)
+	return next
+}
+
+func requireLoopDevice(t *testing.T, device *os.File) {
+	if !strings.Contains(device.Name(), "loop") {
+		t.Skip("only loop devices have a holder")
+	}
+}
+
+func killHolder(t *testing.T, s *Set) {
+	process, exists := findHolderProcess(s.getHolderConfig().SocketPath)
+	require.True(t, exists)
+	require.NoError(t, unix.Kill(process.PID, unix.SIGKILL))
+	require.Eventually(t, func() bool { return unix.Kill(process.PID, 0) != nil }, testTimeout, time.Millisecond)
+}
+
+// newUnreplayedBackend returns a read-only backend with an ext4 whose journal needs a replay.
+func newUnreplayedBackend(t *testing.T) *testBackend {
+	path := filepath.Join(t.TempDir(), "image")
+	for _, arguments := range [][]string{
+		{"mkfs.ext4", "-q", "-b", "4096", path, "16M"}, {"debugfs", "-w", "-R", "feature needs_recovery", path},
+	} {
+		output, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, arguments[0]), arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	image, err := os.ReadFile(path)
+	require.NoError(t, err)
+	backend, written := newTestBackend(), make(chan error, 1)
+	backend.StartWrite(nil, 0, image, func(err error) { written <- err })
+	backend.Dispatch()
+	require.NoError(t, <-written)
+	backend.readOnly = true
+	return backend
+}
+
+func requireReplayedJournal(t *testing.T, device *os.File) {
+	t.Helper()
+	firstBlock := generateBlocks(t, 1)
+	require.NoError(t, getError(device.ReadAt(firstBlock, 0)))
+	require.Empty(t, detectJournal((*[block.Size]byte)(firstBlock)))
+}
+
+func TestFailedDeviceDoesNotTakeOverlayOfItsSuccessor(t *testing.T) {
+	s := newTestSet(t)
+	backend := newUnreplayedBackend(t)
+	failed := attachAndOpen(t, s, testKey, backend)
+	requireLoopDevice(t, failed)
+	s = restartSet(t, s, func() { killHolder(t, s) })
+	successor := attachAndOpen(t, s, testKey, backend)
+	require.NotEqual(t, failed.Name(), successor.Name())
+
+	s = restartSet(t, s, func() {})
+	require.Equal(t, successor.Name(), attachAndOpen(t, s, testKey, backend).Name())
+	requireReplayedJournal(t, successor)
+}
+
+func TestDeviceFailsWithoutItsOverlay(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"same set": false, "next set": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSet(t)
+			backend := newUnreplayedBackend(t)
+			failed := attachAndOpen(t, s, testKey, backend)
+			require.NoError(t, os.Remove(getOverlayPath(s.entries[testKey].device.Label)))
+			require.Equal(t, failed.Name(), attachAndOpen(t, s, testKey, backend).Name())
+			requireReplayedJournal(t, failed)
+
+			if s.Suspend(testKey); isRestarted {
+				s = restartSet(t, s, func() {})
+			}
+			successor := attachAndOpen(t, s, testKey, backend)
+			require.Error(t, getError(failed.ReadAt(generateBlocks(t, 1), 0)))
+			s = restartSet(t, s, func() {})
+			require.Equal(t, successor.Name(), attachAndOpen(t, s, testKey, backend).Name())
+			requireReplayedJournal(t, successor)
+		})
+	}
+}
+
+func TestDeviceSurvivesDeletionOfHolderSocketDuringRestart(t *testing.T) {
+	s, backend := newTestSet(t), newTestBackend()
+	file := attachAndOpen(t, s, testKey, backend)
+	requireLoopDevice(t, file)
+	s = restartSet(t, s, func() { require.NoError(t, os.Remove(s.getHolderConfig().SocketPath)) })
+	require.Equal(t, file.Name(), attachAndOpen(t, s, testKey, backend).Name())
+	require.NoError(t, getError(file.WriteAt(generateBlocks(t, 1), 0)))
+}
