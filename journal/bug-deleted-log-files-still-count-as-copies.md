@@ -14,7 +14,7 @@ The store wrote and scrubbed through its open descriptors, and a start had no li
 ## Fix
 
 The store compares each file's path with its descriptor after every commit, before a reuse, in a scrub and every 2 s. A commit to a deleted file fails. The file's
-batches count as lost until they are published, and are copied to a new file. The manifest `files` lets a start notice a file that was deleted while the node was down.
+batches are copied to a new file, and the status is unhealthy until then. The manifest `files` lets a start notice a file that was deleted while the node was down.
 
 The first version checked only every 2 s, and so still acknowledged writes into a deleted file for that long. The block store uses the same check.
 

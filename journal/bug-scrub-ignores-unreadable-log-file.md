@@ -12,7 +12,7 @@ Scrubs and reads counted only a checksum mismatch as a lost copy.
 
 ## Fix
 
-An I/O error or a short read marks the file as lost: its batches are no copies, and the status is unhealthy, until they are published.
+An I/O error marks the file as lost: its batches are no copies, and the status is unhealthy, until they are copied or published.
 The store keeps their locations, because treating the error as corruption would let one outage of shared storage destroy every copy. It copies them to a new file
 once they are readable, and then deletes the old one.
 

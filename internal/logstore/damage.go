@@ -17,14 +17,8 @@ const fileCheckInterval = 2 * time.Second
 // isUnreadable reports whether err means that the disk has failed a read, or that the file was truncated.
 func isUnreadable(err error) bool { return isMediaError(err) || errors.Is(err, io.EOF) }
 
-// markDamaged counts the copy of a batch as lost until it is published.
-func (g *segment) markDamaged(lost location) {
-	g.damagedEnd = max(g.damagedEnd, lost.end)
-	g.isDamaged = g.damagedEnd-1 > g.published
-}
-
-// markFileLost stops counting the batches of file as copies. It keeps their locations, because
-// an I/O error can pass, and the descriptor of a deleted file still reads.
+// markFileLost makes HasDamagedFile true until the batches of file are copied or published. Their segments stay
+// complete: an I/O error can pass, and the descriptor of a deleted file still reads.
 func (s *Store) markFileLost(file *logFile, cause error) {
 	s.mutex.Lock()
 	if file.lossError != nil || file.isDeleted {
@@ -33,18 +27,11 @@ func (s *Store) markFileLost(file *logFile, cause error) {
 	}
 	file.lossError, file.isDamaged = cause, true
 	hasLiveBatch := file.liveBytes > 0
-	for _, source := range s.segments {
-		for _, stored := range source.locations {
-			if stored.file == file {
-				source.markDamaged(stored)
-			}
-		}
-	}
 	s.mutex.Unlock()
 	s.config.Logger.Error("replacing a lost log file", "file", file.path, "has_unpublished_records", hasLiveBatch, "error", cause)
 }
 
-// HasDamagedFile reports whether a file remains that the next start would take for a loss of all earlier segments.
+// HasDamagedFile reports whether a file remains whose batches are no copies, and that the next start would take for a loss of all earlier segments.
 func (s *Store) HasDamagedFile() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -94,7 +94,13 @@ func TestScrubFindsReplacedOrTruncatedFile(t *testing.T) {
 			path := filepath.Join(directory, filepath.Base(firstFilePath))
 			require.NoError(t, damageFile(path))
 			require.NoError(t, store.Scrub(t.Context()))
-			require.True(t, store.HasDamagedSegment())
+			if name == "truncated" {
+				require.Equal(t, SealState{Integrity: IntegrityLost}, store.sealAndVerify(testSegment))
+				require.True(t, store.HasDamagedSegment())
+			} else {
+				require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityComplete}, store.sealAndVerify(testSegment))
+				require.NoFileExists(t, path)
+			}
 			store.Trim(testSegment, 2)
 			require.NoError(t, store.Scrub(t.Context()))
 			require.NoFileExists(t, path)
@@ -116,9 +122,13 @@ func TestUnreadableBatchIsNoCopyButOutlastsTheError(t *testing.T) {
 				require.ErrorIs(t, err, unix.EIO)
 			}
 			time.Sleep(replacementTimeout)
-			require.True(t, store.HasDamagedSegment(), finder)
+			require.True(t, store.HasDamagedFile(), finder)
+			state, err := store.Seal(t.Context(), testSegment, firstBoot)
+			require.NoError(t, err)
+			require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityComplete}, state, "an I/O error is no loss")
 			isFailing.Store(false)
 			time.Sleep(replacementTimeout)
+			require.False(t, store.HasDamagedFile() || store.HasDamagedSegment(), finder)
 			store.requireRunAfterRestart(Run{1, 3, 3})
 		})
 	}
@@ -157,7 +167,7 @@ func TestNoAppendIsAcknowledgedInDeletedFile(t *testing.T) {
 		store.appendRange(testSegment, 1, 3, 100)
 		require.NoError(t, disk.Remove(firstFilePath))
 		require.ErrorIs(t, store.appendBatch(testSegment, newBatch(3, 100)), os.ErrNotExist)
-		require.True(t, store.HasDamagedSegment())
+		require.True(t, store.HasDamagedFile())
 		store.appendRange(testSegment, 3, 5, 100)
 		time.Sleep(replacementTimeout)
 		store.requireRunAfterRestart(Run{1, 5, 5})
@@ -222,7 +232,7 @@ func TestNoAppendIsAcknowledgedInTruncatedFile(t *testing.T) {
 			if err := store.appendBatch(testSegment, newBatch(end, bodySize)); err != nil { // The monitor may have retired the file.
 				require.ErrorContains(t, err, "truncated")
 			}
-			require.True(t, store.HasDamagedSegment())
+			require.True(t, store.HasDamagedFile() || store.HasDamagedSegment())
 		})
 	}
 }

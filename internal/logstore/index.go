@@ -20,7 +20,7 @@ type segment struct {
 	acknowledged id.Sequence
 	isWritable   bool
 	isUsed       bool
-	// isDamaged is true from the loss of a batch until the records before damagedEnd are published.
+	// isDamaged is true from the discard of a corrupt batch until the records before damagedEnd are published.
 	isDamaged  bool
 	damagedEnd id.Sequence
 }
@@ -85,9 +85,6 @@ func (s *Store) ensureSegmentLocked(volume id.Volume, segmentID id.Segment) *seg
 func (s *Store) insertLocationLocked(target *segment, added location) {
 	if added.end-1 <= target.published {
 		return
-	}
-	if added.file.lossError != nil {
-		target.markDamaged(added)
 	}
 	added.file.liveBytes += int64(added.size)
 	s.liveBytes += int64(added.size)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -72,9 +73,11 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 				batches = append(batches, decoded.batch)
 				continue
 			}
+		}
+		if err == nil || errors.Is(err, io.EOF) { // Unlike an I/O error, a truncation is final.
 			err = ErrCorrupt
 			s.discardCorruptEntry(source, stored)
-		} else if isUnreadable(err) {
+		} else if isMediaError(err) {
 			s.markFileLost(stored.file, err)
 		}
 		if index == 0 {
@@ -87,7 +90,8 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 
 func (s *Store) discardCorruptEntry(source *segment, corrupt location) {
 	s.mutex.Lock()
-	source.markDamaged(corrupt)
+	source.damagedEnd = max(source.damagedEnd, corrupt.end)
+	source.isDamaged = source.damagedEnd-1 > source.published
 	corrupt.file.isDamaged = true
 	if index := slices.Index(source.locations, corrupt); index >= 0 {
 		s.releaseLocationLocked(corrupt)

@@ -9,8 +9,8 @@ import (
 )
 
 // Scrub removes the damage that the next start would take for a loss of all earlier segments.
-// If an unpublished batch is affected, HasDamagedSegment reports true afterwards.
-// A file with such a batch that is unreadable remains until the batch is published.
+// If an unpublished batch is corrupt, HasDamagedSegment reports true afterwards.
+// If one is unreadable, HasDamagedFile does, until the batch is readable or published.
 func (s *Store) Scrub(ctx context.Context) error {
 	var readFailures error
 	err := s.eraseFiles(ctx, func(file *logFile) bool {
