@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -50,6 +51,16 @@ func (f *fixture) interceptPuts(data []byte, hook func(context.Context, pool.Put
 
 func (f *fixture) waitForHoldRelease() {
 	f.waitUntil("the GC hold is released", func() bool { return f.getRecord("data").GCHold == nil })
+}
+
+func TestScrubLearnsOfDirectWritesThatAFullPoolKeepsUnpublished(t *testing.T) {
+	f := newFixture(t, newDirectOptions())
+	writer := f.createStableDisk("data")
+	writer.writeDirectly(0, 1)
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(context.Context, []block.Block, pool.PutOptions) error { return pool.ErrFull }})
+	writer.writeData(0, []byte("partial"))
+	require.ErrorIs(t, f.manager.PublishDirectWrites(f.ctx), volume.ErrPoolFull)
+	require.NoError(t, f.manager.AdvanceGCHolds(f.ctx))
 }
 
 func TestDirectWriteSurvivesCollectionAndTakeover(t *testing.T) {

@@ -47,13 +47,25 @@ func (t *Trimmer) ApplyRetention(ctx context.Context) error {
 }
 
 // PublishDirectWrites publishes the logs that may name blocks in the pool, so that a scrub reaches those blocks.
+// It returns ErrPoolFull if one of them stays unpublished for lack of space.
 func (t *Trimmer) PublishDirectWrites(ctx context.Context) error {
+	return t.runForHeldLogs(ctx, func(volume catalog.Volume) error {
+		return annotateMaintenanceError(volume, t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true}))
+	})
+}
+
+// AdvanceGCHolds is PublishDirectWrites for a collection. A hold advances on a full pool too.
+func (t *Trimmer) AdvanceGCHolds(ctx context.Context) error {
+	return t.runForHeldLogs(ctx, func(volume catalog.Volume) error { return t.maintainVolume(ctx, volume, 0, false) })
+}
+
+func (t *Trimmer) runForHeldLogs(ctx context.Context, operation func(catalog.Volume) error) error {
 	volumes, err := t.config.Catalog.ListVolumes(ctx)
 	if err != nil {
 		return err
 	}
 	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return volume.GCHold == nil })
-	return runForEach(volumes, func(volume catalog.Volume) error { return t.maintainVolume(ctx, volume, 0, false) })
+	return runForEach(volumes, operation)
 }
 
 // applyVolumeRetention is maintainVolume, staggered with the calls for other volumes.
@@ -77,6 +89,10 @@ func (t *Trimmer) maintainVolume(ctx context.Context, volume catalog.Volume, hor
 	case hasLog(volume):
 		err = ignoreFullPool(t.flusher.flushOnOwner(ctx, flushRequest{Volume: volume.ID, IsDeferrable: true, IsOptional: isPublishOptional}))
 	}
+	return annotateMaintenanceError(volume, err)
+}
+
+func annotateMaintenanceError(volume catalog.Volume, err error) error {
 	translateError(&err)
 	// A volume that a command changed in the meantime is left to the next pass.
 	if err == nil || errors.Is(err, ErrHeld) || errors.Is(err, ErrPreconditionFailed) {

@@ -97,3 +97,10 @@ func (s *activeSegment) assessMembers(snapshot *membership.Snapshot) (hasLostMem
 	}
 	return hasLostMember, eligibleCount
 }
+
+func (s *activeSegment) listNodes() (nodes []id.Node) {
+	for _, current := range s.members {
+		nodes = append(nodes, current.Node)
+	}
+	return nodes
+}

@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 const (
 	// minReplacementInterval separates attempts to replace a segment that has lost a member.
 	minReplacementInterval = 50 * time.Millisecond
-	// Attempts to enlarge a segment of fewer than five members back off between these intervals.
+	// Attempts to enlarge a segment of fewer than five members, or to spread its members, back off between these intervals.
 	minEnlargementInterval = 250 * time.Millisecond
 	maxEnlargementInterval = 8 * time.Second
 )
@@ -37,23 +38,24 @@ func (w *Writer) runMaintenance(ctx context.Context) {
 	}
 }
 
-// maintainSegment replaces the segment whenever it has lost a member or could have
-// more, until ctx ends or the Writer is fenced. Appends continue meanwhile.
+// maintainSegment replaces the segment whenever it has lost a member, could have more or
+// could be spread over more zones, until ctx ends or the Writer is fenced. Appends continue meanwhile.
 func (w *Writer) maintainSegment(ctx context.Context) error {
 	var lastAttempt time.Time
 	enlargementInterval := minEnlargementInterval
 	for {
 		membersChanged := w.client.members.Changed()
 		var attemptDue <-chan time.Time
-		minCount, isUrgent := w.planReplacement()
+		goal, isUrgent := w.planReplacement()
 		if isUrgent {
 			attemptDue = time.After(minReplacementInterval - time.Since(lastAttempt))
-		} else if minCount > 0 {
+		} else if goal.minCount > 0 {
 			attemptDue = time.After(enlargementInterval - time.Since(lastAttempt))
 		}
 		select {
 		case <-attemptDue:
-			if err := w.replaceSegment(ctx, minCount); isFatal(err) {
+			w.waitForFirstRequest(ctx)
+			if err := w.replaceSegment(ctx, goal); isFatal(err) {
 				return err
 			} else if err != nil {
 				w.client.logger.Debug("cannot replace log segment", "volume", w.volumeID, "error", err)
@@ -71,19 +73,40 @@ func (w *Writer) maintainSegment(ctx context.Context) error {
 	}
 }
 
-// planReplacement returns the member count at which a new segment would be better
-// than the active one, or zero if none can be.
-func (w *Writer) planReplacement() (minCount int, isUrgent bool) {
+// waitForFirstRequest delays a switch while the active segment's first request has several batches and advances.
+// Each switch repeats that request from its start, so frequent ones would starve it.
+func (w *Writer) waitForFirstRequest(ctx context.Context) {
+	var previousCount int
+	for progressTime := w.segment.startTime; ; { // Only this goroutine replaces w.segment.
+		w.mutex.Lock()
+		count, timeout := w.queue.committedCount, w.getMemberTimeout(bulkBatch)
+		isPending := len(w.queue.batches) > 0 && w.queue.batches[0].isContinued && w.queue.durable < w.segment.first && !w.segment.needsReplacement
+		w.mutex.Unlock()
+		if count != previousCount {
+			previousCount, progressTime = count, time.Now()
+		}
+		if !isPending || time.Since(progressTime) >= timeout || retry.Sleep(ctx, minReplacementInterval) != nil {
+			return
+		}
+	}
+}
+
+// planReplacement returns what makes a new segment better than the active one, or the zero value if none can be.
+func (w *Writer) planReplacement() (goal segmentGoal, isUrgent bool) {
 	snapshot := w.client.members.GetSnapshot()
 	w.mutex.Lock()
 	hasLostMember, eligibleMembers := w.segment.assessMembers(snapshot)
 	isUrgent = hasLostMember || w.segment.needsReplacement || w.segment.hasTimedOut
+	isConcentrated := hasQuorumInOneZone(snapshot, w.segment.listNodes())
 	w.mutex.Unlock()
 	if isUrgent {
-		return quorumSize, true
+		return segmentGoal{minCount: quorumSize}, true
 	}
 	if eligibleMembers == maxMemberCount {
-		return 0, false
+		if isConcentrated && canSpreadOverZones(snapshot) {
+			return segmentGoal{minCount: maxMemberCount, isSpread: true}, false
+		}
+		return segmentGoal{}, false
 	}
 	eligibleNodes := 0
 	for _, node := range snapshot.ListNodes() {
@@ -92,7 +115,7 @@ func (w *Writer) planReplacement() (minCount int, isUrgent bool) {
 		}
 	}
 	if eligibleNodes > eligibleMembers {
-		return max(quorumSize, eligibleMembers+1), false
+		return segmentGoal{minCount: max(quorumSize, eligibleMembers+1)}, false
 	}
-	return 0, false
+	return segmentGoal{}, false
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +21,8 @@ const (
 	maxCandidateCount = 16
 	// fullSegmentTimeout is the time after the first hedge at which a segment may have fewer than five members.
 	fullSegmentTimeout = 200 * time.Millisecond
+	// spreadHedgeDelay is the hedge delay of a replacement that only improves the zones, for which no write waits.
+	spreadHedgeDelay = time.Second
 	// openTimeout is the time after which the candidates are selected again.
 	openTimeout = 10 * time.Second
 )
@@ -83,12 +87,45 @@ func rankCandidates(snapshot *membership.Snapshot, self id.Node) []id.Node {
 	return names
 }
 
-// prepareSegment opens a new segment on minCount to five nodes, without listing it in the catalog.
+// hasQuorumInOneZone reports whether a write to nodes can have all its copies in one zone.
+func hasQuorumInOneZone(snapshot *membership.Snapshot, nodes []id.Node) bool {
+	counts := map[string]int{}
+	for _, name := range nodes {
+		node, _ := snapshot.GetNode(name)
+		if counts[node.Zone]++; counts[node.Zone] == quorumSize {
+			return true
+		}
+	}
+	return false
+}
+
+// canSpreadOverZones reports whether hasQuorumInOneZone is false for some five eligible nodes.
+func canSpreadOverZones(snapshot *membership.Snapshot) bool {
+	counts, usableCount := map[string]int{}, 0
+	for _, node := range snapshot.ListNodes() {
+		if isEligible(node) && counts[node.Zone] < quorumSize-1 {
+			counts[node.Zone]++
+			usableCount++
+		}
+	}
+	return usableCount >= maxMemberCount
+}
+
+// segmentGoal is what a new segment must have.
+type segmentGoal struct {
+	minCount int
+	// isSpread forbids a quorum of members in one zone.
+	isSpread bool
+}
+
+var errNotSpread = errors.New("a quorum of the nodes that answered is in one zone")
+
+// prepareSegment opens a new segment on goal.minCount to five nodes, without listing it in the catalog.
 //
 // A node receives at most one open request for a segment, and becomes a member only
 // by answering it. No delayed request can therefore reopen a segment on a member.
 func (c *Client) prepareSegment(
-	ctx context.Context, snapshot *membership.Snapshot, volume id.Volume, minCount int,
+	ctx context.Context, snapshot *membership.Snapshot, volume id.Volume, goal segmentGoal,
 ) (catalog.Segment, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
@@ -98,8 +135,11 @@ func (c *Client) prepareSegment(
 		candidates = append(candidates[1:], candidates[0])
 	}
 	hedgeDelay := c.getCallHedgeDelay()
+	if goal.isSpread { // A hedge to a nearer zone could win every time.
+		hedgeDelay = spreadHedgeDelay
+	}
 	policy := callPolicy{
-		targetCount: maxMemberCount, minCount: minCount, targetTimeout: hedgeDelay + fullSegmentTimeout, hedgeDelay: hedgeDelay,
+		targetCount: maxMemberCount, minCount: goal.minCount, targetTimeout: hedgeDelay + fullSegmentTimeout, hedgeDelay: hedgeDelay,
 	}
 	boots, err := callHedged(ctx, candidates, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
 		return transport.CallTyped[openRequest, id.Boot](ctx, c.endpoint, node, openMethod, request)
@@ -109,6 +149,9 @@ func (c *Client) prepareSegment(
 		if boot, isOpen := boots[node]; isOpen {
 			segment.Members = append(segment.Members, catalog.Member{Node: node, Boot: boot})
 		}
+	}
+	if err == nil && goal.isSpread && hasQuorumInOneZone(snapshot, slices.Collect(maps.Keys(boots))) {
+		err = errNotSpread
 	}
 	if err != nil {
 		c.notifyMembers(segment.Members, dropMethod, position{segment: segment.ID})

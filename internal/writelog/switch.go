@@ -23,10 +23,10 @@ func markIfFatal(err error) error {
 	return err
 }
 
-// replaceSegment continues the log in a new segment of at least minCount members.
+// replaceSegment continues the log in a new segment that meets goal.
 // A destage then restores three copies of the records in the old one.
-func (w *Writer) replaceSegment(ctx context.Context, minCount int) error {
-	if err := w.switchSegment(ctx, minCount); err != nil {
+func (w *Writer) replaceSegment(ctx context.Context, goal segmentGoal) error {
+	if err := w.switchSegment(ctx, goal); err != nil {
 		return err
 	}
 	w.Dispatch()
@@ -42,9 +42,9 @@ func (w *Writer) replaceSegment(ctx context.Context, minCount int) error {
 //
 // The old segment takes appends until the transaction has committed, however long that
 // takes, so the switch point is unknown in it. The next update records that point.
-func (w *Writer) switchSegment(ctx context.Context, minCount int) error {
+func (w *Writer) switchSegment(ctx context.Context, goal segmentGoal) error {
 	snapshot := w.client.members.GetSnapshot()
-	added, err := w.client.prepareSegment(ctx, snapshot, w.volumeID, minCount)
+	added, err := w.client.prepareSegment(ctx, snapshot, w.volumeID, goal)
 	if err != nil {
 		return err
 	}

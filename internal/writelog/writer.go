@@ -90,7 +90,7 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 		queue:           batchQueue{durable: end - 1, next: end},
 		reported:        end - 1,
 	}
-	err := retry.UntilSuccess(ctx, func() error { return markIfFatal(w.switchSegment(ctx, quorumSize)) })
+	err := retry.UntilSuccess(ctx, func() error { return markIfFatal(w.switchSegment(ctx, segmentGoal{minCount: quorumSize})) })
 	if err != nil {
 		return nil, fmt.Errorf("open log of volume %s: %w", volume.Name, err)
 	}

@@ -263,3 +263,52 @@ func TestDelayedRepliesGrantNoLeaseAfterTakeover(t *testing.T) {
 		require.ErrorIs(t, writer.AcquireLease(f.ctx), writelog.ErrFenced)
 	})
 }
+
+func TestMembersAreSpreadAgainAfterAZoneOutage(t *testing.T) {
+	runWithNodes(t, 9, func(t *testing.T, f *fixture) {
+		for index, name := range f.Names {
+			f.Members.UpdateNode(name, func(node *membership.Node) { node.Zone, node.Up = fmt.Sprint("zone", index%3), index%3 != 1 })
+		}
+		countLargestZone := func() (largestCount int) {
+			counts := map[int]int{}
+			for _, name := range f.listMembers() {
+				zone := slices.Index(f.Names, name) % 3
+				counts[zone]++
+				largestCount = max(largestCount, counts[zone])
+			}
+			return largestCount
+		}
+		f.openWriter("node0").writeEach("a")
+		require.Equal(t, 3, countLargestZone())
+		revision := f.getVolume().Revision
+		for index := 1; index < len(f.Names); index += 3 {
+			f.Network.Isolate(f.Names[index])
+			f.Members.SetUp(f.Names[index], true)
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, revision, f.getVolume().Revision, "an equally concentrated segment is no gain")
+		f.Network.Heal()
+		f.waitUntil("no zone has a quorum", func() bool { return countLargestZone() == 2 })
+		require.Len(t, f.listMembers(), 5)
+		require.Equal(t, []string{"a"}, f.takeOver("node1"))
+	})
+}
+
+func TestLargeRequestCompletesWhileSegmentsKeepSwitching(t *testing.T) {
+	runWithNodes(t, 7, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		f.setRoundTrip(100 * time.Millisecond)
+		sequence := writer.startRequest(slices.Repeat([]string{strings.Repeat("a", writelog.MaxRecordSize)}, 32<<20/writelog.MaxRecordSize)...)
+		var drained id.Node
+		for start := time.Now(); writer.getDurable() < sequence; time.Sleep(10 * time.Millisecond) {
+			require.Less(t, time.Since(start), 10*time.Second, "the request starves")
+			if members := f.listMembers(); !slices.Contains(members, drained) {
+				if drained != "" {
+					f.Members.SetState(drained, membership.Active)
+				}
+				drained = members[len(members)-1]
+				f.Members.SetState(drained, membership.Draining)
+			}
+		}
+	})
+}
