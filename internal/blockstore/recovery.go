@@ -53,6 +53,7 @@ func (e *engine) recoverState(discardIndex bool) error {
 	}
 	e.restoreStamps(metadata)
 	e.isReplayed = true
+	e.resumeSparePacks()
 	err = e.retryWithReserveFiles(func() error { return e.writeCheckpoint(e.lifetime.Err) })
 	notify.Send(e.reserveSignal)
 	if err == nil {

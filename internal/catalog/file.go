@@ -6,10 +6,16 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/fileio"
+)
+
+const (
+	mediaErrorTimeout       = 5 * time.Second
+	mediaErrorRetryInterval = 500 * time.Millisecond
 )
 
 // CacheFile is a node's local copy of catalog state. One goroutine at a time may save it.
@@ -49,4 +55,19 @@ func (f CacheFile) Load(target any, logger *slog.Logger) error {
 		return fmt.Errorf("load %s: %w", f.Path, err)
 	}
 	return nil
+}
+
+// LoadIfReadable is Load for a file whose content the node can do without. It also ignores
+// one that gives media errors for mediaErrorTimeout, so that a bad sector does not prevent a start.
+func (f CacheFile) LoadIfReadable(target any, logger *slog.Logger) error {
+	for deadline := time.Now().Add(mediaErrorTimeout); ; time.Sleep(mediaErrorRetryInterval) {
+		err := f.Load(target, logger)
+		if !fileio.IsMediaError(err) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			logger.Warn("ignoring unreadable file", "error", err)
+			return nil
+		}
+	}
 }

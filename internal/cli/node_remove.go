@@ -65,7 +65,7 @@ func checkNodesStopped(ctx context.Context, cluster *client.Client, names []stri
 		if index < 0 {
 			return fmt.Errorf("the cluster has no node %q; see `varve cluster status`", name)
 		}
-		if hasAnswered := status.Nodes[index].Version != ""; hasAnswered {
+		if hasAnswered := status.Nodes[index].Version != "" || status.Nodes[index].State == "starting"; hasAnswered {
 			return fmt.Errorf("node %s is running; stop it first, or leave it out", name)
 		}
 	}

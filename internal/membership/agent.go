@@ -99,7 +99,7 @@ func getCacheFile(fileSystem vfs.FS, directory string) catalog.CacheFile {
 }
 
 func loadCache(fileSystem vfs.FS, directory string, logger *slog.Logger) (cache cacheFile, err error) {
-	err = getCacheFile(fileSystem, directory).Load(&cache, logger)
+	err = getCacheFile(fileSystem, directory).LoadIfReadable(&cache, logger)
 	return cache, err
 }
 
@@ -271,18 +271,28 @@ func (a *Agent) newNameInUseError(address string) error {
 // saveChanges saves once more after ctx ends, so that a restart without a quorum knows the newest nodes.
 func (a *Agent) saveChanges(ctx context.Context) error {
 	for {
-		changed, stopErr := a.Changed(), ctx.Err()
+		changed, stopErr, nodeCount := a.Changed(), ctx.Err(), a.GetSnapshot().CountNodes()
 		if err := a.saveCache(); err != nil {
 			a.config.Logger.Warn("cannot save the membership cache", "error", err)
 		}
 		if stopErr != nil {
 			return stopErr
 		}
-		_ = retry.Sleep(ctx, minSaveInterval) // The next iteration returns the error of ctx.
+		a.waitForNextSave(ctx, nodeCount)
 		select {
 		case <-changed:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// waitForNextSave waits for minSaveInterval, or until the view has fewer than nodeCount nodes.
+// After a power loss, a removed node in the cache would count as missing.
+func (a *Agent) waitForNextSave(ctx context.Context, nodeCount int) {
+	ctx, cancel := context.WithTimeout(ctx, minSaveInterval)
+	defer cancel()
+	for changed := a.Changed(); a.GetSnapshot().CountNodes() >= nodeCount && notify.Wait(ctx, changed) == nil; {
+		changed = a.Changed()
 	}
 }
 

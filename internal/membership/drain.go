@@ -32,3 +32,16 @@ func (r *Registry) ChangeState(ctx context.Context, name id.Node, expected, next
 		}
 	}, options...)
 }
+
+// ReadSnapshot returns the nodes as of a linearizable read. A View can be arbitrarily old.
+func (r *Registry) ReadSnapshot(ctx context.Context) (*Snapshot, error) {
+	listed, err := r.records.List(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	records := make(map[string]catalog.Record[nodeRecord], len(listed))
+	for _, record := range listed {
+		records[record.Key] = record
+	}
+	return buildSnapshot(records, NewSnapshot(nil)), nil
+}

@@ -46,15 +46,21 @@ type directoryIdentity struct {
 
 // loadIdentities returns the intact copies of the identity of the directory path.
 func loadIdentities(fileSystem vfs.FS, path string, logger *slog.Logger) (copies []directoryIdentity, err error) {
+	var mediaErr error
 	for _, name := range identityFileNames {
 		var stored directoryIdentity
 		file := catalog.CacheFile{FS: fileSystem, Path: filepath.Join(path, name)}
-		if err := file.Load(&stored, logger); err != nil {
+		if err := file.Load(&stored, logger); fileio.IsMediaError(err) {
+			mediaErr = err
+		} else if err != nil {
 			return nil, err
 		}
 		if stored != (directoryIdentity{}) {
 			copies = append(copies, stored)
 		}
+	}
+	if len(copies) == 0 {
+		return nil, mediaErr
 	}
 	return copies, nil
 }

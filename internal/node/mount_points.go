@@ -34,7 +34,7 @@ func findMountPoint(path string) string {
 func (s *directorySet) excludeUnmountedDisks(findMountPoint func(path string) string) error {
 	file := catalog.CacheFile{FS: s.data.fileSystem, Path: filepath.Join(s.data.path, mountPointsFileName)}
 	var previous map[string]string
-	if err := file.Load(&previous, s.logger); err != nil {
+	if err := file.LoadIfReadable(&previous, s.logger); err != nil {
 		return err
 	}
 	var mounted []*ownedDirectory

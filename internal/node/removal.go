@@ -38,6 +38,16 @@ func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.Remove
 // declareDestroyed keeps the node's record, because recoveries read its state.
 func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) error {
 	members := s.members.GetSnapshot()
+	// A declaration applies to one process, and the view may have an earlier one.
+	if s.readiness.checkQuorum(catalogProbeTimeout) == nil || s.voters.GetStatus(ctx).Available {
+		readContext, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
+		defer cancel()
+		current, err := s.members.ReadSnapshot(readContext)
+		if err != nil {
+			return status.Errorf(codes.Unavailable, "node %s cannot read the record of node %s: %v", s.self.Name, name, err)
+		}
+		members = current
+	}
 	node, isListed := members.GetNode(name)
 	if name == s.self.Name || isListed && len(s.collectReports(ctx, []membership.Node{node})) > 0 {
 		return fmt.Errorf("node %s %w", name, voter.ErrRunning)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/transport/transporttest"
 )
 
 // registerSixNodes returns the view of the last of the nodes n0 to n5. It must run in a synctest bubble.
@@ -69,5 +71,44 @@ func TestDrainIsUndoneAfterAConcurrentAttach(t *testing.T) {
 		synctest.Wait()
 		node, _ := members.GetSnapshot().GetNode("n0")
 		require.Equal(t, membership.Active, node.State)
+	})
+}
+
+// silentVoters accepts every declaration.
+type silentVoters struct{ Voters }
+
+func (silentVoters) DeclareDestroyed(context.Context, id.Node, *membership.Snapshot) error {
+	return nil
+}
+
+func TestDeclarationAppliesToTheCurrentProcessUnderAnOutdatedView(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
+		metadata := catalog.New(catalogtest.NewStore())
+		createAgent := func(name id.Node) *membership.Agent {
+			agent, err := membership.NewAgent(membership.AgentConfig{
+				Self: membership.Node{Name: name, Address: string(name), Boot: id.NewRandom[id.Boot]()}, Catalog: metadata, Directory: t.TempDir(),
+			})
+			require.NoError(t, err)
+			return agent
+		}
+		runBriefly := func(agent *membership.Agent) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			require.NoError(t, agent.Run(ctx))
+		}
+		outdated := createAgent("n0")
+		for _, agent := range []*membership.Agent{createAgent("n1"), outdated, createAgent("n1")} {
+			runBriefly(agent)
+		}
+		service := &clusterService{process: &process{
+			self: membership.Node{Name: "n0"}, members: outdated, voters: silentVoters{}, endpoint: transporttest.NewNetwork(t).AddEndpoint("n0"),
+			readiness: &readinessProbe{readCatalog: func(context.Context) error { return nil }},
+		}}
+		require.NoError(t, service.declareDestroyed(t.Context(), "n1"))
+		current, err := outdated.ReadSnapshot(t.Context())
+		require.NoError(t, err)
+		node, _ := current.GetNode("n1")
+		require.Equal(t, membership.Destroyed, node.State)
 	})
 }

@@ -127,7 +127,8 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	if !hasAnswered && o.volumes != nil {
 		report.WriterCount = o.volumes.AttachmentCounts[node.Name]
 	}
-	state := getNodeState(node, report, hasAnswered)
+	// Without the catalog, only the voters know the new address of a node.
+	state := getNodeState(node, report, hasAnswered || slices.Contains(o.voters.Answering, node.Name))
 	status.Nodes = append(status.Nodes, &varvev1.NodeStatus{
 		Name: string(node.Name), State: state, Address: node.Address, Zone: node.Zone, Voter: node.Voter,
 		Version: report.Version, CapacityBytes: report.CapacityBytes, PhysicalBytes: report.FileBytes,

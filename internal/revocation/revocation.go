@@ -49,7 +49,7 @@ func Open(metadata *catalog.Catalog, cache catalog.CacheFile, logger *slog.Logge
 	known := map[string]Record{}
 	for _, file := range list.caches {
 		var saved map[string]Record
-		if err := file.Load(&saved, logger); err != nil {
+		if err := file.LoadIfReadable(&saved, logger); err != nil {
 			return nil, err
 		}
 		maps.Copy(known, saved)

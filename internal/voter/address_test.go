@@ -236,3 +236,26 @@ func TestColdStartCountsEachReportForItsOwnMemberOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestNodesAtNewAddressesAnswerWhileTheCatalogWaits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 4, time.Hour)
+	c.terminateNodes(c.listIndexes()...) // A graceful stop saves the membership cache.
+	addresses := testenv.AllocateAddresses(t, 2)
+	c.settings[0].Address, c.settings[3].Address = addresses[0], addresses[1]
+	c.startNodes(0, 1, 3)
+	c.waitUntil("the status names the running nodes", func() bool {
+		answering := c.service.GetStatus(c.ctx).Answering
+		return slices.Contains(answering, c.settings[0].Name) && slices.Contains(answering, c.settings[3].Name)
+	})
+	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, c.settings[3].Name, c.agent.GetSnapshot()), ErrRunning)
+}
+
+func TestVoterThatMissesAPollIsNotDeclaredDestroyed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.signalNodes(syscall.SIGSTOP, 0)
+	paused := c.processes[0].Process
+	defer time.AfterFunc(pollTimeout*3/2, func() { _ = paused.Signal(syscall.SIGCONT) }).Stop()
+	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, c.settings[0].Name, c.agent.GetSnapshot()), ErrRunning)
+}

@@ -380,3 +380,10 @@ func (c *testCluster) requireVolumes(expected ...string) {
 	}
 	require.ElementsMatch(c.t, expected, names)
 }
+
+func (c *testCluster) waitUntilFollowing(indexes ...int) {
+	c.t.Helper()
+	for _, index := range indexes {
+		c.waitUntil(fmt.Sprintf("node %d follows a leader", index), func() bool { return c.fetchNodeReport(index).IsFollowing })
+	}
+}

@@ -25,6 +25,8 @@ type configuration struct {
 	Index uint64
 	// Term is a term whose leader's log has the committed entries through Index, or zero if unknown.
 	Term uint64 `json:",omitempty"`
+	// IsTermCommitted means that those entries were committed in Term or before, so every later leader has them too.
+	IsTermCommitted bool `json:",omitempty" cbor:",omitempty"`
 	// Members is sorted by address. It is empty until the group has elected a leader.
 	Members []member
 }
@@ -44,9 +46,9 @@ func (c configuration) isNewerThan(other configuration) bool {
 }
 
 // findCommitIndex returns an index through which the log that ends at position is provably committed, or zero.
-// A log whose last entry is of c.Term is a prefix of the log of that term's leader.
+// A log whose last entry is of some term is a prefix of the log of that term's leader.
 func (c configuration) findCommitIndex(position *logPosition) uint64 {
-	if position == nil || position.ClusterID != c.ClusterID || position.Term != c.Term {
+	if position == nil || position.ClusterID != c.ClusterID || position.Term < c.Term || position.Term > c.Term && !c.IsTermCommitted {
 		return 0
 	}
 	return min(position.Index, c.Index)

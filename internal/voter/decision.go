@@ -26,6 +26,10 @@ type coldStart struct {
 	runningLearner types.ID
 	// dueRegistrations maps a process to the members for which it must replace a silent one.
 	dueRegistrations map[catalog.Member][]types.ID
+	// silentSpareMembers lists the destroyed voters whose spare nodes any process must fence.
+	silentSpareMembers []member
+	// vacantVoter is a destroyed voter that the quorum needs a spare node for, or zero.
+	vacantVoter types.ID
 	// waitingFor names the nodes that block the start, and message explains why.
 	waitingFor []string
 	message    string
@@ -167,6 +171,9 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 	switch {
 	case len(silent) > 0:
 		return coldStart{waitingFor: silent, message: "the catalog waits for the voters at " + strings.Join(silent, ", ") + " to start"}
+	case len(differing) > 0 && s.hasAnyLeader():
+		return coldStart{waitingFor: differing, message: "a catalog runs that was not restored from the backup that is staged here; to join it, stop this node and run " +
+			"`varve cluster restore` with that catalog's backup and peers, or to replace it, stop all nodes and restore this backup on " + strings.Join(differing, ", ")}
 	case len(differing) > 0:
 		return coldStart{waitingFor: differing, message: "the restore waits for `varve cluster restore` with the same backup on " + strings.Join(differing, ", ")}
 	case len(names) < len(initialVoters):

@@ -74,6 +74,7 @@ func (s *Service) adoptSurvey(result *survey) {
 	}
 	if result.catalogID == s.GetCatalogID() {
 		s.adoptRegistrations(result.registrations)
+		s.recordSeed(result.seed)
 	}
 	s.recordFirstVoters(result.firstVoters)
 	_ = s.recordDestroyed(result.destroyed) // updateState logs the error and retries.
@@ -103,7 +104,11 @@ func (s *Service) forwardReport(ctx context.Context, address string, replies cha
 
 // fetchReport returns the report of whichever process answers at address, or nil.
 func (s *Service) fetchReport(ctx context.Context, address string) *report {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	return s.fetchReportWithin(ctx, address, pollTimeout)
+}
+
+func (s *Service) fetchReportWithin(ctx context.Context, address string, timeout time.Duration) *report {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	reply := &report{endpoint: address}
 	err := s.callPeer(ctx, http.MethodGet, address, reportPath, nil, func(body io.Reader) error { return decodeMessage(body, reply) })
@@ -130,6 +135,9 @@ func (s *Service) recordCaller(request *http.Request) {
 	if caller.IsMember || isNewCatalog {
 		s.addresses.addHints(caller.Address, request.RemoteAddr)
 	}
+	if node, isListed := s.getNodes().GetNode(caller.Process.Node); isListed && !node.Up && node.Address != caller.Address {
+		s.movedNodes.addHints(caller.Address, request.RemoteAddr)
+	}
 }
 
 func (s *Service) postponeCreation() { s.earliestCreation.Store(new(time.Now().Add(creationDelay))) }
@@ -149,15 +157,17 @@ func (s *Service) announceCatalog(ctx context.Context) {
 	}
 }
 
-// followPeers keeps a running member's routes current, and does its part in a cold start. It returns
-// when ctx ends, a restore has replaced its group, or a cold start needs the log of this learner.
+// followPeers keeps a running member's routes current, and does its part in a cold start. It returns when ctx
+// ends, the member was removed, a restore has replaced its group, or a cold start needs the log of this learner.
 func (s *Service) followPeers(ctx context.Context, running *server) {
+	var watchdog leaderWatchdog
 	for retry.SleepAligned(ctx, electionTimeout) == nil {
-		hasFailedRequest := running.hasFailedRequest.Swap(false)
+		hasFailedRequest := running.hasFailedRequest.Swap(false) || !watchdog.startTime.IsZero()
 		learner, _ := s.getState().Configuration.findLearner()
 		// A learner never campaigns, so it does not notice the loss of its leader.
 		if hasFailedRequest || running.etcd.Lead() == 0 || learner.ID == running.etcd.MemberID() || s.addresses.hasRoutes() {
 			result := s.pollVoters(ctx, false)
+			s.replaceUnreachableLeader(ctx, &watchdog, result)
 			var plan coldStart
 			if _, hasLeader := result.findLeader(); !hasLeader {
 				plan = result.planColdStart(s.config.InitialVoters)
@@ -168,9 +178,20 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 			}
 			s.registerForColdStart(plan)
 		}
-		if s.getState().Configuration.Incarnation > running.incarnation {
+		newest := s.getState().Configuration
+		if running.isRemovedIn(newest) {
+			s.config.Logger.Info("stopping the catalog member, because it was replaced")
+			return
+		}
+		if newest.Incarnation > running.incarnation {
 			s.config.Logger.Warn("stopping the catalog member, because a restore has replaced its catalog")
 			return
 		}
 	}
+}
+
+// isRemovedIn reports whether newest has removed the member. etcd learns that only from a former peer that still runs.
+func (s *server) isRemovedIn(newest configuration) bool {
+	return newest.ClusterID == s.etcd.Cluster().ID() && newest.Index > max(s.firstSnapshotIndex, s.etcd.AppliedIndex()) &&
+		!slices.Contains(listMemberIDs(newest.Members), s.etcd.MemberID())
 }

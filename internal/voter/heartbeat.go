@@ -67,6 +67,9 @@ func (s *Service) forwardHeartbeats(ctx context.Context, running *server) {
 		relay.mutex.Unlock()
 		batch.err = s.sendHeartbeats(ctx, running, slices.Collect(maps.Keys(batch.boots)))
 		close(batch.done)
+		if batch.err != nil {
+			running.hasFailedRequest.Store(true)
+		}
 	}
 }
 

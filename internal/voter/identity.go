@@ -31,7 +31,7 @@ type peerIdentity struct {
 	CatalogID id.Catalog
 	Process   catalog.Member
 	Address   string
-	// IsMember means that the process knows of a member with its node's name.
+	// IsMember means that the process knows of a member with its node's name, or is registered for one.
 	IsMember bool
 	// MemberID is the member that the process runs or is about to start, or zero.
 	MemberID types.ID
@@ -44,6 +44,9 @@ func (s *Service) getIdentity() peerIdentity {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	identity.IsMember, identity.MemberID, identity.Registrations = s.state.Configuration.hasNode(s.config.Self.Name), s.memberID, s.state.Registrations
+	for _, m := range s.state.Configuration.Members {
+		identity.IsMember = identity.IsMember || s.state.Registrations[m.ID].Process.Node == s.config.Self.Name
+	}
 	return identity
 }
 

@@ -104,8 +104,11 @@ func TestNoEmptyCatalogIsCreatedForExistingData(t *testing.T) {
 func TestReplicaIdentifiesItsCatalogWithoutStateFile(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, time.Hour)
-	expectedID := c.fetchNodeReport(0).State.CatalogID
-	require.NotEmpty(t, expectedID)
+	var expectedID id.Catalog
+	c.waitUntil("the voter reports its catalog", func() bool { // One poll can time out.
+		expectedID = c.fetchNodeReport(0).State.CatalogID
+		return expectedID != ""
+	})
 	c.stopObserver()
 	c.signalNodes(syscall.SIGTERM, 0) // A graceful stop flushes the database.
 	require.Zero(t, c.waitForExit(0))

@@ -2,10 +2,8 @@ package voter
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -65,10 +63,7 @@ func classifyInspection(directory string, inspect func() error) error {
 	if err := inspect(); !suggestsDamage(err) {
 		return err
 	}
-	err := visitFiles(directory, os.O_RDONLY, func(file *os.File) error {
-		_, err := io.Copy(io.Discard, file)
-		return err
-	})
+	err := readAllFiles(directory)
 	if err == nil {
 		err = inspect()
 	}
@@ -82,14 +77,9 @@ func suggestsDamage(err error) bool {
 	return err != nil && !errors.As(err, new(syscall.Errno)) && !errors.Is(err, bolterrors.ErrTimeout) && !errors.Is(err, catalog.ErrUnknownFormat)
 }
 
-// isMediaError reports whether err is that of a bad sector or of a failed checksum of the file system.
-func isMediaError(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
-}
-
 func visitFiles(directory string, openFlags int, visit func(*os.File) error) error {
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
 		file, err := os.OpenFile(path, openFlags, 0)
@@ -189,12 +179,17 @@ func inspectTransaction(tx *bolt.Tx, path string, visit func(catalog.Entry)) (da
 		return databaseSummary{}, err
 	}
 	var identity []catalog.Entry
+	history := newHistoryVerifier(tx)
 	err := visitChanges(tx, func(change catalog.Entry) {
+		history.addChange(change)
 		if change.Key == catalog.IdentityKey {
 			identity = []catalog.Entry{change}
 		}
 		visit(change)
 	})
+	if err == nil {
+		err = history.verifyAll()
+	}
 	catalogID, identityErr := findCatalogID(identity)
 	if err := errors.Join(err, identityErr); err != nil {
 		return databaseSummary{catalogID: catalogID}, err // The ID identifies a damaged database too.
@@ -233,10 +228,10 @@ func readDatabaseSummary(tx *bolt.Tx) (summary databaseSummary, err error) {
 		summary.term, summary.index = binary.BigEndian.Uint64(term), binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
 	}
 	var etcdMembers []*etcdmembership.Member
-	err = tx.Bucket(schema.Members.Name()).ForEach(func(_, encoded []byte) error {
-		decoded := &etcdmembership.Member{}
+	err = tx.Bucket(schema.Members.Name()).ForEach(func(key, encoded []byte) error {
+		decoded, err := decodeMember(key, encoded)
 		etcdMembers = append(etcdMembers, decoded)
-		return json.Unmarshal(encoded, decoded)
+		return err
 	})
 	if err == nil {
 		summary.members = convertMembers(etcdMembers)

@@ -33,11 +33,12 @@ type manager struct {
 	published   []member
 	leaderSince time.Time
 	learners    learnerHistory
+	progress    progressHistory
 }
 
 // manageVoters returns when ctx ends.
 func (m *manager) manageVoters(ctx context.Context, running *server) {
-	m.published, m.leaderSince, m.learners = nil, time.Now(), learnerHistory{}
+	m.published, m.leaderSince, m.learners, m.progress = nil, time.Now(), learnerHistory{}, nil
 	var committedMembers []member
 	for isReady := false; ; {
 		membersChanged := m.members.Changed()
@@ -58,7 +59,7 @@ func (m *manager) manageVoters(ctx context.Context, running *server) {
 			committedMembers = current.Members
 		}
 		if !isReady || !running.isLeader() {
-			m.published, m.leaderSince, m.learners = nil, time.Now(), learnerHistory{}
+			m.published, m.leaderSince, m.learners, m.progress = nil, time.Now(), learnerHistory{}, nil
 		} else if err := m.reconcileVoters(ctx, running); err != nil && ctx.Err() == nil && running.isLeader() {
 			m.service.config.Logger.Warn("cannot update the voters; retrying", "error", err)
 		}
@@ -128,6 +129,8 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 		targetCount: len(m.service.config.InitialVoters), replacementDelay: m.service.config.ReplacementDelay,
 		connected: append(running.streams.listConnectedMembers(), running.etcd.MemberID()), learners: m.learners,
 	}
+	m.progress = m.progress.addObservation(running.raftNode.Status(), input.connected, input.now)
+	input.progress = m.progress
 	if err := m.publishConfiguration(ctx, input.current); err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type partition struct {
 	Isolated []id.Boot
 	// WithoutRaft lists processes that exchange no Raft messages.
 	WithoutRaft []id.Boot
+	// OnlyRaft lists processes that accept no request of a voter but those of Raft.
+	OnlyRaft []id.Boot
 }
 
 func (c *testCluster) setPartition(current partition) {
@@ -77,6 +79,7 @@ func (c *partitionedConn) isBlocked() bool {
 	caller, _ := parseIdentity(request.Header)
 	source, destination := caller.Process.Boot, c.filter.boot
 	return slices.Contains(current.Isolated, source) != slices.Contains(current.Isolated, destination) ||
+		!strings.HasPrefix(request.URL.Path, rafthttp.RaftPrefix) && slices.Contains(current.OnlyRaft, destination) ||
 		strings.HasPrefix(request.URL.Path, rafthttp.RaftPrefix) && (slices.Contains(current.WithoutRaft, source) || slices.Contains(current.WithoutRaft, destination))
 }
 

@@ -30,6 +30,7 @@ const (
 	appliedDatabasePath = "/varve/v1/applied-database"
 	heartbeatsPath      = "/varve/v1/heartbeats"
 	digestPath          = "/varve/v1/digest"
+	leadershipPath      = "/varve/v1/leadership"
 	destroyedPath       = "/varve/v1/destroyed"
 
 	credentialFileName = "credential.pem"
@@ -96,6 +97,8 @@ func (s *Service) newPeerHandler() http.Handler {
 			s.sendDatabase(running, writer)
 		case request.URL.Path == heartbeatsPath:
 			running.serveHeartbeats(writer, request)
+		case request.URL.Path == leadershipPath:
+			running.requestLeadership(request.Context())
 		case request.URL.Path == digestPath:
 			running.serveDigest(writer, request)
 		default:
@@ -179,13 +182,14 @@ func (s *Service) buildReport() report {
 	if running := s.running.Load(); running != nil {
 		s.adoptMemberState(running)
 	}
-	catalogID, hints := s.GetCatalogID(), s.addresses.collectHints()
+	catalogID, hints, movedNodeHints := s.GetCatalogID(), s.addresses.collectHints(), s.movedNodes.collectHints()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	result := report{
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
+		MovedNodeHints: movedNodeHints,
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

@@ -14,6 +14,7 @@ import (
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/varve-storage/varve/internal/pki"
 )
@@ -22,7 +23,7 @@ import (
 func getPrivateField[T any](owner any, path ...string) *T {
 	field := reflect.ValueOf(owner).Elem()
 	for _, name := range path {
-		field = field.FieldByName(name)
+		field = reflect.Indirect(field).FieldByName(name)
 	}
 	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
@@ -31,6 +32,7 @@ func getPrivateField[T any](owner any, path ...string) *T {
 // Until then the transport has no credential, so no message precedes the identity checks.
 func (s *Service) connectPeers(running *server) error {
 	peers := (*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport")).(*rafthttp.Transport)
+	running.peers = peers
 	peers.Stop()
 	peers.TLSInfo = transport.TLSInfo{
 		CertFile: s.getPath(credentialFileName), KeyFile: s.getPath(credentialFileName),
@@ -42,7 +44,7 @@ func (s *Service) connectPeers(running *server) error {
 	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
 	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
 	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
-	wrapper := memberTransport{Transport: peers, etcd: running.etcd}
+	wrapper := memberTransport{Transport: peers, etcd: running.etcd, failure: running.failure}
 	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = wrapper
 	for _, m := range running.etcd.Cluster().Members() {
 		if m.ID != running.etcd.MemberID() {
@@ -56,7 +58,15 @@ func (s *Service) connectPeers(running *server) error {
 // not identify the recipient: configurations differ between members, and all released addresses have the same host.
 type memberTransport struct {
 	*rafthttp.Transport
-	etcd *etcdserver.EtcdServer
+	etcd    *etcdserver.EtcdServer
+	failure *failureHandler
+}
+
+// Send drops the messages of a failed member, which may acknowledge entries that it has not saved.
+func (t memberTransport) Send(messages []*raftpb.Message) {
+	if t.failure.getError() == nil {
+		t.Transport.Send(messages)
+	}
 }
 
 func (t memberTransport) AddPeer(memberID types.ID, peerURLs []string) {

@@ -129,6 +129,9 @@ func (s *Service) registerProcess(memberID types.ID, process catalog.Member) {
 
 // registerForColdStart makes the registrations that plan requires of this process, except for a member that it runs.
 func (s *Service) registerForColdStart(plan coldStart) {
+	for _, m := range plan.silentSpareMembers {
+		s.registerProcess(m.ID, m.Process)
+	}
 	for _, memberID := range plan.dueRegistrations[s.getProcess()] {
 		if !s.isInFencedBackoff() && memberID != s.getIdentity().MemberID {
 			s.registerProcess(memberID, s.getProcess())
@@ -185,5 +188,6 @@ func (s *survey) planRegistrations() (plan coldStart, isComplete bool) {
 			}
 		}
 	}
-	return plan, isKnownToAll && len(plan.dueRegistrations) == 0
+	plan.silentSpareMembers = s.listSilentSpareMembers()
+	return plan, isKnownToAll && len(plan.dueRegistrations)+len(plan.silentSpareMembers) == 0
 }

@@ -45,6 +45,7 @@ type planInput struct {
 	targetCount      int
 	replacementDelay time.Duration
 	learners         learnerHistory
+	progress         progressHistory
 }
 
 // planChange returns the next step. A replacement adds a learner and waits until it has caught up. If all
@@ -74,26 +75,28 @@ func (p planInput) planChange() change {
 	if candidate, exists := p.selectCandidate(outgoing); exists && (isShort || hasOutgoing && len(voters) == p.targetCount) {
 		return change{addLearner, candidate}
 	}
-	if hasOutgoing && (len(voters) > p.targetCount || !isShort && p.isLeaving(outgoing)) {
+	if hasOutgoing && (len(voters) > p.targetCount || !isShort && p.isLeaving(outgoing) && !p.isRunning(outgoing)) {
 		return change{removeMember, outgoing}
 	}
 	return change{}
 }
 
 // selectOutgoingVoter returns the voter that is most due for replacement, among
-// those whose removal leaves a running quorum. learner may be the zero value.
+// those whose removal leaves a running quorum. A running voter stays while another does not run,
+// because a second one may have failed unnoticed. learner may be the zero value.
 func (p planInput) selectOutgoingVoter(voters []member, learner member) (outgoing member, exists bool) {
 	runningCount := p.countRunning(voters)
 	removable := configuration{Members: slices.DeleteFunc(slices.Clone(voters), func(m member) bool {
-		return runningCount-p.countRunning([]member{m}) < computeQuorum(len(voters)-1)
+		return p.isRunning(m) && runningCount < len(voters) || runningCount-p.countRunning([]member{m}) < computeQuorum(len(voters)-1)
 	})}
 	for _, isDue := range []func(member) bool{
 		func(m member) bool { return m.Process.Node == learner.Process.Node },
 		func(m member) bool { return p.isRetired(m) && !p.isUp(m) },
 		p.isLost,
 		p.isRetired,
+		func(m member) bool { return slices.ContainsFunc(voters, p.isLeaving) && !p.isUp(m) },
 		func(m member) bool { return runningCount == len(voters) && p.canLeaveCrowdedZone(m, learner) },
-		func(m member) bool { return len(voters) > p.targetCount && !p.isUp(m) },
+		func(m member) bool { return len(voters) > p.targetCount && !p.isRunning(m) },
 		func(m member) bool { return len(voters) > p.targetCount && p.isInLargestZone(m) },
 	} {
 		if outgoing, exists = removable.findMember(isDue); exists {
@@ -167,11 +170,15 @@ func (p planInput) isInLargestZone(m member) bool {
 
 func (p planInput) countRunning(members []member) (runningCount int) {
 	for _, m := range members {
-		if p.isUp(m) && p.isConnected(m) {
+		if p.isRunning(m) {
 			runningCount++
 		}
 	}
 	return runningCount
+}
+
+func (p planInput) isRunning(m member) bool {
+	return p.isUp(m) && p.isConnected(m) && !p.progress.isStalledFor(m, stallTimeout, p.now)
 }
 
 func (p planInput) isConnected(m member) bool { return slices.Contains(p.connected, m.ID) }
@@ -195,10 +202,10 @@ func (p planInput) isLeaving(m member) bool {
 
 func (p planInput) isRetired(m member) bool { return p.isLeaving(m) || p.hasMoved(m) }
 
-// isLost reports whether the member has been down for replacementDelay, or another node runs at its address.
+// isLost reports whether the member has been down or stalled for replacementDelay, or another node runs at its address.
 func (p planInput) isLost(m member) bool {
 	if p.isUp(m) {
-		return false
+		return p.progress.isStalledFor(m, max(p.replacementDelay, stallTimeout), p.now)
 	}
 	downSince := p.leaderSince
 	if node, isRegistered := p.nodes.GetNode(m.Process.Node); isRegistered && !node.Up {

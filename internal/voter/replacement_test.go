@@ -3,11 +3,16 @@ package voter
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -157,4 +162,64 @@ func TestVotersAtOtherAddressesAreReplacedByThemselves(t *testing.T) {
 		require.Equal(t, 5, input.countRunning(input.current.listVoters()))
 		require.True(t, input.current.hasNode("3") && input.current.hasNode("4"))
 	})
+}
+
+func TestRunningVoterIsNotRemovedUnlessFiveOthersRun(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := make([]membership.Node, rapid.IntRange(5, 8).Draw(t, "nodeCount"))
+		for index := range nodes {
+			nodes[index] = membership.Node{Name: id.Node(fmt.Sprint(index)), Address: fmt.Sprint(index), Up: index < 3 || rapid.Bool().Draw(t, "up"), DownSince: time.Now()}
+		}
+		nodes[0].State = membership.Draining
+		input := newPlanInput(nodes, 5)
+		minRunningCount := input.countRunning(input.current.Members)
+		input.applyAllChanges(t, func(voters []member) { require.GreaterOrEqual(t, input.countRunning(voters), minRunningCount) })
+	})
+}
+
+func TestVoterThatWasReplacedWhilePausedVotesAgain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 7, time.Hour)
+	c.signalNodes(syscall.SIGSTOP, 0)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[0].Name, membership.Draining))
+	c.waitForVoters(1, 2, 3)
+	for _, index := range []int{1, 2, 3} { // The socket buffers of node 0 may have the addition of node 3.
+		require.NoError(t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
+	}
+	c.waitForVoters(4, 5, 6)
+	c.signalNodes(syscall.SIGCONT, 0)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[0].Name, membership.Active))
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[4].Name, membership.Draining))
+	c.waitForVoters(0, 5, 6)
+}
+
+func TestVoterThatCannotWriteIsReplacedWhileItsNodeIsUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 4, 5*time.Second)
+	c.startNodes(0, 1, 2)
+	c.waitUntilUp(0, 1, 2, 4)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[4].Name, membership.Draining))
+	c.waitUntilFollowing(0, 1, 2)
+	c.limitResource(unix.RLIMIT_FSIZE, 0, 0)
+	c.createVolume("committed")
+	c.startNodes(3)
+	c.waitForVoters(1, 2, 3)
+	c.waitUntilUp(0)
+}
+
+func TestConnectedVoterThatSavesNoEntriesIsReplaced(t *testing.T) {
+	var nodes []membership.Node
+	for index := range 6 {
+		nodes = append(nodes, membership.Node{Name: id.Node(fmt.Sprint(index)), Address: fmt.Sprint(index), Up: true})
+	}
+	for matchStep, expected := range []changeKind{addLearner, noChange} {
+		input := newPlanInput(nodes, 5)
+		for step := range uint64(3) {
+			status := raft.Status{Progress: map[uint64]tracker.Progress{uint64(input.connected[0]): {Match: step * uint64(matchStep)}}}
+			status.HardState = &raftpb.HardState{Commit: new(uint64(100))}
+			input.now = input.now.Add(input.replacementDelay / 2)
+			input.progress = input.progress.addObservation(status, input.connected, input.now)
+		}
+		require.Equal(t, expected, input.planChange().kind)
+	}
 }

@@ -34,6 +34,9 @@ func TestCommitIndexCoversOnlyPrefixesOfTheCommittedLog(t *testing.T) {
 	} {
 		require.Equal(t, expected, newest.findCommitIndex(&position), "%+v", position)
 	}
+	newest.IsTermCommitted = true
+	require.Equal(t, newest.Index, newest.findCommitIndex(&logPosition{ClusterID: 1, Term: 5, Index: 12}))
+	require.Zero(t, newest.findCommitIndex(&logPosition{ClusterID: 1, Term: 3, Index: 12}))
 }
 
 // appendLogEntry extends the log of the stopped member in directory, and leaves its commit index unchanged.

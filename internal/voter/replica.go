@@ -137,7 +137,7 @@ func (s *Service) copyReplica(ctx context.Context, address, requestPath string, 
 			return err
 		}
 		summary, err := inspectDatabase(path, func(catalog.Entry) {})
-		if err != nil {
+		if err := errors.Join(err, s.verifyMemberNames(summary.members)); err != nil {
 			return err
 		}
 		if summary.catalogID != s.GetCatalogID() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,53 @@ const (
 	seedRuleVersion = 2
 )
 
+// seedRecord names the backup from which the voters have created an incarnation of the catalog.
+type seedRecord struct {
+	Incarnation clock.Timestamp
+	Digest      string
+}
+
+func (s *Service) recordSeed(seed seedRecord) {
+	_ = s.updateState(func(state *storedState) bool {
+		if seed.Incarnation <= state.Seed.Incarnation {
+			return false
+		}
+		state.Seed = seed
+		return true
+	})
+}
+
+func (s *survey) hasAnyLeader() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.reports)), func(r report) bool { return r.Phase == PhaseLeader })
+}
+
+// joinRestoredCatalog drops the staged incarnation, which is the time of the command on this node, if a running catalog was
+// created from the staged backup. An initial voter does so only beside another one in that catalog: all may be restoring it again.
+func (s *Service) joinRestoredCatalog(result *survey) (hasJoined bool) {
+	digest := s.getState().SeedDigest
+	if digest == "" || digest != result.seed.Digest {
+		return false
+	}
+	var restored configuration
+	isBeingCreated := slices.Contains(s.config.InitialVoters, s.config.Self.Address)
+	for _, r := range result.reports {
+		if current := r.State.Configuration; r.State.CatalogID == result.catalogID && current.isEstablished() && current.Incarnation == result.seed.Incarnation {
+			isBeingCreated = isBeingCreated && !slices.Contains(s.config.InitialVoters, r.Address)
+			if r.IsFollowing {
+				restored = current
+			}
+		}
+	}
+	if isBeingCreated || !restored.isEstablished() {
+		return false
+	}
+	_ = s.updateState(func(state *storedState) bool {
+		state.Configuration, state.SeedDigest = restored, ""
+		return true
+	})
+	return true
+}
+
 // StageRestore prepares the directory of a stopped node to create a new catalog from the
 // content of a backup file. The voters create it once all initial voters have staged the
 // same backup. An existing replica is renamed, not deleted.
@@ -49,7 +97,7 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 	var previous storedState
 	err = errors.Join(
 		fileio.CreateDirectory(vfs.Default, directory),
-		catalog.LoadCacheFile(statePath, &previous, slog.Default()),
+		catalog.CacheFile{FS: vfs.Default, Path: statePath}.LoadIfReadable(&previous, slog.Default()),
 		completeReplacement(directory),
 		atomicfile.Write(filepath.Join(directory, seedFileName), content))
 	if err != nil {

@@ -133,3 +133,24 @@ func TestStageRestoreRefusesInvalidFileWithoutChanges(t *testing.T) {
 	require.ErrorIs(t, err, catalog.ErrCorrupt)
 	require.NoDirExists(t, directory)
 }
+
+func TestNodesThatAreStagedAfterTheCreationJoinTheRestoredCatalog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 4, time.Hour)
+	c.createVolume("in-backup")
+	backup, err := c.catalog.CreateBackup(c.ctx, clock.FromTime(time.Now()))
+	require.NoError(t, err)
+	c.stopObserver()
+	c.killNodes(c.listIndexes()...)
+	c.stageRestore(backup, c.listIndexes()...) // Node 3 gets the latest time.
+	c.startNodes(c.listIndexes()...)
+	c.startObserver()
+	c.waitUntilUp(c.listIndexes()...)
+	c.createVolume("after-restore")
+
+	c.killNodes(0)
+	c.stageRestore(backup, 0)
+	c.startNodes(0)
+	c.waitUntilFollowing(0)
+	c.requireVolumes("in-backup", "after-restore")
+}

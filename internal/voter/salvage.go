@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,13 @@ func SalvageReplica(directory string, now clock.Timestamp, acceptDamagedLog bool
 func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(catalog.Entry)) (err error) {
 	replica, copyPath := filepath.Join(directory, replicaDirectoryName), filepath.Join(directory, salvageFileName)
 	databasePath := datadir.ToBackendFileName(replica)
-	summary, err := inspectDatabase(databasePath, func(catalog.Entry) {})
+	var newestWrite catalog.Entry
+	recordWrite := func(change catalog.Entry) {
+		if change.Value != nil {
+			newestWrite = change
+		}
+	}
+	summary, err := inspectDatabase(databasePath, recordWrite)
 	if err != nil {
 		return err
 	}
@@ -64,15 +71,13 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 	if err != nil && !acceptDamagedLog {
 		return fmt.Errorf("%w: %w", err, errDamagedLog)
 	}
-	if summary.index < content.snapshot.GetIndex() {
-		if databasePath, err = findReceivedDatabase(replica, content.snapshot.GetIndex()); err != nil {
-			return err
-		}
-		if summary, err = inspectDatabase(databasePath, func(catalog.Entry) {}); err != nil {
+	if receivedPath, err := findReceivedDatabase(replica, content.snapshot.GetIndex()); err == nil {
+		databasePath = receivedPath
+		if summary, err = inspectDatabase(databasePath, recordWrite); err != nil {
 			return err
 		}
 	}
-	transactions, err := listUnappliedTransactions(content.entries, summary.index)
+	transactions, err := listUnappliedTransactions(content.entries, summary.index, newestWrite)
 	if err != nil {
 		return err
 	}
@@ -91,16 +96,23 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 }
 
 // listUnappliedTransactions includes those beyond the local commit index, which other voters may have committed.
-func listUnappliedTransactions(entries []*raftpb.Entry, appliedIndex uint64) (transactions []*etcdserverpb.TxnRequest, err error) {
+// appliedIndex has no checksum, so the list starts after the transaction with the database's newestWrite,
+// which has a nonce. Any that the database has applied since then changed nothing, and does so again.
+func listUnappliedTransactions(entries []*raftpb.Entry, appliedIndex uint64, newestWrite catalog.Entry) (transactions []*etcdserverpb.TxnRequest, err error) {
 	for _, entry := range entries {
-		if entry.GetIndex() <= appliedIndex || entry.GetType() != raftpb.EntryNormal {
+		if entry.GetType() != raftpb.EntryNormal {
 			continue
 		}
 		var request etcdserverpb.InternalRaftRequest
 		if err := proto.Unmarshal(entry.GetData(), &request); err != nil {
 			return nil, err
 		}
-		if request.Txn != nil {
+		hasNewestWrite := slices.ContainsFunc(request.GetTxn().GetSuccess(), func(operation *etcdserverpb.RequestOp) bool {
+			return operation.GetRequestPut() != nil && bytes.Equal(operation.GetRequestPut().GetValue(), newestWrite.Value)
+		})
+		if hasNewestWrite && entry.GetIndex() <= appliedIndex {
+			transactions = nil
+		} else if request.Txn != nil {
 			transactions = append(transactions, request.Txn)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"net/http"
 	"runtime/debug"
@@ -16,14 +15,13 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
 
@@ -67,6 +65,9 @@ type server struct {
 	clients     *handoffListener
 	heartbeats  heartbeatRelay
 	streams     streamTracker
+	peers       *rafthttp.Transport
+	log         *logStorage
+	failure     *failureHandler
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex     uint64
 	hasCaughtUp, isStalled atomic.Bool
@@ -95,8 +96,6 @@ func (s *Service) buildEtcdConfig() config.ServerConfig {
 		BackendBatchInterval:        databaseCommitInterval,
 		BackendBatchLimit:           databaseCommitOperations,
 		BackendFreelistType:         bolt.FreelistMapType,
-		MaxSnapFiles:                2,
-		MaxWALFiles:                 2,
 		MaxTxnOps:                   maxTxnOperations,
 		MaxRequestBytes:             maxRequestBytes,
 		MaxConcurrentStreams:        math.MaxUint32,
@@ -108,18 +107,22 @@ func (s *Service) buildEtcdConfig() config.ServerConfig {
 	}
 }
 
-// newEtcdLogger forwards errors only. A fatal error panics, so that startServer can recover.
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	output := slog.NewLogLogger(logger.With("source", "etcd").Handler(), slog.LevelWarn).Writer()
-	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"})
-	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(output), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
-}
-
 func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	defer convertPanic(&err)
+	failure := newFailureHandler()
+	etcdConfig.Logger = failure.attachTo(etcdConfig.Logger)
+	defer failure.isEnabled.Store(true) // A failed start leaves goroutines too.
 	firstSnapshot, err := readLastSnapshot(etcdConfig.DataDir)
 	if err != nil && !etcdConfig.NewCluster { // A new group has no log yet.
 		return nil, err
+	}
+	view, err := openLogView(etcdConfig.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	if view != nil {
+		defer view.close()
+		etcdConfig.DedicatedWALDir = view.directory
 	}
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
@@ -129,19 +132,24 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes, firstSnapshotIndex: firstSnapshot.GetIndex(),
 		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
-		verificationRequests: make(chan struct{}, 1),
+		verificationRequests: make(chan struct{}, 1), failure: failure,
+	}
+	running.replaceLogStorage(etcdConfig.DataDir)
+	if view != nil {
+		err = view.redirectLog(running.log.log)
 	}
 	s.setPhase(PhaseJoining, etcd.MemberID())
-	if err := errors.Join(raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
+	if err := errors.Join(err, raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {
 		running.raftNode.Stop()
 		etcd.Cleanup()
-		return nil, err
+		return nil, errors.Join(err, running.log.Close())
 	}
+	failure.isEnabled.Store(true)
 	etcd.Start()
 	running.peerHandler = etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd)
 	running.heartbeats.monitor, running.heartbeats.hasPending = s.monitor, make(chan struct{}, 1)
 	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
-		grpc.ChainUnaryInterceptor(running.refuseUnverifiedCall, running.enforceQuota),
+		grpc.ChainUnaryInterceptor(running.refuseUnverifiedCall, running.refuseAfterFailure, running.enforceQuota),
 		grpc.ChainStreamInterceptor(running.refuseUnverifiedStream),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: catalog.KeepaliveInterval}),
@@ -155,12 +163,14 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 func convertPanic(err *error) {
 	if recovered := recover(); recovered != nil {
 		*err = fmt.Errorf("panic: %v", recovered)
+		if fatal, isFatal := recovered.(fatalError); isFatal {
+			*err = fatal.error
+		}
 	}
 }
 
-// escalatePanic must be deferred by an HTTP handler that writes to disk. net/http would recover
-// the panic of a failed write, which leaves etcd's locks held: a leader would then keep
-// sending heartbeats and never apply another entry. See journal/storage-errors.md.
+// escalatePanic must be deferred by an HTTP handler that writes to disk. net/http would recover a panic,
+// which leaves etcd's locks held: a leader would then keep sending heartbeats and never apply another entry.
 func (s *server) escalatePanic() {
 	recovered := recover()
 	if recovered == nil {
@@ -169,8 +179,7 @@ func (s *server) escalatePanic() {
 	select {
 	case <-s.etcd.StoppingNotify(): // A closed database panics too.
 	default:
-		message := fmt.Sprintf("catalog member failed: %v\n%s", recovered, debug.Stack())
-		go func() { panic(message) }()
+		s.failure.fail(fmt.Errorf("panic: %v\n%s", recovered, debug.Stack()))
 	}
 	panic(http.ErrAbortHandler)
 }
@@ -205,6 +214,7 @@ func useDatabase[T any](s *server, use func(mvcc.KV) T) (result T) {
 	select {
 	case result = <-results:
 	case <-s.etcd.StoppingNotify():
+	case <-s.failure.failed.Done():
 	}
 	return result
 }
@@ -252,8 +262,33 @@ func (s *server) transferLeadership() {
 	}
 }
 
-func (s *server) stop() {
-	s.grpcServer.Stop()
-	s.transferLeadership()
-	s.etcd.HardStop()
+// stop returns false if a failed member may still have files open. It does not wait for such
+// a member's goroutines, because those that need a lock of the failed one never end.
+func (s *server) stop() (areFilesClosed bool) {
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.grpcServer.Stop()
+	}()
+	if s.waitUnlessFailed(stopped) {
+		s.transferLeadership()
+	} else {
+		s.halt()
+	}
+	go s.etcd.HardStop()
+	if s.waitUnlessFailed(s.etcd.StopNotify()) {
+		return true
+	}
+	areFilesClosed = s.halt()
+	s.peers.Stop()    // Its streams would displace those of the next member.
+	_ = s.log.Close() // It returns no error.
+	return areFilesClosed
+}
+
+func (s *server) waitUnlessFailed(done <-chan struct{}) (isIntact bool) {
+	select {
+	case <-done:
+	case <-s.failure.failed.Done():
+	}
+	return s.failure.getError() == nil
 }

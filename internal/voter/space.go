@@ -8,10 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
@@ -19,21 +17,18 @@ import (
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-// etcd ends the process when a write fails. A member therefore writes to space that is
-// allocated in advance, and stops before it needs any that a full disk cannot supply.
+// A member writes to space that is allocated in advance, and stops before it needs any that a full disk cannot supply.
 const (
 	databaseReserveBytes = 8 << 20
 	// logReserveBytes holds the entry that crosses the end of a preallocated log segment.
 	logReserveBytes = 2 << 20
-	// minFreeBytes covers the small files that etcd creates.
-	minFreeBytes = 256 << 10
-	// snapshotMarginEntries exceeds the commits between two checks.
-	snapshotMarginEntries = 3000
-	// logPreallocationTimeout exceeds the time that etcd takes to allocate its next log segment.
-	logPreallocationTimeout = 10 * time.Second
-	// spareSegmentName is the file that etcd first uses for its next log segment.
-	spareSegmentName = "0.tmp"
+	// minSegmentFreeBytes is the unused part of the last log segment that lets a member run without a next one.
+	minSegmentFreeBytes = 1 << 20
+	// spareSegmentName is the file that becomes the next log segment. It differs from the names that etcd deletes.
+	spareSegmentName = "spare.tmp"
 )
+
+var errNoLogReserve = errors.New("the log has no space beyond its last segment")
 
 // prepareForWrites returns an error if a member could not write to the replica in directory.
 func prepareForWrites(directory string, databaseBytes int64) error {
@@ -43,23 +38,47 @@ func prepareForWrites(directory string, databaseBytes int64) error {
 			return err
 		}
 	}
-	if err := checkFreeSpace(directory); err != nil {
+	err := reserveSpace(directory, databaseBytes)
+	if err == nil && !wal.Exist(logDirectory) {
+		return checkFreeSpace(directory)
+	}
+	if err == nil {
+		err = markLogReserveError(allocateSpareSegment(directory))
+	}
+	return ignoreUnneededLogReserve(directory, err)
+}
+
+func markLogReserveError(err error) error {
+	if isOutOfSpace(err) {
+		return fmt.Errorf("%w: %w", errNoLogReserve, err)
+	}
+	return err
+}
+
+// ignoreUnneededLogReserve returns err, unless that is errNoLogReserve and the last segment is not known to be nearly full.
+func ignoreUnneededLogReserve(directory string, err error) error {
+	if !errors.Is(err, errNoLogReserve) {
 		return err
 	}
-	if err := reserveSpace(directory, databaseBytes); err != nil || !wal.Exist(logDirectory) {
-		return err
+	if tail, readErr := readLogTail(directory); readErr != nil || len(tail.content) >= minSegmentFreeBytes {
+		return nil
 	}
-	sparePath := filepath.Join(logDirectory, spareSegmentName)
+	return err
+}
+
+func allocateSpareSegment(directory string) error {
+	sparePath := filepath.Join(datadir.ToWALDir(directory), spareSegmentName)
 	if existingPath, exists := findSpareSegment(directory); exists {
 		return os.Rename(existingPath, sparePath)
 	}
 	return allocateFile(sparePath, wal.SegmentSizeBytes)
 }
 
-// checkFreeSpace allocates a file, because the free space that statfs reports ignores quotas and root's reserve.
+// checkFreeSpace fails unless etcd can allocate its two log segments. It allocates a file,
+// because the free space that statfs reports ignores quotas and root's reserve.
 func checkFreeSpace(directory string) error {
 	path := filepath.Join(directory, "probe.tmp")
-	if err := allocateFile(path, minFreeBytes); err != nil {
+	if err := allocateFile(path, 2*wal.SegmentSizeBytes); err != nil {
 		return err
 	}
 	return os.Remove(path)
@@ -83,7 +102,7 @@ func reserveSpace(directory string, databaseBytes int64) error {
 	entries, _ := os.ReadDir(datadir.ToWALDir(directory)) // A new group has no log yet.
 	for _, entry := range slices.Backward(entries) {
 		if err == nil && filepath.Ext(entry.Name()) == ".wal" {
-			return allocateAfter(filepath.Join(datadir.ToWALDir(directory), entry.Name()), wal.SegmentSizeBytes, logReserveBytes)
+			return markLogReserveError(allocateAfter(filepath.Join(datadir.ToWALDir(directory), entry.Name()), wal.SegmentSizeBytes, logReserveBytes))
 		}
 	}
 	return err
@@ -123,36 +142,16 @@ func findSpareSegment(directory string) (path string, exists bool) {
 	return "", false
 }
 
-// findSnapshotIndex returns the log index of the newest Raft snapshot file, or zero.
-func findSnapshotIndex(directory string) (newestIndex uint64) {
-	entries, _ := os.ReadDir(datadir.ToSnapDir(directory)) // Zero makes the next snapshot seem due.
-	for _, entry := range entries {
-		var term, index uint64
-		if _, err := fmt.Sscanf(entry.Name(), "%016x-%016x.snap", &term, &index); err == nil {
-			newestIndex = max(newestIndex, index)
-		}
-	}
-	return newestIndex
-}
-
 // maintainReserve returns when ctx ends or the member must stop for lack of space.
 func (s *Service) maintainReserve(ctx context.Context, running *server) {
 	directory := s.getPath(replicaDirectoryName)
 	renewer := reserveRenewer{directory: directory}
-	for lastSpareTime := time.Now(); retry.SleepAligned(ctx, manageInterval) == nil; {
+	for retry.SleepAligned(ctx, manageInterval) == nil {
 		err := renewer.renewReserve(running.etcd.Backend().Size())
-		if _, hasSpare := findSpareSegment(directory); hasSpare {
-			lastSpareTime = time.Now()
-		} else if time.Since(lastSpareTime) > logPreallocationTimeout { // etcd does not retry.
-			err = fmt.Errorf("allocate the next log segment: %w", unix.ENOSPC)
-		} else {
-			err = errors.Join(err, checkFreeSpace(directory))
+		if err == nil {
+			err = markLogReserveError(running.log.renewSpare())
 		}
-		nextSnapshotIndex := max(running.firstSnapshotIndex, findSnapshotIndex(directory)) + etcdserver.DefaultSnapshotCount
-		if running.etcd.AppliedIndex()+snapshotMarginEntries > nextSnapshotIndex {
-			err = errors.Join(err, checkFreeSpace(directory))
-		}
-		if isOutOfSpace(err) {
+		if err = ignoreUnneededLogReserve(directory, err); isOutOfSpace(err) {
 			s.config.Logger.Error("stopping the catalog member until its disk has free space", "error", err)
 			s.recordFailure(err)
 			return

@@ -24,6 +24,8 @@ type storedState struct {
 	Destroyed []catalog.Member
 	// SeedDigest identifies the staged backup until the restored catalog is established.
 	SeedDigest string
+	// Seed identifies the backup of the newest known restore. Earlier releases drop it.
+	Seed seedRecord
 	// FirstVoters lists the voter addresses of all join files that nodes of the catalog have used.
 	FirstVoters   []string
 	Registrations registrationMap
@@ -113,9 +115,10 @@ func (s *Service) adoptMemberState(running *server) configuration {
 	if s.getState().CatalogID == "" {
 		s.adoptCatalogID(running.readCatalogID())
 	}
+	hasCaughtUp := running.hasCaughtUp.Load() // Until then, the term of a copied replica is only that of its last entry.
 	current := running.getConfiguration()
 	status := running.raftNode.Status() // Read after the index, which was then committed in this term or before.
-	current.Term = status.GetTerm()
+	current.Term, current.IsTermCommitted = status.GetTerm(), hasCaughtUp
 	s.adoptConfiguration(current)
 	return current
 }

@@ -22,10 +22,12 @@ const stallTimeout = 3 * time.Second
 
 // Status describes the voters as one node sees them.
 type Status struct {
-	// Available means that a leader answered. A leader without a quorum resigns within a second.
+	// Available means that a leader answered, or a majority follows one. A leader without a quorum resigns within a second.
 	Available bool
 	// WaitingFor lists the names, or else the addresses, of the nodes that block a cold start.
 	WaitingFor []string
+	// Answering names the nodes that have answered while the catalog is unavailable, at any address.
+	Answering []id.Node
 	// Message explains why the catalog is unavailable, and what to do.
 	Message string
 	// Problems is empty if an available catalog keeps its quorum after the loss of any two machines.
@@ -44,14 +46,35 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	}
 	status.Warnings = append(status.Warnings, listZoneWarnings(result.newest, s.getNodes())...)
 	slices.Sort(status.Warnings)
-	_, status.Available = result.findLeader()
-	if status.Available {
+	if status.Available = result.hasQuorum(); status.Available {
 		status.Problems = result.listRedundancyProblems()
 		return status
 	}
 	plan := result.planColdStart(s.config.InitialVoters)
 	status.WaitingFor, status.Message = plan.waitingFor, plan.message
+	status.Answering = s.listAnsweringNodes(ctx, result, nil, pollTimeout)
 	return status
+}
+
+// listAnsweringNodes adds to the nodes in result those that answer at addresses, or at a new address that a voter knows.
+func (s *Service) listAnsweringNodes(ctx context.Context, result *survey, addresses []string, timeout time.Duration) (names []id.Node) {
+	for _, r := range result.reports {
+		names, addresses = append(names, r.Process.Node), append(addresses, r.MovedNodeHints...)
+	}
+	addresses = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addresses))), func(address string) bool {
+		_, hasAnswered := result.reports[address]
+		return hasAnswered
+	})
+	replies := make(chan *report, len(addresses))
+	for _, address := range addresses {
+		go func() { replies <- s.fetchReportWithin(ctx, address, timeout) }()
+	}
+	for range addresses {
+		if reply := <-replies; reply != nil && !areDifferentCatalogs(reply.State.CatalogID, result.catalogID) {
+			names = append(names, reply.Process.Node)
+		}
+	}
+	return names
 }
 
 // listStoppedVoters omits a voter only if its own process says that it runs that member under a leader.
@@ -115,21 +138,20 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 		result = s.pollVoters(ctx, false)
 	}
 	var processes []catalog.Member
+	var addresses, recipients []string
 	if node, exists := nodes.GetNode(name); exists {
-		processes = append(processes, catalog.Member{Node: name, Boot: node.Boot})
-	}
-	var recipients []string
-	for _, reply := range result.reports {
-		if reply.Process.Node == name {
-			return fmt.Errorf("node %s %w", name, ErrRunning)
-		}
+		processes, addresses = append(processes, catalog.Member{Node: name, Boot: node.Boot}), append(addresses, node.Address)
 	}
 	for _, m := range result.newest.Members {
 		if m.Process.Node == name {
-			processes = append(processes, m.Process)
+			processes, addresses = append(processes, m.Process), append(addresses, m.Address)
 		} else if reply, hasAnswered := result.findReport(m); hasAnswered {
 			recipients = append(recipients, reply.endpoint)
 		}
+	}
+	// An overloaded node misses a poll.
+	if slices.Contains(s.listAnsweringNodes(ctx, result, addresses, peerSilenceTimeout), name) {
+		return fmt.Errorf("node %s %w", name, ErrRunning)
 	}
 	if len(processes) == 0 {
 		return fmt.Errorf("node %q: %w", name, catalog.ErrNotFound)

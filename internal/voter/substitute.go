@@ -67,7 +67,7 @@ func (s *survey) findVoterForReplica(r report) (voterID types.ID) {
 	}
 	for _, voter := range s.newest.listVoters() {
 		switch {
-		case voter.Process.Node != r.Process.Node:
+		case !s.isNodeOfMember(r.Process.Node, voter):
 		case voter.ID == r.Log.MemberID:
 			return voter.ID
 		case slices.Contains(r.ReplicaMembers, voter.ID):
@@ -112,8 +112,10 @@ func (s *survey) planReseeding(replicas inventory) coldStart {
 	}
 	if len(plan.memberIDs) < replicas.missingCount {
 		names, text := s.describeMembers(replicas.lost)
-		return coldStart{waitingFor: names, message: fmt.Sprintf(
-			"the catalog has all its commits, but its quorum needs one of %s; start a node under that name, on an empty data directory if the disk is lost", text)}
+		destroyed, _ := configuration{Members: replicas.vacant}.findMember(func(m member) bool { return s.getPhase(m) == PhaseDestroyed })
+		return coldStart{waitingFor: names, vacantVoter: destroyed.ID, message: fmt.Sprintf(
+			"the catalog has all its commits, but its quorum needs one of %s; start a node under that name, on an empty data directory if the disk is lost, "+
+				"or any new node if it is declared destroyed", text)}
 	}
 	var newest configuration
 	for _, r := range replicas.started {

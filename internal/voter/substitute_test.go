@@ -117,7 +117,8 @@ func TestTwoMachinesAreLostWhileAMovedVoterIsReplaced(t *testing.T) {
 func TestTwoOfFourVotersLoseTheirDisks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 5, 5, time.Hour)
-	require.NoError(t, c.agent.SetState(c.ctx, c.settings[4].Name, membership.Draining))
+	c.killNodes(4)
+	c.declareDestroyed(4)
 	c.waitForVoters(0, 1, 2, 3)
 	c.killNodes(3)
 	c.createVolume("committed")
@@ -136,6 +137,46 @@ func TestTwoOfFourVotersLoseTheirDisks(t *testing.T) {
 	c.startNodes(0)
 	c.createVolume("after")
 	c.requireVolumes("committed", "after")
+}
+
+func TestNewNodesCompleteTheQuorumOfFourVoters(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 7, time.Hour)
+	c.startNodes(0, 1, 2, 3, 4)
+	c.waitUntilUp(0, 1, 2, 3, 4, 7)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[7].Name, membership.Draining))
+	c.waitForVoters(0, 1, 2, 3, 4)
+	c.waitUntil("the observer is draining", func() bool { return c.getNode(7).State == membership.Draining })
+	c.killNodes(4)
+	c.declareDestroyed(4)
+	c.waitForVoters(0, 1, 2, 3)
+	c.killNodes(3)
+	c.createVolume("committed")
+	c.killNodes(0, 1)
+	c.startNodes(3, 5, 6) // Of the survivors, only node 2 has the commit.
+	c.declareDestroyed(0, 1)
+	c.createVolume("after")
+	c.requireVolumes("committed", "after")
+	c.waitForVoters(2, 3, 5, 6)
+}
+
+func TestSilentSpareNodeIsFencedBeforeAColdStart(t *testing.T) {
+	state := storedState{Configuration: configuration{Index: 1}, Destroyed: []catalog.Member{newMember(2).Process}}
+	var reports []report
+	for index := range 3 {
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
+		reports = append(reports, report{Phase: PhaseWaiting, Log: &logPosition{MemberID: newMember(index).ID}})
+	}
+	reports[0].State = state
+	result := newSurvey(reports[:2]...)
+	spare := registration{Epoch: 2, Process: catalog.Member{Node: "spare"}}
+	for _, r := range result.reports {
+		r.State.Registrations[newMember(2).ID] = spare
+	}
+	result.registrations[newMember(2).ID] = spare
+	plan := result.planColdStart(listAddresses(state.Configuration.Members))
+	require.Empty(t, plan.starters)
+	require.Equal(t, []member{newMember(2)}, plan.silentSpareMembers)
 }
 
 // The leader, a voter and the promoted learner commit an entry. The first two then lose it, and no disk records the promotion as committed.

@@ -15,6 +15,7 @@ import (
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -29,10 +30,11 @@ const (
 	copyFailuresBeforeReady = 5
 	// waitLogDelay keeps the waits of an ordinary start out of the log.
 	waitLogDelay = creationDelay + time.Second
-	// minRestartDelay is the first delay after a failure within etcd's start. Each
-	// such failure leaks open files, so the delay doubles up to maxRestartDelay.
-	minRestartDelay = time.Second
-	maxRestartDelay = time.Hour
+	// minRestartDelay is the first delay after a failure within etcd. Each such failure can leak open files or
+	// memory, so the delay doubles up to maxRestartDelay, until a member has run for that delay and for minStableRunTime.
+	minStableRunTime = time.Minute
+	minRestartDelay  = time.Second
+	maxRestartDelay  = time.Hour
 )
 
 // supervisorState belongs to the goroutine of superviseMember.
@@ -44,10 +46,11 @@ type supervisorState struct {
 	databaseBytes int64
 	// isReplicaDurable means that rewriteReplica has succeeded since the last inspection.
 	isReplicaDurable bool
-	// hasLeakedFiles means that a failed start of etcd holds the replica's files open.
+	// hasLeakedFiles means that a failed etcd member holds the replica's files open.
 	hasLeakedFiles  bool
 	restartDelay    time.Duration
 	earliestRestart time.Time
+	fault           replicaFault
 }
 
 // superviseMember starts this node's member whenever that is due and safe.
@@ -58,8 +61,17 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 			return err
 		}
 		s.running.Store(running)
+		startTime := time.Now()
 		s.runMemberTasks(ctx, running, manager)
-		running.stop()
+		s.hasLeakedFiles = !running.stop()
+		if time.Since(startTime) > max(minStableRunTime, s.restartDelay) {
+			s.restartDelay = 0
+		}
+		if err := running.failure.getError(); err != nil {
+			s.config.Logger.Error("the catalog member has failed, and will start again", "error", err)
+			s.recordFailure(err)
+			s.delayRestart()
+		}
 		s.setPhase(PhaseStarting, 0)
 		s.running.Store(nil)
 	}
@@ -69,13 +81,13 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 // runMemberTasks returns when ctx ends, the member stops as a removed one does, or a task requires it to stop.
 func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *manager) {
 	var tasks sync.WaitGroup
-	defer tasks.Wait()
+	defer s.waitForTasks(&tasks, running)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
 	tasks.Go(func() { running.detectStalls(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
-	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.waitUntilFenced, s.verifyContinuously} {
+	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.purgeFiles, s.waitUntilFenced, s.verifyContinuously} {
 		tasks.Go(func() {
 			defer cancel()
 			task(ctx, running)
@@ -83,8 +95,33 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 	}
 	select {
 	case <-running.etcd.StoppingNotify():
+	case <-running.failure.failed.Done():
 	case <-ctx.Done():
 	}
+}
+
+// waitForTasks gives up the tasks of a failed member that wait for one of its locks.
+func (s *Service) waitForTasks(tasks *sync.WaitGroup, running *server) {
+	done := make(chan struct{})
+	go func() {
+		tasks.Wait()
+		close(done)
+	}()
+	if running.waitUnlessFailed(done) {
+		return
+	}
+	running.halt()
+	s.running.Store(nil)
+	s.setPhase(PhaseStarting, 0)
+	select {
+	case <-done:
+	case <-time.After(peerSilenceTimeout):
+	}
+}
+
+func (s *Service) delayRestart() {
+	s.restartDelay = min(max(2*s.restartDelay, minRestartDelay), maxRestartDelay)
+	s.earliestRestart = time.Now().Add(s.restartDelay)
 }
 
 func (s *Service) setPhase(phase Phase, memberID types.ID) {
@@ -114,13 +151,25 @@ func (s *Service) inspectOwnReplica() error {
 	if err := completeReplacement(s.config.Directory); err != nil {
 		return err
 	}
+	err := readAllFiles(s.getPath(replicaDirectoryName)) // A start rewrites all of them.
+	if fileio.IsMediaError(err) {
+		s.fault.recordInspection(err)
+		return fmt.Errorf("read the replica: %w", err)
+	}
 	if s.hasLeakedFiles {
 		if err := s.renewReplicaFiles(); err != nil {
+			s.fault.recordInspection(err)
 			return err
 		}
 		s.hasLeakedFiles = false
 	}
 	summary, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
+	s.fault.recordInspection(err)
+	if err == nil {
+		if err = s.verifyMemberNames(summary.configuration.Members); err != nil {
+			summary = replicaSummary{}
+		}
+	}
 	switch {
 	case errors.Is(err, errDamagedReplica):
 		s.config.Logger.Warn("catalog replica is corrupt and counts as empty", "error", err)
@@ -143,20 +192,29 @@ func (s *Service) isOwnMember(m member) bool {
 
 func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 	waitStart, loggedReason, failedCopyCount := time.Now(), "", 0
+	var watchdog leaderWatchdog
 	for {
 		result := s.pollVoters(ctx, true)
+		if s.joinRestoredCatalog(result) {
+			continue
+		}
 		leader, hasLeader := result.findLeader()
 		self, isMember := result.newest.findMember(s.isOwnMember)
 		isNamed := result.newest.hasNode(s.config.Self.Name)
+		if isNamed && s.replaceUnreachableLeader(ctx, &watchdog, result) {
+			s.markReady()
+		}
 		var running *server
 		var err error
 		switch {
 		case ctx.Err() != nil:
-		case !hasLeader:
+		case !result.hasQuorum():
 			if !isNamed {
 				s.forwardDeclarations(ctx, result)
 			}
 			running, err = s.startWithoutLeader(ctx, result)
+		case isNamed && !hasLeader:
+			err = errUnreachableLeader
 		case isMember:
 			running, err = s.startFromLeader(ctx, leader, result.newest, self)
 			failedCopyCount++
@@ -177,7 +235,7 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 			s.config.Logger.Warn("waiting for the catalog", "reason", err)
 		}
 		limit := maxPollInterval
-		if failedCopyCount >= copyFailuresBeforeReady || !isNamed && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
+		if failedCopyCount >= copyFailuresBeforeReady || !isNamed && !s.getIdentity().IsMember && !slices.Contains(s.config.InitialVoters, s.config.Self.Address) {
 			limit = slowPollInterval
 		}
 		if err := retry.Sleep(ctx, min(minPollInterval+time.Since(waitStart)/8, limit)); err != nil {
@@ -186,13 +244,13 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 	}
 }
 
-// idleAsNonVoter requires a leader of this node's catalog whose configuration does not name the node.
+// idleAsNonVoter requires a quorum of this node's catalog whose configuration does not name the node.
 func (s *Service) idleAsNonVoter(ctx context.Context) {
 	s.markReady()
 	s.setWaiting(replicaSummary{})
 	s.recordFailure(nil)
 	s.supervisorState = supervisorState{}
-	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName)
+	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName, seedFileName)
 	var discoveryRequests <-chan struct{}
 	for minimumIdle := time.After(minRediscoveryInterval); ; {
 		select {
@@ -240,6 +298,7 @@ func (s *Service) startFromLeader(ctx context.Context, leader report, current co
 		if !leader.StatesIdentity { // A leader of release 0.1.0 registers no process.
 			s.registerProcess(self.ID, s.getProcess())
 		}
+		s.keepFaultyReplica()
 		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
 		err = s.copyReplica(ctx, leader.endpoint, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })
 	}
@@ -255,6 +314,9 @@ func (s *Service) startFromLeader(ctx context.Context, leader report, current co
 // startWithoutLeader returns the running member, or the reason why it cannot start yet.
 func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*server, error) {
 	own := result.reports[s.config.Self.Address]
+	if s.updateFaultyReplica(result) {
+		return nil, errors.New("no catalog leader answered")
+	}
 	if own.Phase == PhaseStarting { // Only a cold start reads the node's own replica.
 		err := s.inspectOwnReplica()
 		if err != nil {
@@ -266,12 +328,16 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	isStarter, isCreation := slices.Contains(plan.starters, own.endpoint), !result.newest.isEstablished()
 	err := s.checkStartable(ctx, own.Log != nil)
 	s.recordFailure(err)
+	if fileio.IsMediaError(err) {
+		s.fault.recordOccurrence()
+	}
 	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
 		s.registerForColdStart(plan)
 	}
 	if err != nil {
 		return nil, err
 	}
+	s.registerSpareNode(result, plan)
 	memberID, isAssigned := plan.memberIDs[own.endpoint]
 	if isAssigned && !isStarter && plan.seedSource != "" {
 		return nil, s.reseedReplica(ctx, plan.seedSource, result.newest, memberID)
@@ -293,6 +359,7 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 		return nil, errors.New("another voter has changed its phase during the cold start")
 	}
 	if isCreation {
+		s.recordSeed(seedRecord{Incarnation: incarnation, Digest: own.State.SeedDigest})
 		if err := s.createFirstReplica(own, incarnation); err != nil {
 			s.setPhase(PhaseStarting, 0)
 			return nil, fmt.Errorf("prepare the catalog replica: %w", err)
@@ -335,18 +402,21 @@ func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.
 	err = prepareForWrites(etcdConfig.DataDir, s.databaseBytes)
 	if err == nil {
 		running, err = s.startServer(etcdConfig, incarnation, bounds)
-		s.hasLeakedFiles = err != nil
+		if s.hasLeakedFiles = err != nil; err == nil {
+			s.fault = replicaFault{}
+		} else if suggestsDamage(err) {
+			s.fault.isLoadFailure = true
+			s.fault.recordOccurrence()
+		}
 	}
 	s.recordFailure(err)
 	if s.hasLeakedFiles {
-		s.restartDelay = min(max(2*s.restartDelay, minRestartDelay), maxRestartDelay)
-		s.earliestRestart = time.Now().Add(s.restartDelay)
+		s.delayRestart()
 	}
 	if err != nil {
 		s.setPhase(PhaseStarting, 0)
 		return nil, fmt.Errorf("start the catalog member: %w", err)
 	}
-	s.restartDelay = 0
 	s.config.Logger.Info("catalog member started", "member", running.etcd.MemberID())
 	return running, nil
 }

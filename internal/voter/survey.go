@@ -57,6 +57,8 @@ type report struct {
 	IsFollowing bool
 	// Hints lists addresses from which members have polled this node.
 	Hints []string
+	// MovedNodeHints lists the new addresses of nodes that have polled this one.
+	MovedNodeHints []string `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.
 	StartMarker string `json:",omitempty"`
 }
@@ -96,6 +98,8 @@ type survey struct {
 	destroyed        []catalog.Member
 	firstVoters      []string
 	registrations    registrationMap
+	// seed is the newest in reports.
+	seed seedRecord
 }
 
 // buildSurvey evaluates reports for the catalog of the first one, which is the polling node's own.
@@ -134,6 +138,9 @@ func (s *survey) addReport(r report) {
 	if r.State.CatalogID == s.catalogID {
 		s.isNewestVerified = s.isNewestVerified || !s.newest.isNewerThan(r.State.Configuration)
 		s.registrations = mergeRegistrations(s.registrations, r.State.Registrations)
+		if r.State.Seed.Incarnation > s.seed.Incarnation {
+			s.seed = r.State.Seed
+		}
 	}
 }
 
@@ -155,11 +162,11 @@ func (s *survey) findReport(m member) (found report, exists bool) {
 			occupied, _ := s.newest.findMemberAt(r.Address)
 			r.MemberID = occupied.ID
 		}
-		if r.Process.Node != m.Process.Node && (r.MemberID != m.ID || !r.hasStarted(m)) {
+		if !s.isNodeOfMember(r.Process.Node, m) && (r.MemberID != m.ID || !r.hasStarted(m)) {
 			continue
 		}
 		rank := 1
-		for _, isPreferred := range []bool{r.hasStarted(m), r.Process == m.Process, r.endpoint == m.Address, r.endpoint == r.Address} {
+		for _, isPreferred := range []bool{r.hasStarted(m), r.Process == m.Process, r.Process.Node == m.Process.Node, r.endpoint == m.Address, r.endpoint == r.Address} {
 			rank *= 2
 			if isPreferred {
 				rank++

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/retry"
 )
 
@@ -71,9 +72,9 @@ func (s *Service) inspectRunningReplica(ctx context.Context, running *server) (e
 	for range 3 {
 		_, _, err = readLog(directory, running.etcd.AppliedIndex())
 		if err == nil {
-			err = running.inspectOpenDatabase(datadir.ToBackendFileName(directory))
+			err = running.inspectOpenDatabase(datadir.ToBackendFileName(directory), s.verifyMemberNames)
 		}
-		if errors.Is(err, errStopping) || !suggestsDamage(err) && !isMediaError(err) {
+		if errors.Is(err, errStopping) || !suggestsDamage(err) && !fileio.IsMediaError(err) {
 			return err
 		}
 		if err := errors.Join(retry.Sleep(ctx, heartbeatInterval), running.etcd.LinearizableReadNotify(ctx)); err != nil {
@@ -84,13 +85,13 @@ func (s *Service) inspectRunningReplica(ctx context.Context, running *server) (e
 }
 
 // inspectOpenDatabase inspects the last commit of the database. A snapshot of the backend would force another commit.
-func (s *server) inspectOpenDatabase(path string) error {
+func (s *server) inspectOpenDatabase(path string, verifyMembers func([]member) error) error {
 	return s.readDatabase(func(mvcc.KV) error {
 		readTx := s.etcd.Backend().ConcurrentReadTx()
 		defer readTx.RUnlock()
 		return (*getPrivateField[*bolt.Tx](readTx, "baseReadTx", "tx")).DB().View(func(tx *bolt.Tx) error {
-			_, err := inspectTransaction(tx, path, func(catalog.Entry) {})
-			return err
+			summary, err := inspectTransaction(tx, path, func(catalog.Entry) {})
+			return errors.Join(err, verifyMembers(summary.members))
 		})
 	})
 }

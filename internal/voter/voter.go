@@ -10,7 +10,7 @@
 //     declared destroyed, and only as part of a minimal quorum that includes the most
 //     complete log. That log's vote is then necessary for any election.
 //   - Two lost machines never cost a commit or the quorum, at any step of a replacement. A cold start
-//     then runs the learner's replica as a voter, or gives a lost voter a copy of a survivor's database.
+//     then runs the learner's replica as a voter, or gives a lost voter or a spare node a copy of a survivor's database.
 //   - A member serves clients and copies only while its records equal those of the largest group of running voters.
 //   - The group never differs from its initial size by more than one voter.
 //   - A member is a catalog ID and a node name. An address is a hint: a report, a log or a Raft
@@ -19,7 +19,7 @@
 //     every registration that its sender knew. A process is registered before the barrier or the survey
 //     that lets it start, so no later quorum counts an earlier process. See models/voter.pml.
 //   - A replica or state file is replaced only by one of the same catalog. A replica counts as
-//     lost only if it is absent, or its content was read and is damaged.
+//     lost only if it is absent, its content was read and is damaged, or it stays unusable while the intact ones are a quorum.
 package voter
 
 import (
@@ -92,6 +92,8 @@ type Service struct {
 	// startMarker is the result of findStartMarker in Open.
 	startMarker string
 	addresses   addressBook
+	// movedNodes has the addresses from which known nodes have polled this one, if they differ from the registered ones.
+	movedNodes addressBook
 	// isSearching means that the last poll found no leader and missed members.
 	isSearching      atomic.Bool
 	earliestCreation atomic.Pointer[time.Time]
@@ -125,14 +127,14 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), discoveryRequests: make(chan struct{}, 1), phase: PhaseStarting,
-		addresses: addressBook{hints: map[string]time.Time{}},
+		addresses: addressBook{hints: map[string]time.Time{}}, movedNodes: addressBook{hints: map[string]time.Time{}},
 	}
 	s.registrationsContext, s.cancelRegistrationsContext = context.WithCancel(context.Background())
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
 	if err := fileio.CreateDirectory(vfs.Default, config.Directory); err != nil {
 		return nil, err
 	}
-	if err := catalog.LoadCacheFile(s.getPath(stateFileName), &s.state, config.Logger); err != nil {
+	if err := (catalog.CacheFile{FS: vfs.Default, Path: s.getPath(stateFileName)}).LoadIfReadable(&s.state, config.Logger); err != nil {
 		return nil, err
 	}
 	// Any other error concerns only a cold start, which reports it.

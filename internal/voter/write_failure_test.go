@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,21 +16,88 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/testenv"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-func TestLeaderExitsAfterFailedWriteAndRecoversAtRestart(t *testing.T) {
-	c := startCluster(t, 5, 5, time.Hour)
-	c.createVolume("before")
-	leader := c.findLeader()
-	require.NoError(t, unix.Prlimit(c.processes[leader].Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
-	c.createVolume("during")
-	require.NotZero(t, c.waitForExit(leader))
+// limitResource sets the soft limit of resource in the node processes at indexes, until restore is called.
+func (c *testCluster) limitResource(resource int, limit uint64, indexes ...int) (restore func()) {
+	var original unix.Rlimit
+	require.NoError(c.t, unix.Prlimit(c.processes[indexes[0]].Process.Pid, resource, nil, &original))
+	setLimit := func(limit uint64) {
+		for _, index := range indexes {
+			require.NoError(c.t, unix.Prlimit(c.processes[index].Process.Pid, resource, &unix.Rlimit{Cur: limit, Max: original.Max}, nil))
+		}
+	}
+	setLimit(limit)
+	return func() { setLimit(original.Cur) }
+}
 
-	c.startNodes(leader)
-	c.waitUntilUp(leader)
-	c.killNodes(c.listIndexes(leader)[:2]...)
-	c.requireVolumes("before", "during")
+func (c *testCluster) waitForStartFailure(index int, expected error) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("node %d reports %q", index, expected), func() bool {
+		r := c.fetchNodeReport(index)
+		return !r.isRunning() && strings.Contains(r.StartFailure, expected.Error())
+	})
+}
+
+func TestLeaderRecoversFromAFailedWriteWithoutRestart(t *testing.T) {
+	for name, causeWrite := range map[string]func(c *testCluster, leader int){
+		"log": func(*testCluster, int) {},
+		"database": func(c *testCluster, leader int) { // The request commits the database, and appends nothing to the log.
+			_ = c.service.downloadDatabase(c.ctx, c.settings[leader].Address, appliedDatabasePath, filepath.Join(c.t.TempDir(), "copy"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5, 5, time.Hour)
+			c.waitUntilRedundant()
+			c.createVolume("before")
+			leader := c.findLeader()
+			restoreLimit := c.limitResource(unix.RLIMIT_FSIZE, 0, leader)
+			causeWrite(c, leader)
+			c.createVolume("during")
+			c.waitForStartFailure(leader, unix.EFBIG)
+
+			restoreLimit()
+			c.waitUntilRedundant()
+			c.killNodes(c.listIndexes(leader)[:2]...)
+			c.requireVolumes("before", "during")
+		})
+	}
+}
+
+func TestNoCommitSucceedsWhileMostLogsFail(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	c.waitUntilFollowing(0, 1, 2)
+	c.createVolume("before")
+	followers := c.listIndexes(c.findLeader())
+	restoreLimit := c.limitResource(unix.RLIMIT_FSIZE, 0, followers...)
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+	defer cancel()
+	_, err := c.catalog.RaiseGeneration(ctx)
+	require.Error(t, err)
+
+	restoreLimit()
+	c.createVolume("after")
+	c.waitUntilFollowing(0, 1, 2)
+	c.requireVolumes("before", "after")
+}
+
+func TestFailedPurgeDoesNotStopAVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, time.Hour)
+	c.createVolume("before")
+	c.killNodes(0)
+	snapshotDirectory := datadir.ToSnapDir(filepath.Join(c.settings[0].Directory, replicaDirectoryName))
+	for index := range 3 { // A purge cannot remove a directory that has content.
+		require.NoError(t, os.MkdirAll(filepath.Join(snapshotDirectory, fmt.Sprintf("%016x.snap.db", index), "content"), 0o700))
+	}
+	c.startNodes(0)
+	c.waitUntilUp(0)
+	c.requireVolumes("before")
 }
 
 func (c *testCluster) waitForStatusMessage(expected string) (message string) {
@@ -92,7 +160,7 @@ func fillDisk(t *testing.T, directory string) (freeSpace func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var filler sync.WaitGroup
 	filler.Go(func() {
-		for retry.Sleep(ctx, 10*time.Millisecond) == nil {
+		for retry.Sleep(ctx, time.Millisecond) == nil {
 			appendUntilFull()
 		}
 	})
@@ -105,18 +173,65 @@ func fillDisk(t *testing.T, directory string) (freeSpace func()) {
 	return freeSpace
 }
 
-func TestVotersOnFullDisksStopWithoutExitAndRecoverWithSpace(t *testing.T) {
-	t.Parallel()
+// startClusterOnSmallDisk starts three voters that share the file system at disk.
+func startClusterOnSmallDisk(t *testing.T) (c *testCluster, disk string) {
 	testenv.RequireRoot(t)
-	disk := t.TempDir()
+	disk = t.TempDir()
 	require.NoError(t, unix.Mount("tmpfs", disk, "tmpfs", 0, "size=256m"))
 	t.Cleanup(func() { require.NoError(t, unix.Unmount(disk, unix.MNT_DETACH)) })
-	c := newCluster(t, 3, 3, time.Hour)
+	c = newCluster(t, 3, 3, time.Hour)
 	for index := range 3 {
 		c.settings[index].Directory = filepath.Join(disk, fmt.Sprint(index))
 	}
 	c.startNodes(0, 1, 2)
 	c.waitUntilUp(0, 1, 2, 3)
+	return c, disk
+}
+
+func TestVotersRestartOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.createVolume("before")
+	c.waitUntilFollowing(0, 1, 2)
+	fillDisk(t, disk)
+	for _, name := range []string{"first", "second"} {
+		c.signalNodes(syscall.SIGTERM, 0, 1, 2)
+		require.Zero(t, c.waitForExit(0)+c.waitForExit(1)+c.waitForExit(2))
+		c.startNodes(0, 1, 2)
+		c.createVolume(name)
+	}
+	c.killNodes(0, 1, 2) // Only the logs have the last commit.
+	c.startNodes(0, 1, 2)
+	c.requireVolumes("before", "first", "second")
+}
+
+func TestVotersTakeRaftSnapshotsOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.waitUntilFollowing(0, 1, 2)
+	fillDisk(t, disk)
+	records := catalog.NewCollection[int](c.catalog, "counter")
+	var writers errgroup.Group
+	const writerCount = 100
+	for writer := range writerCount {
+		writers.Go(func() (err error) {
+			for index := 0; err == nil && index <= etcdserver.DefaultSnapshotCount/writerCount; index++ {
+				_, err = c.catalog.Transact(c.ctx, func(tx *catalog.Transaction) error { return records.Write(tx, fmt.Sprint(writer), index) })
+			}
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+	c.waitUntil("the log has a snapshot", func() bool {
+		snapshot, _ := readLastSnapshot(filepath.Join(c.settings[0].Directory, replicaDirectoryName))
+		return snapshot.GetIndex() >= etcdserver.DefaultSnapshotCount
+	})
+	c.createVolume("after")
+}
+
+func TestVotersOnFullDisksStopWithoutExitAndRecoverWithSpace(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
 	freeSpace := fillDisk(t, disk)
 	c.createVolume("in-reserved-space")
 

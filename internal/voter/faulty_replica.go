@@ -1,0 +1,83 @@
+package voter
+
+import (
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/varve-storage/varve/internal/fileio"
+)
+
+const (
+	// replicaFaultTimeout is the time for which a cold start waits for a replica that the other voters can do without.
+	replicaFaultTimeout = 10 * time.Second
+	// faultyReplicaDirectoryName keeps the last replica that was given up. Its bad sectors thus stay allocated.
+	faultyReplicaDirectoryName = "replica.faulty"
+)
+
+// replicaFault describes a replica that gives media errors, or whose content etcd cannot load.
+type replicaFault struct {
+	// startTime is zero without a fault.
+	startTime     time.Time
+	isLoadFailure bool
+	// isGivenUp means that the node reports no log.
+	isGivenUp bool
+}
+
+func (f *replicaFault) recordOccurrence() {
+	if f.startTime.IsZero() {
+		f.startTime = time.Now()
+	}
+}
+
+func (f *replicaFault) recordInspection(err error) {
+	if f.isGivenUp = false; fileio.IsMediaError(err) {
+		f.recordOccurrence()
+	} else if !f.isLoadFailure {
+		f.startTime = time.Time{}
+	}
+}
+
+func readAllFiles(directory string) error {
+	return visitFiles(directory, os.O_RDONLY, func(file *os.File) error {
+		_, err := io.Copy(io.Discard, file)
+		return err
+	})
+}
+
+// updateFaultyReplica counts this node's replica as lost while its fault has timed out and
+// the intact replicas of other nodes are a quorum. It reports whether it has changed the phase.
+func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
+	voters, intactCount := result.newest.listVoters(), 0
+	for _, voter := range voters {
+		if r, _ := result.findReport(voter); r.Process != s.getProcess() && (r.hasStarted(voter) || result.findVoterForReplica(r) == voter.ID) {
+			intactCount++
+		}
+	}
+	isGivenUp := !s.fault.startTime.IsZero() && time.Since(s.fault.startTime) >= replicaFaultTimeout && intactCount >= computeQuorum(len(voters))
+	if isGivenUp == s.fault.isGivenUp {
+		return false
+	}
+	if s.fault.isGivenUp = isGivenUp; isGivenUp {
+		s.config.Logger.Warn("the catalog starts without this node's faulty replica", "error", s.buildReport().StartFailure)
+		s.setWaiting(replicaSummary{})
+	} else {
+		s.setPhase(PhaseStarting, 0)
+	}
+	return true
+}
+
+// keepFaultyReplica links the files of a replica that was given up, before a copy replaces it.
+func (s *Service) keepFaultyReplica() {
+	if !s.fault.startTime.IsZero() {
+		path := s.getPath(faultyReplicaDirectoryName)
+		removalErr := os.RemoveAll(path)
+		if _, err := vfs.Clone(vfs.Default, vfs.Default, s.getPath(replicaDirectoryName), path, vfs.CloneTryLink); err != nil {
+			s.config.Logger.Warn("cannot keep the faulty catalog replica", "error", errors.Join(removalErr, err))
+		}
+	}
+	s.fault = replicaFault{}
+}

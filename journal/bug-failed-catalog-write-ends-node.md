@@ -1,0 +1,15 @@
+# A failed write of the catalog ended the node
+
+Found by a model testing known suspicions. One failed sync of the Raft log ended the process, with its attached volumes.
+
+**Cause.** etcd logs such errors as fatal on its own goroutines, often with locks held.
+
+**Fix.** The member crashes alone. The hook of the logger ends the calling goroutine. The supervisor stops Raft and its transport, closes the log and the database file without a commit, and starts the member again like any other. After a failed append, `logStorage` first halts the member and then lets the Raft loop go on, because only then can etcd stop and free its memory.
+
+A child process was rejected: the heartbeat monitor, fencing and verification all call into the member.
+
+A node with a broken disk now stays up, so the leader also replaces a voter that has saved no entries for 2 minutes. A tester had seen that a voter with a hung disk was never replaced.
+
+**Cost.** A failure that leaves a lock held leaks the goroutines, the index and the mapping of that member, so the restart delay doubles up to an hour. A bad sector under an uncached page of the mapped database still ends the process (by the code; not run).
+
+**Test.** `TestLeaderRecoversFromAFailedWriteWithoutRestart`, `TestNoCommitSucceedsWhileMostLogsFail`, `TestVoterThatCannotWriteIsReplacedWhileItsNodeIsUp`, `TestConnectedVoterThatSavesNoEntriesIsReplaced`.
