@@ -75,7 +75,12 @@ func parseRetention(retention *durationpb.Duration) (time.Duration, error) {
 	return retention.AsDuration(), nil
 }
 
-func parsePrecondition(precondition *varvev1.Precondition) (volume.Precondition, error) {
+// parsePrecondition must have isRequired for a request that fences a writer or replaces its data.
+// A gRPC deadline is relative, so a node that was paused runs such a request after any delay.
+func parsePrecondition(precondition *varvev1.Precondition, isRequired bool) (volume.Precondition, error) {
+	if precondition == nil && isRequired {
+		return volume.Precondition{}, fmt.Errorf("%w: precondition is required; send the id and epoch from GetVolume", volume.ErrInvalidArgument)
+	}
 	if precondition == nil {
 		return volume.Precondition{}, nil
 	}
@@ -95,7 +100,7 @@ func parseID[ID id.Volume | id.Attachment | id.Move](fieldName, text string) (ID
 func formatVolume(info volume.Info) *varvev1.Volume {
 	return &varvev1.Volume{
 		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes, SectorSize: uint32(info.SectorSize),
-		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated,
+		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated, HasMoved: info.HasMoved,
 		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
 		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,
 		LiveBytes: info.Usage.LiveBytes, HistoryBytes: info.Usage.HistoryBytes, WrittenBytesPerSecond: info.Usage.WrittenBytesPerSecond,

@@ -54,7 +54,7 @@ var policy = map[string]methodRule{
 	varvev1.VolumeService_UpdateLabels_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_BeginFormat_FullMethodName:    {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_FinishFormat_FullMethodName:   {roles: provisioners, isAudited: true},
-	varvev1.VolumeService_RestoreVolume_FullMethodName:  {roles: provisioners, isAudited: true},
+	varvev1.VolumeService_RestoreVolume_FullMethodName:  {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_UndeleteVolume_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetRetention_FullMethodName:   {roles: operators, isAudited: true, ordersAttempts: true},
 	varvev1.VolumeService_SetWriteLimits_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/volume"
 )
 
@@ -21,7 +22,7 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 		Role: string(getCaller(ctx).Role),
 	})
 	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed, UndoTimes: map[string]*timestamppb.Timestamp{}}
-	if err != nil || !isResumed {
+	if response.Revision = int64(plan.Revision); err != nil || !isResumed {
 		return response, err
 	}
 	undoTimes, err := s.Volumes.ListUndoTimes(ctx, plan)
@@ -41,7 +42,7 @@ func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.Li
 }
 
 func (s *restorePlanService) EndRestorePlan(ctx context.Context, request *varvev1.EndRestorePlanRequest) (*emptypb.Empty, error) {
-	return &emptypb.Empty{}, s.Volumes.EndRestorePlan(ctx, request.Id)
+	return &emptypb.Empty{}, s.Volumes.EndRestorePlan(ctx, request.Id, id.Revision(request.Revision))
 }
 
 func formatRestorePlan(plan volume.RestorePlan) *varvev1.RestorePlan {

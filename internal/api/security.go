@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
 	"path"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -25,9 +23,8 @@ import (
 )
 
 const (
-	maxAuditRecordCount     = 1000
-	maxAuditedRequestLength = 1024
-	auditQueryTimeout       = 5 * time.Second
+	maxAuditRecordCount = 1000
+	auditQueryTimeout   = 5 * time.Second
 )
 
 var listAuditMethod = transport.Method{Code: 0x0703, Lane: transport.LaneBulk, Name: "node.listAudit", Match: transport.MatchName}
@@ -124,7 +121,7 @@ func (s *Server) newAuditRecord(requester caller, method string, request any) au
 		pairing.Credential, request = nil, pairing // The credential has a private key.
 	}
 	if message, ok := request.(proto.Message); ok {
-		record.Request = fmt.Sprintf("%.*s", maxAuditedRequestLength, protojson.MarshalOptions{UseProtoNames: true}.Format(message))
+		record.Request = formatAuditedRequest(message)
 	}
 	return record
 }

@@ -60,7 +60,7 @@ func (s *volumeService) ListVolumes(ctx context.Context, request *varvev1.ListVo
 }
 
 func (s *volumeService) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolumeRequest) (*varvev1.RestoreVolumeResponse, error) {
-	precondition, err := parsePrecondition(request.Precondition)
+	precondition, err := parsePrecondition(request.Precondition, !request.DryRun)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (s *volumeService) ResizeVolume(ctx context.Context, request *varvev1.Resiz
 }
 
 func (s *volumeService) DeleteVolume(ctx context.Context, request *varvev1.DeleteVolumeRequest) (*varvev1.Volume, error) {
-	precondition, err := parsePrecondition(request.Precondition)
+	precondition, err := parsePrecondition(request.Precondition, true)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.AttachVolumeRequest) (*varvev1.Attachment, error) {
-	precondition, err := parsePrecondition(request.Precondition)
+	precondition, err := parsePrecondition(request.Precondition, request.At == nil && (request.Force || request.TakeoverDelay != nil))
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func getHost(address string) string {
 }
 
 func (s *volumeService) DetachVolume(ctx context.Context, request *varvev1.DetachVolumeRequest) (*varvev1.Volume, error) {
-	precondition, err := parsePrecondition(request.Precondition)
+	precondition, err := parsePrecondition(request.Precondition, !request.Views)
 	if err != nil {
 		return nil, err
 	}

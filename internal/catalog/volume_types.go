@@ -70,6 +70,8 @@ type Volume struct {
 	LastExpiry *VolumeExpiry `cbor:",omitempty"`
 	// LastRestore is zero if the volume was never restored.
 	LastRestore VolumeRestore
+	// RestoreFence is set from the fence of a restore until its publish.
+	RestoreFence RestoreFence `cbor:",omitempty"`
 	// PendingRestore is set while a restore may hold a stamp that it has not published.
 	PendingRestore PendingRestore `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
@@ -161,7 +163,7 @@ type VolumeRestore struct {
 	// The remaining fields describe the last execution, whereas a repetition keeps UndoTime.
 	// They are zero after a node of an earlier release has rewritten the record.
 	Time clock.Timestamp `cbor:",omitempty"`
-	// FencedEpoch is the epoch that the restore ended.
+	// FencedEpoch is the epoch that the first attempt of the restore ended.
 	FencedEpoch id.Epoch `cbor:",omitempty"`
 	PlanID      string   `cbor:",omitempty"`
 	// RequestRevision orders commands. It is the revision of the plan or, without one, of the fence.
@@ -175,4 +177,12 @@ type PendingRestore struct {
 	Pin id.Pin `cbor:",omitempty"`
 	// Attempt counts from zero.
 	Attempt int `cbor:",omitempty"`
+}
+
+// RestoreFence lets an interrupted restore continue under its first precondition. It is void once another fence follows.
+type RestoreFence struct {
+	// RequestEpoch is the epoch in the precondition, and FencedEpoch the one that the last attempt ended.
+	RequestEpoch id.Epoch        `cbor:",omitempty"`
+	FencedEpoch  id.Epoch        `cbor:",omitempty"`
+	To           clock.Timestamp `cbor:",omitempty"`
 }

@@ -219,6 +219,18 @@ func TestCredentialIsIssuedAuditedRotatedAndRevoked(t *testing.T) {
 	alice.requireSuccess("volume list")
 }
 
+func TestCredentialIssueReplacesARevokedCredential(t *testing.T) {
+	administrator := startTestCluster(t)
+	line := "credential issue alice --role read-only --out " + filepath.Join(t.TempDir(), "alice.yaml")
+	serial := administrator.requireObject(line)["serial"].(string)
+	require.Equal(t, serial, administrator.requireObject(line)["serial"])
+	administrator.requireSuccess("credential revoke " + serial)
+	require.Eventually(t, func() bool {
+		exitStatus, stdout, _ := administrator.executeCommand(line)
+		return exitStatus == ExitSuccess && !strings.Contains(stdout, serial)
+	}, time.Minute, 100*time.Millisecond)
+}
+
 func TestWriteLimitsChangeIndependently(t *testing.T) {
 	runner := startTestCluster(t)
 	require.Contains(t, runner.requireSuccess("volume create data --size 1Mi --max-writes-per-second 500"), "500 writes/s")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +13,11 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/pki"
 )
+
+const revocationQueryTimeout = 5 * time.Second
 
 type credentialReport struct {
 	Cluster        string   `json:"cluster"`
@@ -65,12 +69,19 @@ func newCredentialIssueCommand(app *application) *cobra.Command {
 		Short:   "Write a client configuration with a new credential, offline",
 		Example: "  varve credential issue alice --role operator --out alice.yaml",
 		Args:    acceptNames(cobra.ExactArgs(1)),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := app.loadCluster()
 			if err != nil {
 				return err
 			}
+			previousFile, _ := config.LoadClient(outputPath) // IssueClientFile reports a file that is invalid.
+			previous, _ := previousFile.SelectCluster(cluster.Name)
 			credential, err := cluster.IssueClientFile(outputPath, role, arguments[0], validity)
+			if err == nil && credential == previous.Credential && app.isRevoked(command.Context(), cluster, credential) {
+				var rotation config.Rotation
+				rotation, err = cluster.RotateClientFile(outputPath, validity)
+				credential = rotation.Credential
+			}
 			if err != nil {
 				return err
 			}
@@ -83,6 +94,23 @@ func newCredentialIssueCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&outputPath, "out", "", "`FILE` to create")
 	requireFlags(command, "role", "out")
 	return command
+}
+
+// isRevoked asks the cluster about credential. Issuing works offline, so without an answer it only warns.
+func (app *application) isRevoked(ctx context.Context, selected config.Cluster, credential pki.Credential) bool {
+	ctx, cancel := context.WithTimeout(ctx, revocationQueryTimeout)
+	defer cancel()
+	identity, identityErr := credential.GetIdentity()
+	cluster, err := app.connectToCluster(app.configPath, selected)
+	var response *varvev1.ListRevocationsResponse
+	if err == nil {
+		response, err = cluster.ListRevocations(ctx, &varvev1.ListRevocationsRequest{})
+		_ = cluster.Close() // The answer is complete.
+	}
+	if err := cmp.Or(identityErr, err); err != nil {
+		fmt.Fprintf(app.stderr, "Warning: the file keeps its credential, which may be revoked; `varve credential rotate` replaces it: %s\n", describeError(err))
+	}
+	return slices.ContainsFunc(response.GetRevocations(), func(revocation *varvev1.Revocation) bool { return revocation.Serial == identity.Serial })
 }
 
 func newCredentialShowCommand(app *application) *cobra.Command {

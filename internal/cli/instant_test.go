@@ -113,6 +113,20 @@ func TestRepeatedGroupRestoreKeepsLaterWrites(t *testing.T) {
 	}
 }
 
+func TestFailedCheckKeepsAPlanThatAnotherCommandHasResumed(t *testing.T) {
+	runner := startTestCluster(t)
+	for _, name := range []string{"a", "b"} {
+		runner.requireSuccess("volume create --size 1Mi " + name)
+	}
+	runner.attachVolume("a")
+	const line = "volume restore a b --to " + presentAge
+	// The first command prints its instant between its plan and its check.
+	stderr := &interruptingWriter{trigger: "Using the instant", cancel: func() { runner.interruptCommand(line+" --force", "Using the instant") }}
+	require.Equal(t, ExitFailure, Run(t.Context(), runner.splitArguments(line), io.Discard, stderr))
+	require.Contains(t, stderr.output.String(), "no volume was changed")
+	require.Contains(t, runner.requireSuccess("volume restore --abort b"), "Ended the restore")
+}
+
 func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 	runner := startTestCluster(t)
 	runner.requireSuccess("volume create data --size 1Mi")
@@ -132,6 +146,27 @@ func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 	runner.requireFailure(ExitFailure, "volume clone other past --at "+presentAge, "already exists")
 	runner.requireSuccess("volume delete past")
 	runner.requireFailure(ExitFailure, "volume clone data past", "undelete or purge")
+}
+
+func TestRepeatedCopyFailsOnceItsSourceHasChanged(t *testing.T) {
+	runner := startTestCluster(t)
+	runner.requireSuccess("volume create data --size 1Mi --label team=shop")
+	runner.requireSuccess("volume create other --size 1Mi --label team=shop")
+	export := runner.attachVolume("data")
+	lines := []string{
+		"snapshot create data single", "volume clone data copy", "snapshot create --selector team=shop group", "snapshot create other grown",
+		"snapshot create data past --at " + presentAge,
+	}
+	for _, line := range lines {
+		runner.requireSuccess(line)
+		runner.requireSuccess(line)
+	}
+	require.NoError(t, export.Write(t.Context(), 0, []byte("later")))
+	runner.requireSuccess("volume resize other --size 2Mi")
+	runner.requireSuccess("snapshot create data barrier") // Cluster time is after the write when this returns.
+	for _, line := range lines {
+		runner.requireFailure(ExitFailure, line, "has changed since")
+	}
 }
 
 func TestCopyIsARepetitionOnlyWithinTheWindow(t *testing.T) {

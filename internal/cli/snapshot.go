@@ -55,8 +55,11 @@ interruption, run the same command again: it finishes at the same instant.
 		var existing *varvev1.Instant
 		for _, snapshot := range snapshots {
 			if snapshot.Name == arguments[1] {
-				existing = getRequestedInstant(snapshot)
+				existing, err = getRequestedInstant(snapshot), checkCopiesCurrent(ctx, cluster, at, newExistingSnapshot(snapshot))
 			}
+		}
+		if err != nil {
+			return err
 		}
 		instant, err := app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("snapshot %q", arguments[1]), existing)
 		if err != nil {

@@ -25,6 +25,9 @@ func (app *application) createGroupSnapshot(ctx context.Context, cluster *client
 	if len(volumes) == 0 {
 		return newNoMatchError(selector)
 	}
+	if err := checkGroupCurrent(ctx, cluster, volumes, name, at); err != nil {
+		return err
+	}
 	instant, err := app.resolveGroupInstant(ctx, cluster, volumes, name, at)
 	if err != nil {
 		return err
@@ -93,14 +96,19 @@ func (app *application) resolveGroupInstant(
 	return instant, err
 }
 
-// findGroupInstant returns the instant of the snapshots of volumes that have name, or nil. It fails if they have several.
-func findGroupInstant(ctx context.Context, cluster *client.Client, volumes []*varvev1.Volume, name string) (*varvev1.Instant, error) {
+// listGroupSnapshots returns the snapshots of volumes that have name.
+func listGroupSnapshots(ctx context.Context, cluster *client.Client, volumes []*varvev1.Volume, name string) ([]*varvev1.Snapshot, error) {
 	isSelected := map[string]bool{}
 	for _, volume := range volumes {
 		isSelected[volume.Name] = true
 	}
 	snapshots, err := cluster.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{NamePrefix: name})
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot *varvev1.Snapshot) bool { return snapshot.Name != name || !isSelected[snapshot.Volume] })
+	return slices.DeleteFunc(snapshots, func(snapshot *varvev1.Snapshot) bool { return snapshot.Name != name || !isSelected[snapshot.Volume] }), err
+}
+
+// findGroupInstant returns the instant of the snapshots of volumes that have name, or nil. It fails if they have several.
+func findGroupInstant(ctx context.Context, cluster *client.Client, volumes []*varvev1.Volume, name string) (*varvev1.Instant, error) {
+	snapshots, err := listGroupSnapshots(ctx, cluster, volumes, name)
 	if len(snapshots) == 0 {
 		return nil, err
 	}

@@ -193,7 +193,11 @@ func newVolumeCloneCommand(app *application) *cobra.Command {
 		if existing.GetDeletedTime() != nil {
 			existing = nil // The cluster refuses the name, and says how to free it.
 		}
-		if request.At, err = app.resolveCopyInstant(ctx, cluster, at, fmt.Sprintf("clone %q", request.Name), existing.GetSourceInstant()); err != nil {
+		subject := fmt.Sprintf("clone %q", request.Name)
+		if err := checkCopiesCurrent(ctx, cluster, at, existingCopy{source: request.Source, subject: subject, time: existing.GetSourceInstant().GetTime()}); err != nil {
+			return nil, err
+		}
+		if request.At, err = app.resolveCopyInstant(ctx, cluster, at, subject, existing.GetSourceInstant()); err != nil {
 			return nil, err
 		}
 		return cluster.CloneVolume(ctx, request)

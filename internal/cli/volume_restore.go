@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -14,6 +15,7 @@ import (
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 type restoreOutcome string
@@ -48,6 +50,10 @@ type volumeRestore struct {
 	ChangedBytes *uint64 `json:"changed_bytes,omitempty"`
 
 	to *varvev1.Instant
+}
+
+func (r *volumeRestore) isSuperseded() bool {
+	return strings.Contains(r.Error, volume.ErrRestoreSuperseded.Error())
 }
 
 type restoreOptions struct {
@@ -161,18 +167,17 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	if err != nil {
 		return err
 	}
-	isEnded := func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id && !begun.Resumed }
 	report, err := checkVolumes(begun.Plan.To, begun.UndoTimes)
-	if err == nil {
-		report.planID = begun.Plan.Id
-		if err := app.runRestorePass(ctx, cluster, report, outcomeRestored, options.force); err != nil {
-			return app.printRestoreReport(report, err)
-		}
-		isEnded = func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id || isReplaced[plan.Id] }
+	if err != nil {
+		return cmp.Or(app.printRestoreReport(report, err), endUnusedRestorePlan(ctx, cluster, begun))
+	}
+	report.planID = begun.Plan.Id
+	if err := app.runRestorePass(ctx, cluster, report, outcomeRestored, options.force); err != nil {
+		return app.printRestoreReport(report, err)
 	}
 	// The plan ends after the output, so a repetition selects a new instant only after a printed result.
-	err = app.printRestoreReport(report, err)
-	_, endErr := endRestorePlans(ctx, cluster, isEnded)
+	err = app.printRestoreReport(report, nil)
+	_, endErr := endRestorePlans(ctx, cluster, func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id || isReplaced[plan.Id] })
 	return cmp.Or(err, endErr)
 }
 
@@ -250,6 +255,8 @@ func (app *application) runRestorePass(ctx context.Context, cluster *client.Clie
 		return nil
 	case isCheck:
 		return fmt.Errorf("no volume was changed: %w", err)
+	case slices.ContainsFunc(report.Volumes, (*volumeRestore).isSuperseded):
+		return fmt.Errorf("%w; a repetition would overwrite the result of another command, so check `varve volume history` first", err)
 	default:
 		return fmt.Errorf("%w; to finish, repeat the command with --to %s", err, report.RestoredTo)
 	}

@@ -50,6 +50,14 @@ func endRestorePlans(ctx context.Context, cluster *client.Client, isSelected fun
 	return plans, err
 }
 
+// endUnusedRestorePlan ends a plan that this command has recorded, unless another command has resumed it.
+func endUnusedRestorePlan(ctx context.Context, cluster *client.Client, begun *varvev1.BeginRestorePlanResponse) (err error) {
+	if begun.Plan.Id != "" && !begun.Resumed {
+		_, err = cluster.EndRestorePlan(ctx, &varvev1.EndRestorePlanRequest{Id: begun.Plan.Id, Revision: begun.Revision})
+	}
+	return err
+}
+
 func countPlannedVolumes(plan *varvev1.RestorePlan, sortedNames []string) (count int) {
 	for _, name := range plan.Names {
 		if _, isFound := slices.BinarySearch(sortedNames, name); isFound {

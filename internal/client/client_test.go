@@ -34,6 +34,7 @@ type fakeCluster struct {
 	ctx           context.Context
 	nodes         []*fakeNode
 	epoch         atomic.Uint64
+	isDetached    atomic.Bool
 	// beforeAttach, if set, runs once, when the first attach request arrives.
 	beforeAttach atomic.Pointer[func(*fakeNode)]
 	attachErrors chan error
@@ -51,7 +52,31 @@ func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.P
 
 func (n *fakeNode) GetVolume(ctx context.Context, _ *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
 	n.cluster.lastCatalogIDs.Store(new(metadata.ValueFromIncomingContext(ctx, varvev1.CatalogKey)))
-	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load()}, nil
+	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load(), AttachedNode: n.getAttachedNode()}, nil
+}
+
+func (n *fakeNode) getAttachedNode() string {
+	if n.cluster.isDetached.Load() {
+		return ""
+	}
+	return n.address
+}
+
+func (n *fakeNode) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolumeRequest) (*varvev1.RestoreVolumeResponse, error) {
+	_, err := n.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Precondition: request.Precondition})
+	return &varvev1.RestoreVolumeResponse{}, err
+}
+
+// DetachVolume fences the writer, and fails because another client attaches before the log is published.
+func (n *fakeNode) DetachVolume(context.Context, *varvev1.DetachVolumeRequest) (*varvev1.Volume, error) {
+	if n.cluster.epoch.Add(2) == 2 {
+		return nil, status.Error(codes.Aborted, "epoch has changed")
+	}
+	return &varvev1.Volume{}, nil
+}
+
+func (n *fakeNode) DeleteVolume(ctx context.Context, _ *varvev1.DeleteVolumeRequest) (*varvev1.Volume, error) {
+	return n.DetachVolume(ctx, nil)
 }
 
 func (n *fakeNode) ListVolumes(context.Context, *varvev1.ListVolumesRequest) (*varvev1.ListVolumesResponse, error) {
@@ -166,6 +191,29 @@ func TestPreconditionIsNotRenewedAgainstAWriterThatFollowsAnUnknownOutcome(t *te
 	_, err := cluster.AttachVolume(cluster.ctx, &varvev1.AttachVolumeRequest{Force: true})
 	require.Equal(t, codes.Aborted, status.Code(err))
 	require.ErrorContains(t, err, "may have taken effect")
+	require.EqualValues(t, 2, cluster.epoch.Load())
+}
+
+func TestRestoreKeepsItsPreconditionAfterAnUnknownOutcome(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.isDetached.Store(true)
+	cluster.beforeAttach.Store(new(func(node *fakeNode) {
+		cluster.epoch.Add(1) // Another client restores the volume.
+		node.isUnready.Store(true)
+		<-cluster.ctx.Done()
+	}))
+	_, err := cluster.RestoreVolume(cluster.ctx, &varvev1.RestoreVolumeRequest{Precondition: &varvev1.Precondition{VolumeId: "1"}})
+	require.Equal(t, codes.Aborted, status.Code(err))
+	require.EqualValues(t, 1, cluster.epoch.Load())
+}
+
+func TestDetachAndDeleteDoNotFenceTheWriterThatFollowsTheirOwnFence(t *testing.T) {
+	cluster := startFakeCluster(t)
+	_, err := cluster.DetachVolume(cluster.ctx, &varvev1.DetachVolumeRequest{})
+	require.Equal(t, codes.Aborted, status.Code(err))
+	require.EqualValues(t, 2, cluster.epoch.Swap(0))
+	_, err = cluster.DeleteVolume(cluster.ctx, &varvev1.DeleteVolumeRequest{Force: true})
+	require.Equal(t, codes.Aborted, status.Code(err))
 	require.EqualValues(t, 2, cluster.epoch.Load())
 }
 

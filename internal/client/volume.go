@@ -16,8 +16,8 @@ import (
 func (c *Client) AttachVolume(ctx context.Context, request *varvev1.AttachVolumeRequest, options ...grpc.CallOption) (*varvev1.Attachment, error) {
 	request = proto.CloneOf(request)
 	isAutomatic := request.Precondition == nil
-	canResume := func(volume *varvev1.Volume) bool {
-		return isAutomatic && (!request.Force || volume.Epoch <= request.Precondition.Epoch+1)
+	canResume := func(volume *varvev1.Volume, hasUnknownOutcome bool) bool {
+		return !hasUnknownOutcome || isAutomatic && (!request.Force || volume.Epoch <= request.Precondition.Epoch+1)
 	}
 	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Attachment, error) {
 		return c.VolumeServiceClient.AttachVolume(ctx, request, options...)
@@ -27,7 +27,9 @@ func (c *Client) AttachVolume(ctx context.Context, request *varvev1.AttachVolume
 // DetachVolume is the API method, with a precondition added if request has none.
 func (c *Client) DetachVolume(ctx context.Context, request *varvev1.DetachVolumeRequest, options ...grpc.CallOption) (*varvev1.Volume, error) {
 	request = proto.CloneOf(request)
-	canResume := func(volume *varvev1.Volume) bool { return volume.AttachedNode == "" }
+	canResume := func(volume *varvev1.Volume, hasUnknownOutcome bool) bool {
+		return volume.AttachedNode == "" || !mayHaveSuccessor(volume, request.Precondition, hasUnknownOutcome)
+	}
 	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Volume, error) {
 		return c.VolumeServiceClient.DetachVolume(ctx, request, options...)
 	})
@@ -36,9 +38,8 @@ func (c *Client) DetachVolume(ctx context.Context, request *varvev1.DetachVolume
 // RestoreVolume is the API method, with a precondition added if request has none.
 func (c *Client) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolumeRequest, options ...grpc.CallOption) (*varvev1.RestoreVolumeResponse, error) {
 	request = proto.CloneOf(request)
-	canResume := func(volume *varvev1.Volume) bool {
-		return request.DryRun || volume.AttachedNode == "" && volume.Epoch <= request.Precondition.Epoch+1
-	}
+	// The server resumes or recognizes an earlier attempt by its precondition, so ABORTED means that another client has changed the volume.
+	canResume := func(_ *varvev1.Volume, hasUnknownOutcome bool) bool { return !hasUnknownOutcome || request.DryRun }
 	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.RestoreVolumeResponse, error) {
 		return c.VolumeServiceClient.RestoreVolume(ctx, request, options...)
 	})
@@ -47,21 +48,29 @@ func (c *Client) RestoreVolume(ctx context.Context, request *varvev1.RestoreVolu
 // DeleteVolume is the API method, with a precondition added if request has none.
 func (c *Client) DeleteVolume(ctx context.Context, request *varvev1.DeleteVolumeRequest, options ...grpc.CallOption) (*varvev1.Volume, error) {
 	request = proto.CloneOf(request)
-	canResume := func(volume *varvev1.Volume) bool { return volume.DeletedTime != nil }
+	canResume := func(volume *varvev1.Volume, hasUnknownOutcome bool) bool {
+		return volume.DeletedTime != nil || !mayHaveSuccessor(volume, request.Precondition, hasUnknownOutcome)
+	}
 	return callWithPrecondition(ctx, c, request.Name, &request.Precondition, canResume, func(ctx context.Context) (*varvev1.Volume, error) {
 		return c.VolumeServiceClient.DeleteVolume(ctx, request, options...)
 	})
+}
+
+// mayHaveSuccessor reports whether a detach or delete may have taken effect before another client changed volume. That
+// also holds for an attempt that failed with ABORTED: an attach can follow its fence while it still publishes the log.
+func mayHaveSuccessor(volume *varvev1.Volume, precondition *varvev1.Precondition, hasUnknownOutcome bool) bool {
+	return hasUnknownOutcome || volume.Epoch > precondition.Epoch+1
 }
 
 // unknownOutcomeKey is the context key of a *bool that Invoke sets when it abandons an attempt that a node may have received.
 type unknownOutcomeKey struct{}
 
 // callWithPrecondition runs call. If *precondition is nil, it stores the volume's present state there, and
-// repeats both if the state changed in between. Once an attempt has an unknown outcome, the change may be its own,
-// followed by those of other clients. Any precondition is then renewed only if canResume accepts the
-// new state, and it is never renewed for another volume of the same name.
+// repeats both if the state changed in between. After an attempt with an unknown outcome, it also renews a given precondition.
+// The change may be the request's own, followed by those of other clients, so a precondition is renewed
+// only if canResume accepts the new state, and never for another volume of the same name.
 func callWithPrecondition[Response any](ctx context.Context, c *Client, name string, precondition **varvev1.Precondition,
-	canResume func(*varvev1.Volume) bool, call func(context.Context) (*Response, error),
+	canResume func(volume *varvev1.Volume, hasUnknownOutcome bool) bool, call func(context.Context) (*Response, error),
 ) (response *Response, err error) {
 	isAutomatic, hasUnknownOutcome := *precondition == nil, false
 	callCtx := context.WithValue(ctx, unknownOutcomeKey{}, &hasUnknownOutcome)
@@ -73,7 +82,7 @@ func callWithPrecondition[Response any](ctx context.Context, c *Client, name str
 				err = readErr
 				return retry.Permanent(err)
 			}
-			if isRenewal && (volume.Id != (*precondition).VolumeId || hasUnknownOutcome && !canResume(volume)) {
+			if isRenewal && (volume.Id != (*precondition).VolumeId || !canResume(volume, hasUnknownOutcome)) {
 				return retry.Permanent(err)
 			}
 			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
@@ -83,7 +92,7 @@ func callWithPrecondition[Response any](ctx context.Context, c *Client, name str
 		}
 		return nil
 	})
-	if hasUnknownOutcome && status.Code(err) == codes.Aborted {
+	if (hasUnknownOutcome || isAutomatic) && status.Code(err) == codes.Aborted {
 		return nil, status.Errorf(codes.Aborted, "the request was interrupted and may have taken effect, and volume %q has changed since; "+
 			"check `varve volume history %[1]s` before repeating it", name)
 	}

@@ -3,7 +3,6 @@ package csi
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,16 +12,16 @@ import (
 )
 
 // adoptVolume binds a claim to the volume that is labeled with its namespace and name,
-// unless another claim in this cluster has created or adopted that volume.
+// unless another claim in this cluster has created or adopted that volume since it arrived, or still has it.
 func (s *controllerService) adoptVolume(ctx context.Context, request provisionRequest) (*varvev1.Volume, error) {
 	selector := labels.Format(map[string]string{namespaceLabel: request.namespace, claimLabel: request.claim})
 	candidates, err := s.Cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: selector})
 	if err != nil {
 		return nil, err
 	}
-	candidates = slices.DeleteFunc(candidates, func(volume *varvev1.Volume) bool {
-		return volume.Labels[clusterLabel] == s.ClusterName && volume.Labels[requestLabel] != request.name
-	})
+	if candidates, err = s.omitClaimedVolumes(ctx, candidates, request.name); err != nil {
+		return nil, err
+	}
 	if len(candidates) == 0 {
 		return nil, status.Errorf(codes.NotFound, "cluster %q has no unadopted volume with the labels %s; run `varve volume move` in the source cluster",
 			s.ClusterName, selector)
@@ -35,12 +34,28 @@ func (s *controllerService) adoptVolume(ctx context.Context, request provisionRe
 	if err != nil {
 		return nil, err
 	}
+	request.labels[adoptedIDLabel] = volume.Id
 	// The history passes only from a claim of the same namespace that was bound until the volume moved here.
-	previous := volume.Labels[tenantLabel]
-	if previous == request.tenant || strings.HasPrefix(previous, request.namespace+"/") && volume.Labels[clusterLabel] != "" {
+	if volume.Labels[tenantLabel] == request.tenant || wasBoundInNamespace(volume, request.namespace) {
 		request.labels[tenantSinceLabel] = volume.Labels[tenantSinceLabel]
 	} else if request.labels[tenantSinceLabel], err = s.readTenantSince(ctx); err != nil {
 		return nil, err
 	}
 	return s.Cluster.UpdateLabels(ctx, &varvev1.UpdateLabelsRequest{Name: volume.Name, Set: request.labels})
+}
+
+// omitClaimedVolumes removes the volumes that belong to another request than requestName in this cluster.
+func (s *controllerService) omitClaimedVolumes(ctx context.Context, volumes []*varvev1.Volume, requestName string) ([]*varvev1.Volume, error) {
+	wasClaimedHere := func(volume *varvev1.Volume) bool {
+		return volume.Labels[clusterLabel] == s.ClusterName && volume.Labels[requestLabel] != requestName
+	}
+	volumes = slices.DeleteFunc(volumes, func(volume *varvev1.Volume) bool {
+		hasReturned := volume.HasMoved && volume.Labels[adoptedIDLabel] != volume.Id
+		return wasClaimedHere(volume) && !hasReturned
+	})
+	if !slices.ContainsFunc(volumes, wasClaimedHere) {
+		return volumes, nil
+	}
+	isUsed, err := s.Kubernetes.ListUsedHandles(ctx, DriverName)
+	return slices.DeleteFunc(volumes, func(volume *varvev1.Volume) bool { return wasClaimedHere(volume) && isUsed[volume.Name] }), err
 }

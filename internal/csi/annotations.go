@@ -32,6 +32,7 @@ const (
 	rolledBackAnnotation     = "varve.io/rolled-back-to"
 	undoTimeAnnotation       = "varve.io/undo-time"
 	// rollbackDeadlineAnnotation is the time by which a running rollback has ended, unless its controller has died.
+	// It also identifies that rollback, and no other starts before it.
 	rollbackDeadlineAnnotation = "varve.io/rollback-deadline"
 )
 

@@ -25,6 +25,8 @@ const (
 	requestLabel = DriverName + "/request"
 	clusterLabel = DriverName + "/cluster"
 	sourceLabel  = DriverName + "/source"
+	// adoptedIDLabel has the ID of the volume at its last adoption. A move changes the ID.
+	adoptedIDLabel = DriverName + "/adopted-id"
 	// tenantLabel has the namespace and UID of the claim that is bound to the volume. That claim's
 	// annotations reach the history from tenantSinceLabel on, which is in Unix nanoseconds.
 	tenantLabel      = DriverName + "/tenant"

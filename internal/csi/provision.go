@@ -10,10 +10,13 @@ import (
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/csi/kubernetes"
 	"github.com/varve-storage/varve/internal/labels"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 // provisionRequest is a validated CreateVolumeRequest.
@@ -109,12 +112,15 @@ func (s *controllerService) provisionVolume(ctx context.Context, request provisi
 func checkCompatible(existing *varvev1.Volume, request provisionRequest) error {
 	isCompatible := isInRange(existing.SizeBytes, request.capacity) &&
 		(request.retention == nil || request.retention.AsDuration() == existing.Retention.AsDuration())
+	// A copy keeps the sector size of its source, and release 0.1.0 reports none.
+	sectorSize := cmp.Or(block.SectorSize(existing.SectorSize), block.SectorSize4096)
+	isCompatible = isCompatible && (request.sectorSize == 0 || request.source != nil || request.sectorSize == sectorSize)
 	for _, key := range []string{requestLabel, sourceLabel, namespaceLabel, claimLabel} {
 		isCompatible = isCompatible && existing.Labels[key] == request.labels[key]
 	}
 	if !isCompatible {
-		return status.Errorf(codes.AlreadyExists, "volume %q exists with size %d, retention %s and labels %q",
-			existing.Name, existing.SizeBytes, existing.Retention.AsDuration(), labels.Format(existing.Labels))
+		return status.Errorf(codes.AlreadyExists, "volume %q exists with size %d, sector size %d, retention %s and labels %q",
+			existing.Name, existing.SizeBytes, sectorSize, existing.Retention.AsDuration(), labels.Format(existing.Labels))
 	}
 	return nil
 }
@@ -134,7 +140,7 @@ func (s *controllerService) createClone(ctx context.Context, name string, reques
 	if err != nil {
 		return nil, err
 	}
-	clone.Name, clone.Retention, clone.Labels, clone.Exclusive = name, request.retention, request.labels, true
+	clone.Name, clone.Retention, clone.Labels, clone.Exclusive = name, cmp.Or(request.retention, durationpb.New(volume.DefaultRetention)), request.labels, true
 	if clone.SizeBytes, err = selectSize(request.capacity, clone.SizeBytes, clone.SizeBytes); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,11 @@
 package csi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,9 +31,12 @@ func (d *driver) runRollbacks(ctx context.Context) {
 	var workers errgroup.Group
 	slots := make(scheduling.ExpiringSlots, maxConcurrentRollbacks)
 	d.Kubernetes.WatchClaims(ctx, func(claim *kubernetes.Claim) {
+		if isRollbackActive(claim) {
+			return // Its end changes the claim, and a later request starts then.
+		}
 		handle := d.handleRollback
-		if _, isRequested := claim.Annotations[rollbackAnnotation]; !isRequested {
-			if !isRollbackOverdue(claim) {
+		if !isRollbackRequested(claim) {
+			if claim.Annotations[rollbackStatusAnnotation] != runningStatus {
 				return
 			}
 			handle = d.failOverdueRollback
@@ -45,9 +51,15 @@ func (d *driver) runRollbacks(ctx context.Context) {
 	_ = workers.Wait() // The workers log their errors.
 }
 
-func isRollbackOverdue(claim *kubernetes.Claim) bool {
+func isRollbackRequested(claim *kubernetes.Claim) bool {
+	_, isRequested := claim.Annotations[rollbackAnnotation]
+	return isRequested
+}
+
+// isRollbackActive reports whether a controller may still restore the volume of claim for an accepted request.
+func isRollbackActive(claim *kubernetes.Claim) bool {
 	deadline, err := time.Parse(time.RFC3339, claim.Annotations[rollbackDeadlineAnnotation])
-	return claim.Annotations[rollbackStatusAnnotation] == runningStatus && (err != nil || time.Now().After(deadline))
+	return err == nil && time.Now().Before(deadline)
 }
 
 func (d *driver) failOverdueRollback(ctx context.Context, claim *kubernetes.Claim) error {
@@ -60,27 +72,37 @@ func (d *driver) failOverdueRollback(ctx context.Context, claim *kubernetes.Clai
 // handleRollback removes the request from claim before it restores. So neither a restart
 // nor a second controller repeats a rollback over newer writes.
 func (d *driver) handleRollback(ctx context.Context, claim *kubernetes.Claim) error {
-	target := claim.Annotations[rollbackAnnotation]
+	target, deadline := claim.Annotations[rollbackAnnotation], time.Now().Add(rollbackTimeout)
+	rollbackID := deadline.UTC().Format(time.RFC3339Nano)
 	isAccepted, err := d.Kubernetes.AnnotateIfUnchanged(ctx, claim, kubernetes.AnnotationPatch{
-		rollbackAnnotation: nil, rolledBackAnnotation: nil, rollbackStatusAnnotation: new(runningStatus),
-		rollbackDeadlineAnnotation: new(time.Now().Add(rollbackTimeout).UTC().Format(time.RFC3339)),
+		rollbackAnnotation: nil, rolledBackAnnotation: nil, rollbackStatusAnnotation: new(runningStatus), rollbackDeadlineAnnotation: &rollbackID,
 	})
 	if !isAccepted {
 		return err
 	}
+	restoreContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	result := kubernetes.AnnotationPatch{rollbackStatusAnnotation: new("Succeeded"), rollbackDeadlineAnnotation: nil}
-	if response, err := d.restoreClaim(ctx, claim, target); err != nil {
+	if response, err := d.restoreClaim(restoreContext, claim, target, rollbackID); err != nil {
 		result[rollbackStatusAnnotation] = new(fmt.Sprintf("Failed: %.1000s", status.Convert(err).Message()))
 	} else {
 		result[rolledBackAnnotation], result[undoTimeAnnotation] = &target, new(response.UndoTime.AsTime().Format(time.RFC3339Nano))
 	}
 	d.Logger.Info("rollback ended", "namespace", claim.Namespace, "claim", claim.Name, "status", *result[rollbackStatusAnnotation])
-	return d.Kubernetes.AnnotateClaim(ctx, claim, result)
+	return d.Kubernetes.AnnotateClaim(ctx, claim, func(current *kubernetes.Claim) kubernetes.AnnotationPatch {
+		if current.Annotations[rollbackDeadlineAnnotation] != rollbackID {
+			return nil
+		}
+		patch := maps.Clone(result)
+		if isRollbackRequested(current) { // The status is that of the last request.
+			delete(patch, rollbackStatusAnnotation)
+			delete(patch, rolledBackAnnotation)
+		}
+		return patch
+	})
 }
 
-func (d *driver) restoreClaim(ctx context.Context, claim *kubernetes.Claim, target string) (*varvev1.RestoreVolumeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, rollbackTimeout)
-	defer cancel()
+func (d *driver) restoreClaim(ctx context.Context, claim *kubernetes.Claim, target, rollbackID string) (*varvev1.RestoreVolumeResponse, error) {
 	instant, err := parseFixedInstant(target)
 	if err != nil {
 		return nil, err
@@ -96,26 +118,41 @@ func (d *driver) restoreClaim(ctx context.Context, claim *kubernetes.Claim, targ
 	if err := d.authorizeInstant(ctx, volume, binding.Claim, instant); err != nil {
 		return nil, err
 	}
-	volume, err = d.waitUntilDetached(ctx, volume.Name)
+	volume, err = d.waitUntilDetached(ctx, volume, func() error {
+		current, err := d.Kubernetes.GetClaim(ctx, claim.Namespace, claim.Name)
+		if err == nil && (isRollbackRequested(current) || current.Annotations[rollbackDeadlineAnnotation] != rollbackID) {
+			return errors.New("a later request has replaced this one")
+		}
+		return nil // While the API server does not answer, no later request starts either.
+	})
 	if err != nil {
 		return nil, err
 	}
 	return d.Cluster.RestoreVolume(ctx, &varvev1.RestoreVolumeRequest{Name: volume.Name, To: instant, Precondition: newPrecondition(volume)})
 }
 
-func (d *driver) waitUntilDetached(ctx context.Context, volumeID string) (*varvev1.Volume, error) {
-	for deadline := time.Now().Add(detachTimeout); ; {
-		volume, err := d.getVolume(ctx, volumeID)
-		if err != nil || volume.AttachedNode == "" {
-			return volume, err
-		}
+// waitUntilDetached calls checkRequest before each poll. It fails if another command fences
+// the writer of volume, because that may be a later restore, which the rollback would overwrite.
+func (d *driver) waitUntilDetached(ctx context.Context, volume *varvev1.Volume, checkRequest func() error) (_ *varvev1.Volume, err error) {
+	for deadline := time.Now().Add(detachTimeout); volume.AttachedNode != ""; {
+		previous, maxEpoch := volume, volume.Epoch
 		if time.Now().After(deadline) {
-			err = d.detachDeadWriter(ctx, volume)
+			maxEpoch, err = maxEpoch+1, d.detachDeadWriter(ctx, volume)
 		} else {
 			err = retry.Sleep(ctx, pollInterval)
 		}
-		if err != nil {
+		if err := cmp.Or(err, checkRequest()); err != nil {
 			return nil, err
 		}
+		if volume, err = d.getVolume(ctx, volume.Name); err != nil {
+			return nil, err
+		}
+		if volume.AttachedNode == previous.AttachedNode {
+			maxEpoch++ // The node may have restarted.
+		}
+		if volume.Id != previous.Id || volume.Epoch > maxEpoch {
+			return nil, fmt.Errorf("another command has fenced or restored volume %q since the request; check `varve volume history %[1]s`, and annotate again", volume.Name)
+		}
 	}
+	return volume, nil
 }

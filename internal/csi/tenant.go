@@ -21,6 +21,8 @@ const (
 	noTenant = "none"
 
 	bindingTimeout = 30 * time.Second
+	// foreignListLifetime lets one listing serve a periodic visit of all bindings.
+	foreignListLifetime = 10 * time.Second
 )
 
 func formatTenant(claim kubernetes.ClaimID) string { return claim.Namespace + "/" + string(claim.UID) }
@@ -36,7 +38,15 @@ func getTenant(volume *varvev1.Volume, candidate kubernetes.ClaimID) (tenant, si
 
 // trackBindings records each change of a volume's claim until ctx ends.
 func (d *driver) trackBindings(ctx context.Context) {
-	d.Kubernetes.WatchBindings(ctx, DriverName, func(binding kubernetes.Binding) error {
+	var isForeign map[string]bool
+	var listedAt time.Time
+	hasReturned := func(binding kubernetes.Binding) bool {
+		if time.Since(listedAt) > foreignListLifetime {
+			isForeign, listedAt = d.listForeignVolumes(ctx), time.Now()
+		}
+		return isForeign[binding.VolumeHandle]
+	}
+	d.Kubernetes.WatchBindings(ctx, DriverName, hasReturned, func(binding kubernetes.Binding) error {
 		ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
 		defer cancel()
 		_, err := d.recordBinding(ctx, binding)
@@ -47,8 +57,29 @@ func (d *driver) trackBindings(ctx context.Context) {
 	})
 }
 
+// listForeignVolumes returns the names of the volumes whose last claim was in another cluster, or none after a failure.
+func (d *driver) listForeignVolumes(ctx context.Context) map[string]bool {
+	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
+	defer cancel()
+	volumes, err := d.Cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{Selector: clusterLabel + "," + clusterLabel + "!=" + d.ClusterName})
+	if err != nil {
+		d.Logger.Warn("cannot list the volumes from other clusters", "error", err)
+	}
+	isForeign := map[string]bool{}
+	for _, volume := range volumes {
+		isForeign[volume.Name] = true
+	}
+	return isForeign
+}
+
+// wasBoundInNamespace reports whether the last claim of volume was in namespace, and was not released.
+func wasBoundInNamespace(volume *varvev1.Volume, namespace string) bool {
+	return strings.HasPrefix(volume.Labels[tenantLabel], namespace+"/") && volume.Labels[clusterLabel] != ""
+}
+
 // recordBinding starts the history of a new claim at the present. The claim is bound by
-// now, so it could have read every later state by mounting the volume.
+// now, so it could have read every later state by mounting the volume. A claim that
+// could have adopted the volume from another cluster gets the history that an adoption gives.
 func (d *driver) recordBinding(ctx context.Context, binding kubernetes.Binding) (*varvev1.Volume, error) {
 	volume, err := d.getVolume(ctx, binding.VolumeHandle)
 	if err != nil {
@@ -64,7 +95,11 @@ func (d *driver) recordBinding(ctx context.Context, binding kubernetes.Binding) 
 	case !isTenant:
 		// The earlier claim's labels would select the volume for its restores, and allow its adoption.
 		update[namespaceLabel], update[claimLabel], update[clusterLabel] = binding.Claim.Namespace, binding.Claim.Name, d.ClusterName
-		update[tenantSinceLabel], err = d.readTenantSince(ctx)
+		isAdoptable := volume.Labels[clusterLabel] != d.ClusterName && volume.Labels[claimLabel] == binding.Claim.Name &&
+			volume.Labels[namespaceLabel] == binding.Claim.Namespace
+		if !isAdoptable || !wasBoundInNamespace(volume, binding.Claim.Namespace) {
+			update[tenantSinceLabel], err = d.readTenantSince(ctx)
+		}
 	}
 	if err != nil || volume.Labels[tenantLabel] == update[tenantLabel] {
 		return volume, err

@@ -288,7 +288,7 @@ func TestAttachedOrPreparedVolumeOfARestorePlanDoesNotMove(t *testing.T) {
 		require.ErrorIs(m.t, <-moveResult, volume.ErrRestoreUnfinished)
 		require.NoError(m.t, a.Abort(m.ctx, volumeName))
 		require.ErrorIs(m.t, moveVolume(m.ctx, a.Service, "b"), volume.ErrRestoreUnfinished)
-		require.NoError(m.t, a.Volumes.EndRestorePlan(m.ctx, plan.ID))
+		require.NoError(m.t, a.Volumes.EndRestorePlan(m.ctx, plan.ID, 0))
 		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
 	})
 }

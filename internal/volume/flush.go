@@ -154,7 +154,9 @@ func (f *Flusher) newChange(request flushRequest) destage.Change {
 		change = f.newExpiryChange(request.Volume, request.VolumeName, *request.Expiry)
 	case request.TrimBefore != 0:
 		change.Index.TrimBefore = request.TrimBefore
-		change.Options = []catalog.Option{f.retention.RequireNoHold(errClusterHeld)}
+		change.Options = []catalog.Option{
+			f.retention.RequireNoHold(errClusterHeld), f.plans.requireTrimOutsidePlans(f.tasks.ctx, request.Volume, request.TrimBefore),
+		}
 		change.Mutate = func(volume *catalog.Volume) error {
 			if !isTrimmable(*volume) || volume.Retention != request.Retention {
 				return fmt.Errorf("%w: the settings of volume %q changed during a trim", ErrHeld, volume.Name)

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -78,8 +79,22 @@ func (r *Restorer) executeRestore(ctx context.Context, request RestoreRequest, p
 	return result, nil
 }
 
-func (r RestoreRequest) checkVolume(volume *catalog.Volume) error {
-	return checkTakeover(*volume, r.Precondition, r.Force)
+// checkVolume also accepts the state that an interrupted attempt of the request has left. instant is zero until it is resolved.
+func (r RestoreRequest) checkVolume(volume *catalog.Volume, instant clock.Timestamp) error {
+	fence, precondition := volume.RestoreFence, r.Precondition
+	isOwnFence := fence.To != 0 && fence.RequestEpoch == precondition.Epoch && (instant == 0 || instant == fence.To)
+	if isOwnFence && volume.Attachment == nil && volume.Epoch == fence.FencedEpoch+1 {
+		precondition.Epoch = volume.Epoch
+	}
+	return checkTakeover(*volume, precondition, r.Force)
+}
+
+// getEpoch returns the epoch that identifies the request, whose fence ends that of unfenced.
+func (r RestoreRequest) getEpoch(unfenced catalog.Volume) id.Epoch {
+	if r.Precondition.Volume == 0 {
+		return unfenced.Epoch
+	}
+	return r.Precondition.Epoch
 }
 
 func (r *Restorer) pinRestoreSource(ctx context.Context, request RestoreRequest) (_ pinnedState, err error) {
@@ -91,7 +106,7 @@ func (r *Restorer) pinRestoreSource(ctx context.Context, request RestoreRequest)
 	if err != nil {
 		return pinnedState{}, err
 	}
-	if err := request.checkVolume(&volume); err != nil {
+	if err := request.checkVolume(&volume, 0); err != nil {
 		return pinnedState{}, err
 	}
 	return r.pins.pinState(ctx, volume.Name, request.To, catalog.PinRestore)
@@ -107,13 +122,15 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 	requirePlan := func(tx *catalog.Transaction) error { return plan.checkPending(tx, unfenced, source.time) }
 	volume, err := r.fencer.fenceWithConditions(ctx, source.volume, func(volume *catalog.Volume) error {
 		unfenced = *volume
-		return request.checkVolume(volume)
+		err := request.checkVolume(volume, source.time)
+		volume.RestoreFence = catalog.RestoreFence{RequestEpoch: request.getEpoch(unfenced), FencedEpoch: unfenced.Epoch, To: source.time}
+		return err
 	}, requirePlan)
 	if err != nil {
 		return 0, err
 	}
 	restore := catalog.VolumeRestore{
-		To: source.time, FencedEpoch: unfenced.Epoch, PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
+		To: source.time, FencedEpoch: request.getEpoch(unfenced), PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
 	}
 	for pending := (catalog.PendingRestore{Epoch: volume.Epoch, Pin: source.pin.ID}); ; pending.Attempt++ {
 		if volume, err = r.storePendingRestore(ctx, volume, pending); err != nil {
@@ -159,7 +176,7 @@ func (r *Restorer) publishRestore(
 			if volume.PendingRestore != pending && volume.LastRestore != restore {
 				return errStampRevoked
 			}
-			volume.LastRestore, volume.PendingRestore = restore, catalog.PendingRestore{}
+			volume.LastRestore, volume.PendingRestore, volume.RestoreFence = restore, catalog.PendingRestore{}, catalog.RestoreFence{}
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)
 			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, stamp)
 			return nil

@@ -46,6 +46,8 @@ type RestorePlan struct {
 	StartedAt clock.Timestamp
 	// Role is that of the first caller. Each role has its own limit, so none can block the restores of another.
 	Role string `cbor:",omitempty"`
+	// Revision is set only by BeginRestorePlan, each call of which changes it.
+	Revision id.Revision `cbor:"-"`
 }
 
 // getKey is equal for concurrent identical requests.
@@ -73,8 +75,6 @@ func (p RestorePlan) isStartedBefore(restore catalog.VolumeRestore) bool {
 // restoreProgress omits the volumes that were since deleted or restored to another instant.
 type restoreProgress struct {
 	restored, pending []string
-	// hasLaterWrites means that a restored volume is in use again.
-	hasLaterWrites bool
 }
 
 func (p RestorePlan) computeProgress(volumes ...catalog.Volume) (progress restoreProgress) {
@@ -87,7 +87,6 @@ func (p RestorePlan) computeProgress(volumes ...catalog.Volume) (progress restor
 		hasLaterWrites := last.Sequence != volume.PublishedSequence || volume.Attachment != nil
 		if last.To == p.To && (isRestoredSinceStart || !hasLaterWrites) {
 			progress.restored = append(progress.restored, volume.Name)
-			progress.hasLaterWrites = progress.hasLaterWrites || hasLaterWrites
 		} else if !isRestoredSinceStart {
 			progress.pending = append(progress.pending, volume.Name)
 		}
@@ -109,8 +108,8 @@ func (p RestorePlan) checkConsistent(volumes []catalog.Volume) error {
 // isObsolete reports whether the plan has nothing to finish and no repetition to expect.
 func (p RestorePlan) isObsolete(volumes []catalog.Volume, now clock.Timestamp) bool {
 	progress := p.computeProgress(volumes...)
-	// A repetition only finishes a group, so it keeps the later writes even if no volume is pending.
-	isSuperseded := len(progress.pending) == 0 && (progress.hasLaterWrites && len(p.Names) == 1 || len(progress.restored) == 0)
+	// A repetition only finishes the plan, so it keeps the later writes even if no volume is pending.
+	isSuperseded := len(progress.pending) == 0 && len(progress.restored) == 0
 	return isSuperseded || p.hasExpired(now) && p.checkConsistent(volumes) == nil
 }
 
@@ -155,6 +154,7 @@ func (s *RestorePlans) BeginRestorePlan(ctx context.Context, request RestorePlan
 		plan.Names = request.Names
 		return nil
 	}, s.markers.PutRecord(planMarkerKey, request.ID))
+	record.Value.Revision = record.Revision
 	return record.Value, record.Value.ID != request.ID, err
 }
 
@@ -220,7 +220,7 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 	for _, record := range records {
 		switch plan := record.Value; {
 		case plan.isObsolete(volumes, now):
-			if err := s.deleteRestorePlan(ctx, record); err != nil {
+			if err := s.deleteRestorePlan(ctx, record, 0); err != nil {
 				return "", err
 			}
 			if plan.Role == request.Role {
@@ -248,13 +248,13 @@ func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePla
 	return plans, err
 }
 
-// EndRestorePlan deletes a plan, if it exists.
-func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string) error {
+// EndRestorePlan deletes a plan, if it exists and revision is zero or its own.
+func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string, revision id.Revision) error {
 	record, err := s.findRestorePlan(ctx, planID)
 	if err != nil || record.Key == "" {
 		return err
 	}
-	return s.deleteRestorePlan(ctx, record)
+	return s.deleteRestorePlan(ctx, record, revision)
 }
 
 // findRestorePlan returns the zero record if no plan has planID.
@@ -268,11 +268,11 @@ func (s *RestorePlans) findRestorePlan(ctx context.Context, planID string) (cata
 	return catalog.Record[RestorePlan]{}, err
 }
 
-// deleteRestorePlan keeps a later plan with the same key.
-func (s *RestorePlans) deleteRestorePlan(ctx context.Context, record catalog.Record[RestorePlan]) error {
+// deleteRestorePlan keeps a later plan with the same key and, unless revision is zero, one with another revision.
+func (s *RestorePlans) deleteRestorePlan(ctx context.Context, record catalog.Record[RestorePlan], revision id.Revision) error {
 	_, err := s.config.Catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 		current, _, err := s.records.Read(tx, record.Key)
-		if err != nil || current.Value.ID != record.Value.ID {
+		if err != nil || current.Value.ID != record.Value.ID || revision != 0 && current.Revision != revision {
 			return err
 		}
 		return s.records.Remove(tx, record.Key)

@@ -39,10 +39,11 @@ func TestRestorePlanOutlivesItsWindowOnlyAtTwoInstants(t *testing.T) {
 	}
 }
 
-func TestRestorePlanOfOneVolumeIsObsoleteAfterLaterWrites(t *testing.T) {
+func TestRestorePlanOfOneVolumeOutlivesLaterWrites(t *testing.T) {
 	plan, now := RestorePlan{Names: []string{"a"}, To: 10, StartedAt: 20}, clock.Timestamp(time.Minute)
 	volume := catalog.Volume{Name: "a", LastRestore: catalog.VolumeRestore{To: 10, UndoTime: 21}}
 	require.False(t, plan.isObsolete([]catalog.Volume{volume}, now))
 	volume.PublishedSequence++
-	require.True(t, plan.isObsolete([]catalog.Volume{volume}, now))
+	require.False(t, plan.isObsolete([]catalog.Volume{volume}, now))
+	require.True(t, plan.isObsolete([]catalog.Volume{volume}, clock.Timestamp(2*RepetitionWindow)))
 }

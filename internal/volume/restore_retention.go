@@ -46,6 +46,21 @@ func (s *RestorePlans) limitHorizon(ctx context.Context, volume catalog.Volume, 
 	return horizon, err
 }
 
+// requireTrimOutsidePlans fails the transaction with ErrHeld if limitHorizon lowers trimBefore.
+func (s *RestorePlans) requireTrimOutsidePlans(ctx context.Context, volumeID id.Volume, trimBefore clock.Timestamp) catalog.Option {
+	return s.requirePlanCheck(func() error {
+		volume, err := s.config.Catalog.GetVolume(ctx, volumeID)
+		if err != nil {
+			return err
+		}
+		horizon, err := s.limitHorizon(ctx, volume, trimBefore)
+		if err == nil && horizon < trimBefore {
+			return fmt.Errorf("%w: an unfinished restore of volume %q needs the instant %s", ErrHeld, volume.Name, horizon)
+		}
+		return err
+	})
+}
+
 // requireSnapshotOutsidePlans fails the transaction with ErrRestoreUnfinished if a plan has yet to restore
 // volume to the time of its snapshot called name, or with catalog.ErrNotFound if that does not exist.
 func (s *RestorePlans) requireSnapshotOutsidePlans(ctx context.Context, volume catalog.Volume, name string) catalog.Option {

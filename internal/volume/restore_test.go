@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -63,7 +64,7 @@ func TestRestorePlanRestoresEachVolumeOnceAndNoneAfterItsEnd(t *testing.T) {
 		repeated, err := f.restoreForPlan("restored", plan)
 		require.NoError(t, err)
 		require.Equal(t, first, repeated)
-		require.NoError(t, f.manager.EndRestorePlan(f.ctx, plan.ID))
+		require.NoError(t, f.manager.EndRestorePlan(f.ctx, plan.ID, 0))
 	}
 	_, err = f.restoreForPlan("pending", plan)
 	require.ErrorIs(t, err, volume.ErrRestoreSuperseded)
@@ -183,4 +184,48 @@ func TestRestorePlansOfOneRoleBlockNoOtherRole(t *testing.T) {
 	require.NoError(t, beginPlan("administrator", "data"))
 	storePlans("operator", "absent")
 	require.NoError(t, beginPlan("operator", "data"), "obsolete plans do not count")
+}
+
+func TestInterruptedRestoreResumesOnlyAfterItsOwnFence(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	_, instant := f.createOverwrittenDisk("data")
+	f.detachVolume("data")
+	otherInstant, errInterrupted := f.readInstant(), errors.New("the attempt is interrupted")
+	interruptRestore := func(request volume.RestoreRequest) {
+		f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(context.Context, []block.Block, pool.PutOptions) error { return errInterrupted }})
+		defer f.Pool.SetHooks(pooltest.Hooks{})
+		_, err := f.manager.Restore(f.ctx, request)
+		require.ErrorIs(t, err, errInterrupted)
+	}
+	newRequest := func() volume.RestoreRequest {
+		record := f.getRecord("data")
+		return volume.RestoreRequest{Name: "data", To: instant, Precondition: volume.Precondition{Volume: record.ID, Epoch: record.Epoch}}
+	}
+	requireRefusal := func(request volume.RestoreRequest) {
+		t.Helper()
+		_, err := f.manager.Restore(f.ctx, request)
+		require.ErrorIs(t, err, volume.ErrPreconditionFailed)
+	}
+
+	request := newRequest()
+	interruptRestore(request)
+	interruptRestore(request)
+	requireRefusal(volume.RestoreRequest{Name: "data", To: otherInstant, Precondition: request.Precondition})
+	first, err := f.manager.Restore(f.ctx, request)
+	require.NoError(t, err)
+	epoch := f.getRecord("data").Epoch
+	second, err := f.manager.Restore(f.ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+	require.Equal(t, epoch, f.getRecord("data").Epoch)
+
+	request = newRequest()
+	f.restoreVolume("data", otherInstant)
+	requireRefusal(request)
+
+	request = newRequest()
+	interruptRestore(request)
+	f.attachVolume("data", 0).writeData(0, generateBlock(3))
+	f.detachVolume("data")
+	requireRefusal(request)
 }

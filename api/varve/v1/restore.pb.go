@@ -170,7 +170,9 @@ type BeginRestorePlanResponse struct {
 	// An earlier request recorded the plan, whose instant replaces the requested one.
 	Resumed bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// By name, the volumes that the plan has restored. Restoring them again would roll back their later writes.
-	UndoTimes     map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=undo_times,json=undoTimes,proto3" json:"undo_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	UndoTimes map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=undo_times,json=undoTimes,proto3" json:"undo_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Changes with each BeginRestorePlan that returns the plan.
+	Revision      int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *BeginRestorePlanResponse) GetUndoTimes() map[string]*timestamppb.Timest
 		return x.UndoTimes
 	}
 	return nil
+}
+
+func (x *BeginRestorePlanResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type ListRestorePlansRequest struct {
@@ -307,8 +316,10 @@ func (x *ListRestorePlansResponse) GetPlans() []*RestorePlan {
 }
 
 type EndRestorePlanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If set, the plan ends only if it still has this revision, so that no other client has resumed it.
+	Revision      int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +361,13 @@ func (x *EndRestorePlanRequest) GetId() string {
 	return ""
 }
 
+func (x *EndRestorePlanRequest) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_varve_v1_restore_proto protoreflect.FileDescriptor
 
 const file_varve_v1_restore_proto_rawDesc = "" +
@@ -364,20 +382,22 @@ const file_varve_v1_restore_proto_rawDesc = "" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\tR\bselector\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x8b\x02\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xa7\x02\n" +
 	"\x18BeginRestorePlanResponse\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x15.varve.v1.RestorePlanR\x04plan\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12P\n" +
 	"\n" +
-	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x1aX\n" +
+	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x1aX\n" +
 	"\x0eUndoTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01\"\x19\n" +
 	"\x17ListRestorePlansRequest\"G\n" +
 	"\x18ListRestorePlansResponse\x12+\n" +
-	"\x05plans\x18\x01 \x03(\v2\x15.varve.v1.RestorePlanR\x05plans\"'\n" +
+	"\x05plans\x18\x01 \x03(\v2\x15.varve.v1.RestorePlanR\x05plans\"C\n" +
 	"\x15EndRestorePlanRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id2\x95\x02\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision2\x95\x02\n" +
 	"\x12RestorePlanService\x12Y\n" +
 	"\x10BeginRestorePlan\x12!.varve.v1.BeginRestorePlanRequest\x1a\".varve.v1.BeginRestorePlanResponse\x12Y\n" +
 	"\x10ListRestorePlans\x12!.varve.v1.ListRestorePlansRequest\x1a\".varve.v1.ListRestorePlansResponse\x12I\n" +

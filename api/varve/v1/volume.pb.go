@@ -62,7 +62,9 @@ type Volume struct {
 	HistoryBytes          uint64 `protobuf:"varint,23,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	WrittenBytesPerSecond uint64 `protobuf:"varint,24,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
 	// The logical sector size of the block device. Release 0.1.0, which has only 4,096, leaves it zero.
-	SectorSize    uint32 `protobuf:"varint,17,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
+	SectorSize uint32 `protobuf:"varint,17,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
+	// The volume has arrived by a move, which gave it a new id. Releases before this field leave it false.
+	HasMoved      bool `protobuf:"varint,25,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Volume) GetSectorSize() uint32 {
 		return x.SectorSize
 	}
 	return 0
+}
+
+func (x *Volume) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
 }
 
 // TimeRange is the instants strictly between two times. Neither is a snapshot.
@@ -468,7 +477,8 @@ func (*Instant_Time) isInstant_Kind() {}
 func (*Instant_Snapshot) isInstant_Kind() {}
 
 // Precondition makes a delayed duplicate of a request harmless: the request
-// fails with ABORTED unless the volume still has this ID and epoch.
+// fails with ABORTED unless the volume still has this ID and epoch. A request that can fence a writer,
+// restore or delete fails with INVALID_ARGUMENT without one.
 type Precondition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	VolumeId      string                 `protobuf:"bytes,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
@@ -2859,7 +2869,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa2\b\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2887,7 +2897,8 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\x17 \x01(\x04R\fhistoryBytes\x127\n" +
 	"\x18written_bytes_per_second\x18\x18 \x01(\x04R\x15writtenBytesPerSecond\x12\x1f\n" +
 	"\vsector_size\x18\x11 \x01(\rR\n" +
-	"sectorSize\x1a9\n" +
+	"sectorSize\x12\x1b\n" +
+	"\thas_moved\x18\x19 \x01(\bR\bhasMoved\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +

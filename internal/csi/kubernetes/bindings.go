@@ -58,13 +58,28 @@ func (c *Client) GetBinding(ctx context.Context, claim *Claim, driverName string
 	return binding, nil
 }
 
-// WatchBindings calls visit for every binding of driverName: at the start, after
-// each change, and periodically while visit fails. It returns when ctx ends.
-func (c *Client) WatchBindings(ctx context.Context, driverName string, visit func(Binding) error) {
+// ListUsedHandles returns the handles in the PersistentVolumes of driverName, apart from
+// the released and retained ones. Kubernetes neither mounts nor deletes the volumes of those.
+func (c *Client) ListUsedHandles(ctx context.Context, driverName string) (map[string]bool, error) {
+	var volumes corev1.PersistentVolumeList
+	err := c.core.Get().Resource(volumeResource).Do(ctx).Into(&volumes)
+	isUsed := map[string]bool{}
+	for _, volume := range volumes.Items {
+		isRetained := volume.Status.Phase == corev1.VolumeReleased && volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
+		if source := volume.Spec.CSI; source != nil && source.Driver == driverName && !isRetained {
+			isUsed[source.VolumeHandle] = true
+		}
+	}
+	return isUsed, err
+}
+
+// WatchBindings calls visit for every binding of driverName: at the start, after each change, and
+// periodically while visit fails or needsVisit accepts it. The calls are sequential. It returns when ctx ends.
+func (c *Client) WatchBindings(ctx context.Context, driverName string, needsVisit func(Binding) bool, visit func(Binding) error) {
 	visited := map[string]Binding{}
 	watchResource(ctx, c, volumeResource, Scope{}, &corev1.PersistentVolume{}, func(volume *corev1.PersistentVolume) {
 		binding, exists := parseBinding(volume, driverName)
-		if !exists || binding == visited[volume.Name] {
+		if !exists || binding == visited[volume.Name] && !needsVisit(binding) {
 			return
 		}
 		err := visit(binding)

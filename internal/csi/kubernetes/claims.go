@@ -40,11 +40,15 @@ func (c *Client) AnnotateIfUnchanged(ctx context.Context, claim *Claim, patch An
 	return err == nil, err
 }
 
-// AnnotateClaim applies patch unless the claim was deleted or replaced. It waits out an outage of the API server.
-func (c *Client) AnnotateClaim(ctx context.Context, claim *Claim, patch AnnotationPatch) error {
+// AnnotateClaim applies the patch, if any, that getPatch returns for the present state of claim,
+// unless the claim was deleted or replaced. It waits out an outage of the API server.
+func (c *Client) AnnotateClaim(ctx context.Context, claim *Claim, getPatch func(current *Claim) AnnotationPatch) error {
 	return retry.UntilSuccess(ctx, func() error {
-		err := c.patchMetadata(ctx, claim, map[string]any{"uid": claim.UID, "annotations": patch})
-		if apierrors.IsNotFound(err) || apierrors.IsConflict(err) || apierrors.IsInvalid(err) || apierrors.IsForbidden(err) {
+		current, err := c.GetClaim(ctx, claim.Namespace, claim.Name)
+		if patch := getPatch(current); err == nil && current.UID == claim.UID && patch != nil {
+			err = c.patchMetadata(ctx, claim, map[string]any{"resourceVersion": current.ResourceVersion, "annotations": patch})
+		}
+		if apierrors.IsNotFound(err) || apierrors.IsInvalid(err) || apierrors.IsForbidden(err) {
 			return retry.Permanent(err)
 		}
 		return err
