@@ -134,12 +134,12 @@ func (l *Log) writeRecord(streamName string, record Record) {
 	}
 }
 
-// IsStalled reports whether a file has stopped accepting records, which then wait in memory.
-func (l *Log) IsStalled() bool {
+// IsBlocked reports whether a file has stopped accepting records, which then wait in memory or are dropped.
+func (l *Log) IsBlocked() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, stream := range l.streams {
-		if stream.writes.IsStalled() {
+		if stream.writes.IsBlocked() {
 			return true
 		}
 	}

@@ -44,6 +44,11 @@ type disk struct {
 	refusalTime atomic.Pointer[time.Time]
 	// probeLock serializes the writers of the probe file.
 	probeLock chan struct{}
+	// sharerCount is the number of the store's directories on this file system. It is zero before the first recovery.
+	sharerCount atomic.Uint64
+	// labelLock serializes the writers of the label. knownLabel is its last written or first read content.
+	labelLock  chan struct{}
+	knownLabel atomic.Pointer[fileHeader]
 
 	mutex sync.Mutex
 	// readFailure excludes the disk until it is readmitted, no disk is left, or the next Open.
@@ -84,9 +89,6 @@ func (d *disk) lockDirectory() error {
 	return err
 }
 
-// readLabel bypasses the page cache, so it also probes the disk.
-func (d *disk) readLabel() (fileHeader, error) { return d.readHeaderFile(labelName) }
-
 func (d *disk) readHeaderFile(name string) (fileHeader, error) {
 	file, err := d.fs.Open(d.getPath(name))
 	if err != nil {
@@ -102,8 +104,6 @@ func (d *disk) writeProbe() error {
 	defer func() { <-d.probeLock }()
 	return d.writeHeaderFile(probeName, fileHeader{})
 }
-
-func (d *disk) writeLabel(header fileHeader) error { return d.writeHeaderFile(labelName, header) }
 
 // writeHeaderFile replaces the file. On a full disk it overwrites an existing one, which allocates nothing and changes one sector.
 func (d *disk) writeHeaderFile(name string, header fileHeader) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // unknownDiskBytes is the size assumed for a file system that reports none.
@@ -23,7 +24,12 @@ type spaceLimits struct {
 
 func computeSpaceLimits(config Config, disks []*disk) spaceLimits {
 	var capacity uint64
+	directories := make([]string, len(disks))
+	for index, d := range disks {
+		directories[index] = d.directory
+	}
 	for _, d := range disks {
+		d.sharerCount.Store(fileio.CountSharers(d.fs, d.directory, directories))
 		capacity += config.getUsableSpace(d).TotalBytes
 	}
 	capacity = min(capacity, cmp.Or(config.CapacityBytes, capacity))
@@ -68,12 +74,14 @@ func (d *disk) getUsage() vfs.DiskUsage {
 	return usage
 }
 
-// getUsableSpace is the usage of d without the share that KeepFreePercent excludes. A disk that refuses space has none available.
+// getUsableSpace is the share of d in its file system, without the share that KeepFreePercent excludes. A disk that refuses space has none available.
 func (c *Config) getUsableSpace(d *disk) vfs.DiskUsage {
 	usage := d.getUsage()
 	if d.refusesSpace() {
 		usage.AvailBytes = 0
 	}
+	sharerCount := max(d.sharerCount.Load(), 1)
+	usage.TotalBytes, usage.AvailBytes = usage.TotalBytes/sharerCount, usage.AvailBytes/sharerCount
 	if d.directory == c.Directories[0] {
 		excludedBytes := usage.TotalBytes / 100 * c.KeepFreePercent
 		usage.TotalBytes, usage.AvailBytes = usage.TotalBytes-excludedBytes, subtractSaturating(usage.AvailBytes, excludedBytes)

@@ -66,3 +66,9 @@ func TestIndexContinuesOnAnExtraDiskWhenItsDiskIsFull(t *testing.T) {
 	require.NoError(t, withoutSegments.RemoveAll("/disk1/"+indexOverflowName))
 	require.NoError(t, checkBlocks(openStore(t, makeConfig(withoutSegments, "/disk1")), blocks[10:], 1))
 }
+
+func TestDirectoriesOnOneFileSystemShareItsCapacity(t *testing.T) {
+	single := openStore(t, Config{Directories: []string{t.TempDir()}})
+	double := openStore(t, Config{Directories: []string{t.TempDir(), t.TempDir()}})
+	require.InEpsilon(t, single.GetUsage().CapacityBytes, double.GetUsage().CapacityBytes, 0.01)
+}

@@ -60,6 +60,7 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			signal.Notify(reload, syscall.SIGHUP)
 			defer signal.Stop(reload)
 			options.Reload, options.Logger = reload, app.newLogger(level)
+			options.IsLogBlocked = app.logOutput.IsBlocked
 			cgroupBytes, err := scheduling.ReadCgroupMemoryLimit()
 			if err != nil {
 				options.Logger.Warn("cannot read the memory limit of the cgroup", "error", err)

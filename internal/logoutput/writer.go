@@ -2,7 +2,6 @@ package logoutput
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -33,11 +32,19 @@ func NewWriter(output io.Writer, reportDrops func(lineCount int64)) *Writer {
 
 // Write takes one whole line.
 func (w *Writer) Write(line []byte) (int, error) {
+	result := w.startLine(bytes.Clone(line))
+	if result == nil {
+		w.droppedCount.Add(1)
+		return 0, ErrDropped
+	}
+	return len(line), w.runner.waitForWrite(result)
+}
+
+func (w *Writer) startLine(line []byte) <-chan error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	line = bytes.Clone(line)
 	previousDone, done := w.lastWriteDone, make(chan struct{})
-	err := w.runner.RunWrite(func() error {
+	result := w.runner.startWrite(func() error {
 		defer close(done)
 		if previousDone != nil {
 			<-previousDone
@@ -48,13 +55,11 @@ func (w *Writer) Write(line []byte) (int, error) {
 		}
 		return err
 	})
-	if errors.Is(err, ErrDropped) {
-		w.droppedCount.Add(1)
-		return 0, err
+	if result != nil {
+		w.lastWriteDone = done
 	}
-	w.lastWriteDone = done
-	return len(line), err
+	return result
 }
 
-// IsStalled reports whether the output has stopped accepting lines.
-func (w *Writer) IsStalled() bool { return w.runner.IsStalled() }
+// IsBlocked reports whether the output has stopped accepting lines.
+func (w *Writer) IsBlocked() bool { return w.runner.IsBlocked() }

@@ -23,7 +23,7 @@ func TestStalledOutputDelaysOneLineAndKeepsTheOrder(t *testing.T) {
 			fmt.Fprintln(writer, index)
 		}
 		require.Equal(t, writerStallTimeout, time.Since(start))
-		require.True(t, writer.IsStalled())
+		require.True(t, writer.IsBlocked())
 
 		lines := bufio.NewScanner(reader)
 		for index := range maxDeferredLineCount {
@@ -31,11 +31,33 @@ func TestStalledOutputDelaysOneLineAndKeepsTheOrder(t *testing.T) {
 			require.Equal(t, strconv.Itoa(index), lines.Text())
 		}
 		synctest.Wait()
-		require.False(t, writer.IsStalled())
+		require.False(t, writer.IsBlocked())
 		require.EqualValues(t, 7, droppedCount.Load())
 
 		require.NoError(t, reader.Close())
 		_, err := fmt.Fprintln(writer, "last")
 		require.ErrorIs(t, err, io.ErrClosedPipe, "a write is synchronous again")
+	})
+}
+
+func TestSlowReaderDelaysNoLineBehindItsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		writer := NewWriter(output, func(int64) {})
+		for index := range 100 {
+			fmt.Fprintln(writer, index)
+		}
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			for lines := bufio.NewScanner(reader); lines.Scan() && lines.Text() != "last"; {
+				time.Sleep(writerStallTimeout / 2)
+			}
+		}()
+		time.Sleep(time.Second)
+		start := time.Now()
+		fmt.Fprintln(writer, "last")
+		require.Zero(t, time.Since(start))
+		<-done
 	})
 }

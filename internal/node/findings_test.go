@@ -102,3 +102,12 @@ func TestStatusNamesUnmountedExtraDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, containsFinding(collection.Warnings, extraDisk+" is not mounted"), collection.Warnings)
 }
+
+func TestStatusNamesABlockedLogReader(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 5)
+	nodetest.StopNodes(t, cluster.Nodes[4])
+	cluster.Nodes[4].Options.IsLogBlocked = func() bool { return true }
+	cluster.Nodes[4].Start()
+	waitForFinding(t, cluster, "the reader of its standard error")
+}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/anomaly/fleet"
 	"github.com/varve-storage/varve/internal/api"
+	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clocksync"
@@ -97,6 +98,8 @@ type Options struct {
 	// Reload makes the node read its credential from JoinPath again.
 	Reload <-chan os.Signal
 	Logger *slog.Logger
+	// IsLogBlocked, if set, reports whether the output of Logger has stopped accepting lines.
+	IsLogBlocked func() bool
 	// Environment defaults to the operating system and the embedded etcd.
 	Environment *Environment
 }
@@ -111,6 +114,7 @@ type process struct {
 	logger      *slog.Logger
 	registry    *prometheus.Registry
 	isStarted   atomic.Bool
+	auditLog    *audit.Log
 	pathProblem atomic.Pointer[string]
 	// isDraining outlasts the node's membership record.
 	isDraining atomic.Bool

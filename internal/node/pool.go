@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool"
 )
@@ -42,7 +43,7 @@ func measurePlacementCapacity(fileSystem vfs.FS, directories []string, limitByte
 	for _, directory := range directories {
 		usage, err := fileSystem.GetDiskUsage(directory)
 		if err == nil { // The block store reports a failed disk.
-			totalBytes += usage.TotalBytes
+			totalBytes += usage.TotalBytes / fileio.CountSharers(fileSystem, directory, directories)
 		}
 	}
 	return min(totalBytes, cmp.Or(limitBytes, totalBytes))

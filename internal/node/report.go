@@ -90,6 +90,7 @@ func (p *process) buildReport() report {
 	if problem := p.pathProblem.Load(); problem != nil {
 		result.Problems = append(result.Problems, *problem)
 	}
+	p.reportBlockedLogs(&result)
 	p.reportBlockStore(&result)
 	p.reportDisplacedReplicas(&result)
 	p.reportSpace(&result)
@@ -97,6 +98,15 @@ func (p *process) buildReport() report {
 		p.logger.Debug("cannot read the resource usage of the process", "error", err)
 	}
 	return result
+}
+
+func (p *process) reportBlockedLogs(result *report) {
+	if p.options.IsLogBlocked != nil && p.options.IsLogBlocked() {
+		result.Warnings = append(result.Warnings, "the reader of its standard error does not keep up, so log lines are delayed or dropped")
+	}
+	if p.auditLog != nil && p.auditLog.IsBlocked() {
+		result.Warnings = append(result.Warnings, "its audit file accepts no writes, so audit records are delayed or dropped; check the disk")
+	}
 }
 
 func (p *process) reportBlockStore(result *report) {

@@ -17,6 +17,7 @@ type clusterService struct {
 func (p *process) startAPI() (stop func()) {
 	auditLog := p.environment.NewAuditLog(p.getDataPath(auditDirectoryName), p.logger)
 	p.addCleanup(auditLog.Close)
+	p.auditLog = auditLog
 	service := &clusterService{process: p}
 	service.startClusterMetrics()
 	service.startTask("path probes", service.runPathProbes)
