@@ -12,12 +12,12 @@ These files were ignored when corrupt, but not when unreadable.
 
 ## Fix
 
-A cache file counts as corrupt if it stays unreadable while a probe file beside it can be written and read. [The label is replaced.](bug-bad-label-sector-disables-running-store.md)
+[The fix for voters](bug-one-bad-sector-on-a-voter-blocks-cold-start.md) covers the identity and the caches. [The label is replaced.](bug-bad-label-sector-disables-running-store.md)
 
 ## Cost
 
-None.
+None beyond those.
 
 ## Test
 
-`TestCacheFileWithABadSectorIsIgnoredUnlessTheDiskFails` in `internal/catalog`.
+The tests of those two fixes.

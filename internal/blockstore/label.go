@@ -2,19 +2,18 @@ package blockstore
 
 import (
 	"cmp"
-	"errors"
 
-	"golang.org/x/sys/unix"
+	"github.com/varve-storage/varve/internal/fileio"
 )
 
 // readLabel bypasses the page cache, so it also probes the disk. It replaces a label that gives an I/O error and
 // reads it again, because one bad sector is no failure of the disk. Before its first read, such a label counts as corrupt.
 func (d *disk) readLabel() (fileHeader, error) {
 	header, err := d.readHeaderFile(labelName)
-	if errors.Is(err, unix.EIO) {
+	if fileio.IsMediaError(err) {
 		header, err = d.readHeaderFile(labelName)
 	}
-	if errors.Is(err, unix.EIO) && d.replaceLabel(nil) == nil {
+	if fileio.IsMediaError(err) && d.replaceLabel(nil) == nil {
 		header, err = d.readHeaderFile(labelName)
 	}
 	if err == nil {

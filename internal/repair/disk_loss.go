@@ -186,7 +186,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 		}
 	}
 	if !status.isRepaired || len(record.Value) >= placement.OwnerCount {
-		report, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
+		report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true})
 		// A walk ends at a lost index page, so a holder that is down may have the last copy of a block that it did not reach.
 		keepsDownHolders := !status.isRepaired && len(report.Problems) > 0
 		if keepsDownHolders || report.UnavailableBlockCount > 0 {
@@ -216,13 +216,13 @@ func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
 }
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.
-func (s *Service) checkRetainedBlocks(ctx context.Context, sourceTimeout time.Duration) (ScrubReport, error) {
+func (s *Service) checkRetainedBlocks(ctx context.Context, options walkOptions) (ScrubReport, error) {
 	var publishErr error
 	if publish := s.config.PublishDirectWrites; publish != nil {
 		publishErr = publish(ctx) // A lost index page fails it, and only the walk can report that.
 	}
 	previousDamage := s.damage.Load()
-	report, err := s.finishScrub(ctx, s.newClusterScrub(walkOptions{PullsData: true, SourceTimeout: sourceTimeout}))
+	report, err := s.finishScrub(ctx, s.newClusterScrub(options))
 	if err != nil {
 		return ScrubReport{}, err
 	}

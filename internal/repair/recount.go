@@ -130,7 +130,7 @@ func (s *Service) advanceRecount(ctx context.Context, stage catalog.RecountStage
 	if stage == catalog.RecountAwaitingSource {
 		sourceTimeout = defaultSourceTimeout
 	}
-	report, err := s.checkRetainedBlocks(ctx, sourceTimeout)
+	report, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true, SourceTimeout: sourceTimeout})
 	if report.UnavailableBlockCount > 0 && s.GetClusterStatus(ctx).isRepaired { // No holder is down, so a source is.
 		return errors.Join(err, s.config.Catalog.AdvanceRecount(ctx, catalog.RecountAwaitingSource), retry.Sleep(ctx, sourceRetryDelay))
 	}

@@ -55,7 +55,7 @@ func (r *ScrubReport) isInconclusive() bool {
 // damageRecord is what the last scrub of the cluster leaves in the catalog.
 type damageRecord struct {
 	LostBlockCount int
-	// AwaitsSource means that a walk after a crash or a catalog restore could not reach the source of a move.
+	// AwaitsSource means that a walk after a crash or a catalog restore has left the blocks that only the source of a move has.
 	AwaitsSource bool `cbor:",omitempty"`
 }
 

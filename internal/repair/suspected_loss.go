@@ -11,8 +11,8 @@ import (
 	"github.com/varve-storage/varve/internal/placement"
 )
 
-// A crash or a catalog restore is only a reason to check: the node's disks are most likely complete. If the source of a
-// move keeps that check from ending, the pool reports a warning instead of a problem, and repeats the check.
+// A crash or a catalog restore is only a reason to check: the node's disks are most likely complete. If that check
+// needs blocks from the source of a move, the pool reports a warning instead of a problem, and repeats the check.
 
 // suspectedLossKey has those nodes of diskLossKey that have recorded nothing but such a suspicion.
 const suspectedLossKey = "suspected"
@@ -51,9 +51,11 @@ func (d *diskLosses) isOnlySuspected(ctx context.Context, losses []id.Node) (boo
 
 // checkSuspectedLosses walks all roots of a repaired pool, and resolves record unless a node keeps the walk from ending.
 func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Record[[]id.Node]) error {
-	report, err := s.checkRetainedBlocks(ctx, firstSourceTimeout)
+	report, err := s.checkRetainedBlocks(ctx, walkOptions{SourceTimeout: firstSourceTimeout})
 	// No holder is down, so a source is.
-	if report.UnavailableBlockCount > 0 && len(s.backlog.getView().listAwaitedNodes(record.Value)) == 0 && s.GetClusterStatus(ctx).isRepaired {
+	isSourceAway := report.UnavailableBlockCount > 0 && len(s.backlog.getView().listAwaitedNodes(record.Value)) == 0 && s.GetClusterStatus(ctx).isRepaired
+	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
+	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {
 		s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
 		_, err = s.openDamageCollection().Update(ctx, damageKey, func(damage *damageRecord, _ bool) error {
 			damage.AwaitsSource = true
@@ -73,7 +75,7 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 	if time.Now().Before(s.nextSourceWalk) {
 		return nil
 	}
-	_, err := s.checkRetainedBlocks(ctx, defaultSourceTimeout)
+	_, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true})
 	s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
 	return err
 }

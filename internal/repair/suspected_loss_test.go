@@ -40,3 +40,22 @@ func TestThreeCertainLossesStayUnhealthyWithoutTheSourceOfAMove(t *testing.T) {
 		f.requireUnhealthyFor(sourceRetryDelay)
 	})
 }
+
+func TestPoolIsHealthyAfterAPowerLossBeforeItHasPulledTheRemoteBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		_, blocks := f.createVolume(1)
+		f.copyToSource(blocks[0].Hash)
+		f.deleteAllCopies(blocks[0].Hash)
+		for _, node := range f.ListNodes() {
+			require.NoError(t, node.Store.EraseGarbage(f.ctx)) // The crash would undo the deletion.
+			f.StartNode(node.Name, f.CrashNode(node.Name))
+		}
+		f.waitUntilHealthy()
+		require.Empty(t, f.ListCopies(blocks[0].Hash))
+
+		time.Sleep(2 * sourceRetryDelay)
+		f.requireThreeCopies(blocks[:1])
+		require.Empty(t, f.getStatus().Warnings)
+	})
+}
