@@ -72,8 +72,8 @@ type Volume struct {
 	LastRestore VolumeRestore
 	// RestoreFence is set from the fence of a restore until its publish.
 	RestoreFence RestoreFence `cbor:",omitempty"`
-	// PendingRestore is set while a restore may hold a stamp that it has not published.
-	PendingRestore PendingRestore `cbor:",omitempty"`
+	// PendingStamp is set while a restore or resize may hold a stamp that it has not published.
+	PendingStamp PendingStamp `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
@@ -170,11 +170,11 @@ type VolumeRestore struct {
 	RequestRevision id.Revision `cbor:",omitempty"`
 }
 
-// PendingRestore identifies one attempt to publish a restore. It is void in any other epoch.
-type PendingRestore struct {
+// PendingStamp identifies one attempt to publish a restore, or a resize without a writer. It is void in any other epoch.
+type PendingStamp struct {
 	Epoch id.Epoch `cbor:",omitempty"`
-	// Pin retains the source of the restore.
-	Pin id.Pin `cbor:",omitempty"`
+	// ID is random, and names no pin record.
+	ID id.Pin `cbor:",omitempty"`
 	// Attempt counts from zero.
 	Attempt int `cbor:",omitempty"`
 }

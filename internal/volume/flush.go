@@ -134,6 +134,9 @@ func (f *Flusher) flushWithoutWriter(ctx context.Context, volume catalog.Volume,
 	// A writer that is only cut off may still append writes with any stamp after PublishedTime, and a refused tail has such writes.
 	change.Index.Time = publisher.GetVolume().PublishedTime
 	if volume.Attachment == nil && len(publisher.GetVolume().Segments) == 0 {
+		if request.SizeBytes != 0 {
+			return f.resizeDetachedVolume(ctx, publisher.GetVolume(), request)
+		}
 		change.Index.Time = max(change.Index.Time, f.config.Clock.ReadInterval().Earliest)
 	}
 	change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)

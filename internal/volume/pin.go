@@ -99,8 +99,8 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 		return pinnedState{}, err
 	}
 	if instant == 0 || instant > volume.PublishedTime {
-		// A restore that is not pending now takes a stamp after the instant.
-		if err := p.resolvePendingRestore(ctx, volume.ID); err != nil {
+		// A restore or resize that is not pending now takes a stamp after the instant.
+		if err := p.flusher.resolvePendingStamp(ctx, volume.ID); err != nil {
 			return pinnedState{}, err
 		}
 		if err := p.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID}); err != nil {

@@ -3,7 +3,6 @@ package volume
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -132,21 +131,18 @@ func (r *Restorer) restoreVolume(ctx context.Context, request RestoreRequest, pl
 	restore := catalog.VolumeRestore{
 		To: source.time, FencedEpoch: request.getEpoch(unfenced), PlanID: request.PlanID, RequestRevision: cmp.Or(plan.record.Revision, volume.Revision),
 	}
-	for pending := (catalog.PendingRestore{Epoch: volume.Epoch, Pin: source.pin.ID}); ; pending.Attempt++ {
-		if volume, err = r.storePendingRestore(ctx, volume, pending); err != nil {
-			return 0, err
-		}
-		if undoTime, err = r.publishRestore(ctx, volume, restore, source.pin, view, requirePlan); !errors.Is(err, errStampRevoked) {
-			return undoTime, err
-		}
-	}
+	err = r.fencer.flusher.publishWithStamp(ctx, volume, func(volume catalog.Volume) (err error) {
+		undoTime, err = r.publishRestore(ctx, volume, restore, source.pin, view, requirePlan)
+		return err
+	})
+	return undoTime, err
 }
 
-// publishRestore stamps and publishes restore, or returns errStampRevoked if the PendingRestore of volume has changed.
+// publishRestore stamps and publishes restore, or returns errStampRevoked.
 func (r *Restorer) publishRestore(
 	ctx context.Context, volume catalog.Volume, restore catalog.VolumeRestore, pin catalog.Pin, view *timeindex.View, requirePlan catalog.Option,
 ) (undoTime clock.Timestamp, err error) {
-	pending, options := volume.PendingRestore, requireEpoch(volume.Epoch)
+	pending, options := volume.PendingStamp, requireEpoch(volume.Epoch)
 	options.ExtraImports = pin.Imports
 	publisher, err := r.destage.OpenPublisher(ctx, volume, options)
 	if err != nil {
@@ -173,10 +169,10 @@ func (r *Restorer) publishRestore(
 		Options: []catalog.Option{catalog.RequirePin(pin.ID), requirePlan},
 		Mutate: func(volume *catalog.Volume) error {
 			// The record has restore already if the reply to this transaction was lost.
-			if volume.PendingRestore != pending && volume.LastRestore != restore {
-				return errStampRevoked
+			if err := commitStamp(volume, pending, stamp); err != nil && volume.LastRestore != restore {
+				return err
 			}
-			volume.LastRestore, volume.PendingRestore, volume.RestoreFence = restore, catalog.PendingRestore{}, catalog.RestoreFence{}
+			volume.LastRestore, volume.RestoreFence = restore, catalog.RestoreFence{}
 			volume.Imports = destage.MergeImports(volume.Imports, pin.Imports)
 			_, isAmbiguous = datapath.MarkAmbiguousTimes(volume, now, stamp)
 			return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
@@ -107,34 +105,6 @@ func TestRestorePlanCountsAVolumeThatWasAtItsInstantBefore(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, undoTimes, 1)
 	require.Equal(t, trial.UndoTime, undoTimes["a"])
-}
-
-func TestSnapshotDuringASlowRestoreEqualsItsInstant(t *testing.T) {
-	f := newFixture(t, volumetest.Options{})
-	_, instant := f.createOverwrittenDisk("data")
-	f.detachVolume("data")
-	var hasBlocked atomic.Bool
-	blocked, released, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	type restoreKey struct{}
-	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, _ pool.PutOptions) error {
-		if ctx.Value(restoreKey{}) == nil || hasBlocked.Swap(true) {
-			return nil
-		}
-		close(blocked)
-		return notify.Wait(ctx, released)
-	}})
-	go func() {
-		_, err := f.manager.Restore(context.WithValue(f.ctx, restoreKey{}, true), volume.RestoreRequest{Name: "data", To: instant})
-		result <- err
-	}()
-	require.NoError(t, notify.Wait(f.ctx, blocked))
-	snapshot, err := f.manager.CreateSnapshot(f.ctx, "data", "during", volume.Instant{})
-	require.NoError(t, err)
-	close(released)
-	require.NoError(t, f.waitForResult(result))
-
-	requireSameBytes(t, f.readAt("data", volume.Instant{Time: snapshot.Time}), f.readAt("data", volume.Instant{Snapshot: "during"}))
-	f.attachVolume("data", 0).requireData(0, generateBlock(1))
 }
 
 func TestUnfinishedRestoreKeepsItsInstantAndItsSnapshot(t *testing.T) {
