@@ -103,10 +103,8 @@ func TestStoredBackupRestoresItsVolumes(t *testing.T) {
 		skipBeforeEndTime(t, expected)
 		f.restoreBackup(t)
 		f.main.startProcesses(t)
-		// From cluster version 2, the disks record the peer that was paired after the backup, and the restore waits for it.
-		if _, err := os.Stat(filepath.Join(f.main.getDataDirectory(0), "membership", "peers")); err == nil {
-			f.main.Run(t, "cluster", "unpair", f.source.name)
-		}
+		// The disks record the peer that was paired after the backup, and the restore waits for it.
+		f.main.Run(t, "cluster", "unpair", f.source.name)
 		f.main.WaitUntilHealthy(t)
 		for name, state := range expected.BackupStates {
 			harness.WaitUntil(t, "the restore has released volume "+name, func() bool {
