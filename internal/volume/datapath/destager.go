@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,8 +83,30 @@ type barrier struct {
 	stamp    clock.Timestamp
 }
 
-// flushWrites implements Writer.Flush.
+// flushWrites implements Writer.Flush. It waits for the old index pages of another cluster itself, because the publisher must not.
 func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode flushMode) error {
+	for {
+		err := d.attemptFlush(ctx, change, mode)
+		remoteWait, isRemote := errors.AsType[*pool.RemoteWaitError](err)
+		if !isRemote {
+			return err
+		}
+		if err := d.waitForRemoteBlocks(ctx, remoteWait); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForRemoteBlocks leaves a failed get to the next attempt, which may no longer need the blocks.
+func (d *destager) waitForRemoteBlocks(ctx context.Context, remoteWait *pool.RemoteWaitError) error {
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.ctx, cancel)()
+	_ = remoteWait.WaitForBlocks(waitContext)
+	return cmp.Or(context.Cause(ctx), context.Cause(d.ctx))
+}
+
+func (d *destager) attemptFlush(ctx context.Context, change destage.Change, mode flushMode) error {
 	position, err := d.freezeStartedWrites(ctx)
 	if err != nil {
 		return err
@@ -111,6 +134,9 @@ func (d *destager) flushWrites(ctx context.Context, change destage.Change, mode 
 		}
 		change.Index.TrimBefore = min(change.Index.TrimBefore, change.Index.Time)
 		_ = d.hold.updateHold() // A GC cycle may follow at once. runHoldUpdater retries a failure.
+		if change.DropsHistory() {
+			return d.publisher.Publish(pool.WithRemoteWaitLimit(d.ctx), nil, change)
+		}
 		return d.publisher.Publish(d.ctx, nil, change)
 	})
 }
