@@ -73,7 +73,7 @@ func (m *merger) reopenHydration(ctx context.Context, move *registry.Move, manif
 		move.Departed = &restored
 	case !errors.Is(err, catalog.ErrNotFound):
 		return err
-	default:
+	case !m.isVolumeLost:
 		if err := m.rebuildEarlierMoveWithoutManifest(ctx, *move); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func getRequiredVersion(record catalog.Volume) int {
 	return protocolVersion
 }
 
-// checkDestination changes nothing in either cluster.
+// checkDestination changes nothing in either cluster, except that it reserves request.StoredBytes briefly.
 func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
 	sent := s.Clock.ReadInterval()
 	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
@@ -52,7 +52,7 @@ func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.
 	return max(sent.Earliest.Sub(response.Received.Latest), response.Replied.Earliest.Sub(answered.Latest), 0)
 }
 
-func (s *Service) handleCheck(ctx context.Context, _ string, request checkRequest) (response checkResponse, err error) {
+func (s *Service) handleCheck(ctx context.Context, peer string, request checkRequest) (response checkResponse, err error) {
 	response.Received = s.Clock.ReadInterval()
 	if err := s.checkFormatSupport(ctx, request.Version); err != nil {
 		return response, err
@@ -64,8 +64,11 @@ func (s *Service) handleCheck(ctx context.Context, _ string, request checkReques
 			return response, err
 		}
 	}
-	if request.StoredBytes > 0 {
-		err = s.checkSpace(ctx, request.StoredBytes)
+	if request.StoredBytes > 0 && len(request.Names) > 0 {
+		availableBytes := s.MeasurePool(ctx).AvailableBytes
+		err = s.Registry.ReserveSpace(ctx, peer, request.Names[len(request.Names)-1], request.StoredBytes, s.readTime(), func(reservedBytes uint64) error {
+			return s.checkSpace(ctx, request.StoredBytes, availableBytes-min(availableBytes, reservedBytes))
+		})
 	}
 	response.Replied = s.Clock.ReadInterval()
 	return response, err
@@ -85,12 +88,11 @@ func (s *Service) newNameConflictError(name string) error {
 }
 
 // checkSpace counts what the open incoming moves have yet to pull.
-func (s *Service) checkSpace(ctx context.Context, storedBytes uint64) error {
+func (s *Service) checkSpace(ctx context.Context, storedBytes, availableBytes uint64) error {
 	moves, err := s.Registry.ListMoves(ctx, false)
 	if err != nil {
 		return err
 	}
-	availableBytes := s.MeasurePool(ctx).AvailableBytes
 	for _, move := range moves {
 		if move.Direction == registry.Incoming && move.State.NeedsSource() {
 			progress, err := s.Registry.GetProgress(ctx, move.ID)

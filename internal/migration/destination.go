@@ -32,7 +32,10 @@ func (s *Service) handlePrepare(ctx context.Context, peer string, proposal regis
 	if err != nil {
 		return outcome{}, err
 	}
-	move, err := s.createIncomingMove(ctx, peer, proposal, requireUnexpired)
+	move, err := s.createIncomingMove(ctx, peer, proposal, requireUnexpired, s.Registry.AdmitMove(proposal.ID, peer))
+	if err == nil {
+		err = s.Registry.ReleaseSpace(ctx, peer, proposal.Name)
+	}
 	return getOutcome(move), err
 }
 

@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -108,8 +109,8 @@ func (m *merger) reopenAtRestoredSource(ctx context.Context, lost registry.Move,
 	return registry.Move{}, nil
 }
 
-// handleReopen returns the unconfirmed volume whose blocks this cluster now serves, or zero if it has none.
-// Such a volume stays unconfirmed, which suspends GC, until peer has merged its moves.
+// handleReopen returns the volume whose blocks this cluster now serves, or zero if it has none. That is an unconfirmed
+// volume, or one that only the nodes' record of the lost move names. Either suspends GC until peer has merged its moves.
 func (s *Service) handleReopen(ctx context.Context, peer string, request reopenRequest) (id.Volume, error) {
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	known, knownErr := s.Registry.GetMove(ctx, request.Lost)
@@ -119,13 +120,55 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 	if err := errors.Join(restoreErr, knownErr); err != nil || !restore.IsUnconfirmed || known.State.IsImported() {
 		return 0, err
 	}
+	remote, m := request.Replacement, &merger{Service: s, restore: restore}
+	remote.Peer = peer
 	volumes, err := s.Catalog.ListVolumesByPrefix(ctx, request.Lineage.Name)
 	for _, record := range volumes {
 		if record.Leaving == catalog.UnconfirmedMove && getLineage(record) == request.Lineage {
-			remote, m := request.Replacement, &merger{Service: s, restore: restore}
-			remote.Peer, remote.SourceVolume = peer, record.ID
+			remote.SourceVolume = record.ID
 			return record.ID, m.storeAdoptedMove(ctx, remote, nil)
 		}
 	}
-	return 0, err
+	lostMoves, listErr := s.listLostHydrations(ctx)
+	for _, lost := range lostMoves {
+		if lost.ID == request.Lost && lost.Peer == peer {
+			remote.SourceVolume, m.isVolumeLost = lost.Volume, true
+			return lost.Volume, m.storeAdoptedMove(ctx, remote, nil)
+		}
+	}
+	return 0, errors.Join(err, listErr)
+}
+
+// listLostHydrations returns the outgoing moves that the nodes have recorded as hydrating, and whose import the catalog lacks.
+func (s *Service) listLostHydrations(ctx context.Context) (lostMoves []registry.Move, _ error) {
+	recordedMoves, err := s.Registry.ListRecordedMoves(ctx)
+	for _, recorded := range recordedMoves {
+		if recorded.Move.Direction != registry.Outgoing || recorded.Move.State != registry.Hydrating {
+			continue
+		}
+		known, err := s.Registry.GetMove(ctx, recorded.Move.ID)
+		if err != nil && !errors.Is(err, registry.ErrUnknownMove) {
+			return nil, err
+		}
+		if known.ImportedAt == 0 {
+			lostMoves = append(lostMoves, recorded.Move)
+		}
+	}
+	return lostMoves, err
+}
+
+// checkLostHydrationsMerged fails while the destination of such a move may still call handleReopen.
+func (s *Service) checkLostHydrationsMerged(ctx context.Context) error {
+	lostMoves, err := s.listLostHydrations(ctx)
+	peers := map[string]bool{}
+	for _, lost := range lostMoves {
+		peers[lost.Peer] = true
+	}
+	return errors.Join(err, runConcurrently(slices.Collect(maps.Keys(peers)), func(peer string) error {
+		_, err := s.requestClaims(ctx, peer, claimsRequest{Path: []string{s.Cluster}}) // A merging peer refuses it.
+		if errors.Is(err, registry.ErrNotPaired) || errors.Is(err, transport.ErrUnknownMethod) {
+			return nil
+		}
+		return err
+	}))
 }

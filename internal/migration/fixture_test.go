@@ -82,6 +82,7 @@ type testCluster struct {
 
 	// clusterVersion defaults to the newest.
 	clusterVersion version.Cluster
+	availableBytes uint64
 	// These apply from the next start.
 	hasOnlyBaseMethods, isHydrationDisabled bool
 	// hasStrays replaces the report of repair, which the fixture does not run.
@@ -192,7 +193,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	service := newService(Config{
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
-		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
+		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 	})
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))

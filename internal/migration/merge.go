@@ -25,6 +25,8 @@ type merger struct {
 	recorded map[id.Move]registry.RecordedMove
 	// straysErr is the result of CheckNoStrays before the first read of the attempt. A block counts as absent only if it is nil.
 	straysErr error
+	// isVolumeLost means that the move to adopt is of a volume that was created after the backup, and that its destination has no report on it.
+	isVolumeLost bool
 }
 
 // mergeMoves merges the moves of the peers that answer, and fails unless all have.

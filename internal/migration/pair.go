@@ -30,7 +30,11 @@ func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 	if err := s.Registry.ResetRefusalCounts(ctx, peer.Name); err != nil {
 		return registry.Peer{}, err
 	}
-	openErr := s.checkNoOpenMove(ctx, peer.Name)
+	var openErr error
+	findOpenMove := s.Registry.RequireNoMoveStart(func() error {
+		openErr = s.checkNoOpenMove(ctx, peer.Name)
+		return nil
+	})
 	return s.Registry.UpdatePeer(ctx, peer.Name, func(stored *registry.Peer) error {
 		// Another cluster of the same name does not know the outcomes, and would refuse a move that was imported.
 		if openErr != nil && !peer.Credential.IsSignedBy(stored.Credential.Authority) {
@@ -50,7 +54,7 @@ func (s *Service) SetPeer(ctx context.Context, peer registry.Peer, defaultAddres
 			return fmt.Errorf("%w: peer %q has %d addresses, expected 1 to %d", volume.ErrInvalidArgument, peer.Name, count, maxAddressCount)
 		}
 		return nil
-	})
+	}, findOpenMove)
 }
 
 func (s *Service) validatePeer(peer registry.Peer) error {
@@ -70,10 +74,7 @@ func (s *Service) validatePeer(peer registry.Peer) error {
 
 // RemovePeer ends all access by a peer and to it. It fails while a move with that peer needs the link.
 func (s *Service) RemovePeer(ctx context.Context, name string) error {
-	if err := s.checkNoOpenMove(ctx, name); err != nil {
-		return err
-	}
-	return s.Registry.RemovePeer(ctx, name)
+	return s.Registry.RemovePeer(ctx, name, s.Registry.RequireNoMoveStart(func() error { return s.checkNoOpenMove(ctx, name) }))
 }
 
 func (s *Service) checkNoOpenMove(ctx context.Context, peer string) error {

@@ -201,6 +201,7 @@ func (s *Service) createMove(ctx context.Context, c candidate) error {
 			*stored = move
 			return err
 		}),
+		s.Registry.AdmitMove(move.ID, move.Peer),
 		func(tx *catalog.Transaction) error {
 			heatPin.ID, heatPin.Purpose = move.Pins[1], catalog.PinMove
 			return cmp.Or(catalog.AddPin(newSourcePin(move, move.Pins[0], move.WarmRoot))(tx), catalog.AddPin(heatPin)(tx))

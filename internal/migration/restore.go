@@ -57,7 +57,7 @@ func (s *Service) runRestoreStage(ctx context.Context, restore catalog.Restore) 
 	if restore.IsMerging() {
 		next.HasMergedMoves, err = true, s.mergeMoves(ctx, restore)
 	} else {
-		next.IsUnconfirmed, err = false, s.selectOwners(ctx, restore)
+		next.IsUnconfirmed, err = false, errors.Join(s.selectOwners(ctx, restore), s.checkLostHydrationsMerged(ctx))
 	}
 	if err == nil {
 		_, err = s.Catalog.Transact(ctx, catalog.SetRestore(next))

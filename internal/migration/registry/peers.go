@@ -19,9 +19,13 @@ func (r *Registry) GetPeer(ctx context.Context, name string) (Peer, error) {
 	}
 	record, err := r.peers.Get(ctx, name)
 	if errors.Is(err, catalog.ErrNotFound) {
-		err = fmt.Errorf("%w: %q is not a peer; run `varve cluster pair`", ErrNotPaired, name)
+		err = newNotPairedError(name)
 	}
 	return record.Value, err
+}
+
+func newNotPairedError(name string) error {
+	return fmt.Errorf("%w: %q is not a peer; run `varve cluster pair`", ErrNotPaired, name)
 }
 
 // ListPeers returns all peers, sorted by name.
@@ -34,10 +38,23 @@ func (r *Registry) ListPeers(ctx context.Context) ([]Peer, error) {
 	return peers, err
 }
 
-// UpdatePeer applies mutate to a peer, or to the zero Peer if there is none.
-func (r *Registry) UpdatePeer(ctx context.Context, name string, mutate func(*Peer) error) (Peer, error) {
-	record, err := r.peers.Update(ctx, name, func(peer *Peer, _ bool) error { return mutate(peer) })
-	return record.Value, err
+// UpdatePeer applies mutate to a peer, or to the zero Peer if there is none. In each attempt, conditions run first.
+func (r *Registry) UpdatePeer(ctx context.Context, name string, mutate func(*Peer) error, conditions ...catalog.Option) (peer Peer, err error) {
+	_, err = r.catalog.Transact(ctx, append(slices.Clip(conditions), func(tx *catalog.Transaction) error {
+		record, _, err := r.peers.Read(tx, name)
+		if err != nil {
+			return err
+		}
+		peer = record.Value
+		if err := mutate(&peer); err != nil {
+			return err
+		}
+		return r.peers.Write(tx, name, peer)
+	})...)
+	if err != nil {
+		return Peer{}, err
+	}
+	return peer, nil
 }
 
 // ListMissingPeers returns the clusters that a restored catalog waits for and that are not among peers.
@@ -56,13 +73,13 @@ func containsPeer(peers []Peer, name string) bool {
 }
 
 // RemovePeer deletes a peer, if it exists, and ends the wait of a catalog restore for it.
-func (r *Registry) RemovePeer(ctx context.Context, name string) error {
+func (r *Registry) RemovePeer(ctx context.Context, name string, conditions ...catalog.Option) error {
 	for {
 		restore, err := r.catalog.GetRestore(ctx)
 		if err != nil {
 			return err
 		}
-		steps := []catalog.Option{r.expectedPeers.DeleteRecord(name)}
+		steps := append(slices.Clip(conditions), r.expectedPeers.DeleteRecord(name))
 		if restore.Time != 0 {
 			restore.UnpairedPeers = slices.Compact(slices.Sorted(slices.Values(append(restore.UnpairedPeers, name))))
 			restore.DestroyedPeers = slices.DeleteFunc(restore.DestroyedPeers, func(other string) bool { return other == name })
