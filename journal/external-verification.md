@@ -184,7 +184,7 @@ Each run had all campaigns at once, with `-full-size`, on 28 cores at load avera
 | --- | --- | --- | --- |
 | `6cb15b1` | From 10001 | 1,015 | Stopped after 15 minutes for the first two bugs below. |
 | `78750fc` | From 11001 | 2,226 | Complete. One violation, the third bug. |
-| `ca0e518` | From 12001 | 2,261, and 129 clock steps | [Complete](../docs/guarantees.md#fault-campaigns). No test failed. |
+| `ca0e518` | From 12001 | 2,261, and 129 clock steps | [Complete](campaign-results.md#on-one-machine). No test failed. |
 
 | Bug | Found by | Cause |
 | --- | --- | --- |
@@ -241,7 +241,7 @@ within 25 ms. It reported restores as wrong while clocks were 47 to 84 ms off, a
 | `f25aa4b` | Two erased disks and swapped addresses | 0 | 79 s | 2,400, beside a collection. Later scrubs followed one. |
 | `78c1f53`, `dca1d37` | Upgrade; power, without other addresses | 0 | 60 s; 81 s | 0 |
 | `3feb4c6` | Power; zones | 0 | 64 s; 170 s, with a full store | 0 |
-| `1ac02e0` | [Zones, power and upgrade](../docs/guarantees.md#on-separate-machines) | 0 | 48 to 77 s | 0 |
+| `1ac02e0` | [Zones, power and upgrade](campaign-results.md#on-separate-machines) | 0 | 48 to 77 s | 0 |
 
 None of these findings was fixed:
 
