@@ -62,6 +62,8 @@ type AgentConfig struct {
 	ClusterVersion version.Cluster
 	// SaveClusterVersion, if set, durably stores a cluster version before the view shows it.
 	SaveClusterVersion func(version.Cluster) error
+	// BeforeRejoin, if set, must succeed before this process is up again after it has counted as down.
+	BeforeRejoin func(context.Context) error
 	// Locks are held by this process until it exits. A predecessor that had one of them is replaced at once.
 	Locks []LockID
 	// Endpoint, if set, checks its connections against the view.

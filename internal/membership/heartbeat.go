@@ -38,6 +38,7 @@ func (a *Agent) restoreLivenessRecord(ctx context.Context) error {
 	switch record, err := a.records.Get(ctx, livenessKeyPrefix+string(a.config.Self.Name)); {
 	case errors.Is(err, catalog.ErrNotFound):
 		a.config.Logger.Warn("liveness timeout expired; other nodes saw this node as down")
+		return a.rejoinCatalog(ctx)
 	case err != nil || record.Value.Claimant == 0:
 		return err
 	default:
@@ -47,6 +48,22 @@ func (a *Agent) restoreLivenessRecord(ctx context.Context) error {
 	}
 	_, err := a.catalog.Transact(ctx, a.requireOwnRecord, a.writeLivenessRecord)
 	return err
+}
+
+// rejoinCatalog writes the liveness record only in a catalog that BeforeRejoin has seen.
+func (a *Agent) rejoinCatalog(ctx context.Context) error {
+	for {
+		restore, err := a.catalog.GetRestore(ctx)
+		if err == nil && a.config.BeforeRejoin != nil {
+			err = a.config.BeforeRejoin(ctx)
+		}
+		if err == nil {
+			_, err = a.catalog.Transact(ctx, catalog.RequireRestore(restore), a.requireOwnRecord, a.writeLivenessRecord)
+		}
+		if !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
 }
 
 // maintainLivenessRecord restores the record after each signal of needsRestore, and deletes it on return.

@@ -1,7 +1,9 @@
 package membership_test
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
 )
 
 func TestRestoredCatalogListsANodeThatJoinedAfterTheBackup(t *testing.T) {
@@ -46,4 +49,36 @@ func TestRestoredCatalogListsANodeThatJoinedAfterTheBackup(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeStaysDownUntilItHasFollowedTheRestoredCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, hasFollowed := startMonitoredStore(t), make(chan struct{})
+		observer := startAgent(t, store.NewClient(), "observer", "host-0", t.TempDir())
+		client := store.NewClient()
+		subject, err := membership.NewAgent(membership.AgentConfig{
+			Self: membership.Node{Name: "subject", Address: "host-1", Boot: 1}, Catalog: catalog.New(client), Directory: t.TempDir(),
+			Logger: slog.New(slog.DiscardHandler), BeforeRejoin: func(ctx context.Context) error { return notify.Wait(ctx, hasFollowed) },
+		})
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() { result <- subject.Run(t.Context()) }()
+		t.Cleanup(func() { require.NoError(t, <-result) })
+		time.Sleep(time.Minute)
+		require.True(t, observer.getSubject().Up)
+
+		backup, err := catalog.New(store).CreateBackup(t.Context(), clock.FromTime(time.Now()))
+		require.NoError(t, err)
+		client.SetUnavailable(true)
+		observer.store.SetUnavailable(true)
+		time.Sleep(time.Minute)
+		require.NoError(t, store.RestoreBackup(backup, clock.FromTime(time.Now())))
+		client.SetUnavailable(false)
+		observer.store.SetUnavailable(false)
+		time.Sleep(time.Minute)
+		require.False(t, observer.getSubject().Up)
+		close(hasFollowed)
+		time.Sleep(time.Minute)
+		require.True(t, observer.getSubject().Up)
+	})
 }

@@ -55,7 +55,8 @@ func (p *process) openCatalog() (err error) {
 		Self: p.self, Catalog: p.catalog, FS: p.environment.FS, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
 		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Endpoint: p.endpoint,
 		ClusterVersion: p.directories.findClusterVersion(), SaveClusterVersion: p.directories.saveClusterVersion,
-		Locks: p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
+		BeforeRejoin: func(ctx context.Context) error { return p.logServer.FollowRestore(ctx) },
+		Locks:        p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
 	})
 	return err
 }

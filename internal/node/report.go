@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/transport"
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
 // reportTimeout is how long a status waits for each node.
@@ -46,6 +47,8 @@ type report struct {
 type recoveryWait struct {
 	Volume string
 	Nodes  []id.Node
+	// IsShort means that the wait is no stall yet.
+	IsShort bool `cbor:",omitempty"`
 }
 
 func (p *process) serveReports() {
@@ -75,7 +78,7 @@ func (p *process) buildReport() report {
 	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)
 	result.Warnings = append(result.Warnings, p.findings.ListWarnings()...)
 	for _, wait := range p.log.ListWaits() {
-		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes})
+		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes, IsShort: time.Since(wait.Since) < datapath.RequestStallTimeout})
 	}
 	if p.logServer.HasLostCopies() {
 		result.Problems = append(result.Problems, "a log file was corrupt, unreadable, truncated or deleted; its records lack that copy until their volumes have published them; check the disk")

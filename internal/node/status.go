@@ -158,12 +158,28 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 		addFinding(&status.Warnings, "node %s: %s", node.Name, warning)
 	}
 	for _, wait := range report.Waits {
-		awaited := api.FormatNodes(wait.Nodes)
-		status.WaitingRecoveries = append(status.WaitingRecoveries,
-			&varvev1.RecoveryWait{Subject: "volume " + wait.Volume, Node: string(node.Name), WaitingFor: awaited})
-		addFinding(&status.Problems, "volume %s: recovery waits for %s; start each, or run `varve node remove NODE --destroyed` if its disk is gone",
-			wait.Volume, strings.Join(awaited, ", "))
+		o.addLogWait(status, node.Name, wait)
 	}
+}
+
+// addLogWait counts a wait as a recovery only if it includes a node that is down. Others are merely slow or unreachable.
+func (o *observation) addLogWait(status *varvev1.ClusterStatus, waiter id.Node, wait recoveryWait) {
+	down := api.FormatNodes(slices.DeleteFunc(slices.Clone(wait.Nodes), o.isRunning))
+	switch {
+	case len(down) > 0:
+		status.WaitingRecoveries = append(status.WaitingRecoveries,
+			&varvev1.RecoveryWait{Subject: "volume " + wait.Volume, Node: string(waiter), WaitingFor: down})
+		addFinding(&status.Problems, "volume %s: recovery waits for %s; start each, or run `varve node remove NODE --destroyed` if its disk is gone",
+			wait.Volume, strings.Join(down, ", "))
+	case !wait.IsShort:
+		addFinding(&status.Problems, "volume %s: node %s waits for the log on %s; none of them is down, so check their load, disks and network",
+			wait.Volume, waiter, strings.Join(api.FormatNodes(wait.Nodes), ", "))
+	}
+}
+
+func (o *observation) isRunning(name id.Node) bool {
+	_, hasAnswered := o.reports[name]
+	return hasAnswered || slices.ContainsFunc(o.nodes, func(node membership.Node) bool { return node.Name == name && node.Up })
 }
 
 // The values of NodeStatus.State.

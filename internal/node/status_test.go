@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume"
 )
@@ -37,4 +38,22 @@ func TestStatusWarnsOfOverdueCollection(t *testing.T) {
 	require.Empty(t, o.computeStatus().Warnings)
 	o.lastCollection.EndTime = clock.FromTime(time.Now().Add(-49 * time.Hour))
 	require.Contains(t, o.computeStatus().Warnings[0], "no garbage collection has completed since")
+}
+
+func TestOnlyANodeThatIsDownIsAwaitedByARecovery(t *testing.T) {
+	o := &observation{
+		volumes: &volume.Health{}, nodes: []membership.Node{{Name: "busy", Up: true}, {Name: "failed"}},
+		reports: map[id.Node]report{"busy": {IsStarted: true, Waits: []recoveryWait{
+			{Volume: "short", Nodes: []id.Node{"busy"}, IsShort: true},
+			{Volume: "slow", Nodes: []id.Node{"busy"}},
+			{Volume: "blocked", Nodes: []id.Node{"busy", "failed"}, IsShort: true},
+		}}},
+	}
+	status := o.computeStatus()
+	require.Len(t, status.WaitingRecoveries, 1)
+	require.Equal(t, []string{"failed"}, status.WaitingRecoveries[0].WaitingFor)
+	require.Len(t, status.Problems, 2)
+	require.Contains(t, status.Problems[0], "volume slow")
+	require.NotContains(t, status.Problems[0], "--destroyed")
+	require.Contains(t, status.Problems[1], "volume blocked: recovery waits for failed;")
 }

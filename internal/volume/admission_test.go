@@ -243,6 +243,26 @@ func TestIdleTailsAreDestagedWhenAWriteNeedsTheirMemory(t *testing.T) {
 	require.LessOrEqual(t, memory.Tails.GetUsedBytes(), memory.Tails.GetHeavyCapacity())
 }
 
+func TestVolumesWithBlockedDestageYieldTheirTailMemory(t *testing.T) {
+	memory, limits := scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), datapath.DefaultLimits
+	memory.Tails, limits.BatchBytes, limits.DirectQueueBytes = scheduling.NewMemoryPool(8*volumeBytes, 8*volumeBytes), volumeBytes/4, 0
+	f := newFixture(t, volumetest.Options{Memory: memory, Limits: limits})
+	large, data := f.createDisk("large"), generateData(1, volumeBytes/4)
+	var blocked []disk
+	for index := range 10 { // They leave too little for the large write and its three copies.
+		blocked = append(blocked, f.createStableDisk(fmt.Sprint("blocked-", index)))
+	}
+	paused := newBreakpoint()
+	f.interceptPuts(data, func(ctx context.Context, _ pool.PutOptions) error { return paused.waitForResume(ctx) })
+	for _, d := range blocked {
+		d.writeData(0, data)
+	}
+	require.NoError(t, large.connectClient().runRequest(generateData(2, volumeBytes)))
+	close(paused.resumed)
+	f.publishVolume("blocked-0")
+	blocked[0].requireData(0, data)
+}
+
 func TestLargestWriteFitsInTheSmallestBudget(t *testing.T) {
 	f := newFixture(t, volumetest.Options{Memory: scheduling.NewMemoryBudget(scheduling.MinMemoryBytes, nil)})
 	d := f.createDisk("data")

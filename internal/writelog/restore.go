@@ -9,17 +9,20 @@ import (
 // CanFormQuorum reports whether nodeCount members suffice to acknowledge a write.
 func CanFormQuorum(nodeCount int) bool { return nodeCount >= quorumSize }
 
-// sweepAfterRestores drops the segments that a restored catalog does not list, until ctx ends.
-// This member then acknowledges no write of the lost catalog, even if its writer is cut off from the voters.
+// FollowRestore drops the segments that a restored catalog does not list, once per restore. This member then acknowledges
+// no write of the lost catalog, even if its writer is cut off from the voters. It fails only if ctx has ended.
+func (s *Server) FollowRestore(ctx context.Context) error {
+	return retry.UntilSuccess(ctx, func() error { return s.sweepIfRestored(ctx) })
+}
+
 func (s *Server) sweepAfterRestores(ctx context.Context) {
 	// Both calls fail only if ctx has ended.
-	_ = s.config.Catalog.WatchRestore(ctx, func() {
-		_ = retry.UntilSuccess(ctx, func() error { return s.sweepIfRestored(ctx) })
-	})
+	_ = s.config.Catalog.WatchRestore(ctx, func() { _ = s.FollowRestore(ctx) })
 }
 
 func (s *Server) sweepIfRestored(ctx context.Context) error {
-	if restore, err := s.config.Catalog.GetRestore(ctx); err != nil || restore.Time == 0 {
+	restore, err := s.config.Catalog.GetRestore(ctx)
+	if err != nil || restore.Time == 0 || int64(restore.Time) == s.sweptRestoreTime.Load() {
 		return err
 	}
 	for _, info := range s.store.ListSegments() {
@@ -27,5 +30,6 @@ func (s *Server) sweepIfRestored(ctx context.Context) error {
 			return err
 		}
 	}
+	s.sweptRestoreTime.Store(int64(restore.Time))
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -40,6 +41,8 @@ type Server struct {
 	store  *logstore.Store
 	// startCommitFunc is store.StartCommit, bound once so that an append does not allocate it.
 	startCommitFunc func()
+	// sweptRestoreTime is the catalog.Restore.Time that FollowRestore has last completed.
+	sweptRestoreTime atomic.Int64
 }
 
 // NewServer registers the handlers on config.Endpoint. They work without the catalog.

@@ -275,7 +275,12 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 	if !isUnpublished {
 		return nil
 	}
-	stored, err := d.config.Destage.StoreBatch(d.ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
+	d.mutex.Lock()
+	batch.cancelStore = cancel
+	d.mutex.Unlock()
+	stored, err := d.config.Destage.StoreBatch(ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
 	d.stopIfFatal(err)
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()

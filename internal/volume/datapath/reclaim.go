@@ -13,6 +13,8 @@ import (
 const (
 	// reclaimInterval is how often a waiting write repeats its request for memory or space.
 	reclaimInterval = 100 * time.Millisecond
+	// storePreemptionTimeout is how long an urgent store may retain payloads whose memory a write needs.
+	storePreemptionTimeout = 3 * time.Second
 	// A request for memory spares small active batches that together use at most 1/unreclaimedDivisor of the tails' memory.
 	unreclaimedDivisor = 8
 )

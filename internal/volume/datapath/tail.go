@@ -1,6 +1,7 @@
 package datapath
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -44,6 +45,9 @@ type frozenBatch struct {
 	// maxPutDelay is the pool.PutOptions.MaxDelay of that store.
 	maxPutDelay time.Duration
 	stored      *destage.StoredBatch
+	// cancelStore ends the current attempt of that store. reclaimTime is the first request for its payloads.
+	cancelStore context.CancelFunc
+	reclaimTime time.Time
 }
 
 func (t *logTail) getImage() tail.Image {
@@ -171,7 +175,19 @@ func (t *logTail) reclaimMemory(minActiveBytes int64) {
 			t.evictPayloads(batch)
 		} else if batch.GetCachedBytes() > 0 { // Its put retains the payloads.
 			t.urgency.expediteThrough(batch.GetLastSequence())
+			t.preemptStore(batch)
 		}
+	}
+}
+
+// preemptStore makes a store that is blocked start again, from the log.
+func (t *logTail) preemptStore(batch *frozenBatch) {
+	if batch.reclaimTime.IsZero() {
+		batch.reclaimTime = time.Now()
+	}
+	if time.Since(batch.reclaimTime) >= storePreemptionTimeout && batch.cancelStore != nil {
+		t.evictPayloads(batch)
+		batch.cancelStore()
 	}
 }
 
