@@ -3,10 +3,13 @@ package api_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/node/nodetest"
@@ -40,4 +43,40 @@ func TestDelayedAttemptDoesNotDeleteNewerSnapshot(t *testing.T) {
 	require.Equal(t, codes.Aborted, deleteSnapshot("0123456789abcdef/0"))
 	require.Equal(t, codes.InvalidArgument, deleteSnapshot("../volume/0"))
 	require.Equal(t, 1, countSnapshots())
+}
+
+func TestDelayedAttemptRecreatesNothing(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), nodetest.StartCluster(t, 5)
+	requireOK := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
+	requireOK(cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: 4096}))
+	purgeVolume := func() {
+		requireOK(cluster.DeleteVolume(ctx, &varvev1.DeleteVolumeRequest{Name: "new"}))
+		requireOK(cluster.PurgeVolume(ctx, &varvev1.PurgeVolumeRequest{Name: "new"}))
+	}
+	for method, test := range map[string]struct {
+		request proto.Message
+		remove  func()
+	}{
+		varvev1.VolumeService_CreateVolume_FullMethodName: {&varvev1.CreateVolumeRequest{Name: "new", SizeBytes: 4096}, purgeVolume},
+		varvev1.VolumeService_CloneVolume_FullMethodName:  {&varvev1.CloneVolumeRequest{Source: "data", Name: "new"}, purgeVolume},
+		varvev1.SnapshotService_CreateSnapshot_FullMethodName: {&varvev1.CreateSnapshotRequest{Volume: "data", Name: "new"}, func() {
+			requireOK(cluster.DeleteSnapshot(ctx, &varvev1.DeleteSnapshotRequest{Volume: "data", Name: "new"}))
+		}},
+		varvev1.VolumeService_AttachVolume_FullMethodName: {&varvev1.AttachVolumeRequest{Name: "data", At: &varvev1.Instant{}}, func() {
+			requireOK(cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: "data", Views: true}))
+		}},
+	} {
+		requestID := varvev1.NewRequestID()
+		sendAttempt := func(suffix string) error {
+			return cluster.Invoke(metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, requestID+suffix), method, test.request, &emptypb.Empty{})
+		}
+		require.NoError(t, sendAttempt("/1"), method)
+		test.remove()
+		err := sendAttempt("/0")
+		assert.ErrorContains(t, err, "superseded", method)
+		if err == nil {
+			test.remove()
+		}
+	}
 }

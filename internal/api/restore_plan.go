@@ -22,7 +22,7 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 		Role: string(getCaller(ctx).Role),
 	})
 	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed, UndoTimes: map[string]*timestamppb.Timestamp{}}
-	if response.Revision = int64(plan.Revision); err != nil || !isResumed {
+	if err != nil || !isResumed {
 		return response, err
 	}
 	undoTimes, err := s.Volumes.ListUndoTimes(ctx, plan)
@@ -46,5 +46,7 @@ func (s *restorePlanService) EndRestorePlan(ctx context.Context, request *varvev
 }
 
 func formatRestorePlan(plan volume.RestorePlan) *varvev1.RestorePlan {
-	return &varvev1.RestorePlan{Id: plan.ID, Names: plan.Names, To: FormatTimestamp(plan.To), StartedTime: FormatTimestamp(plan.StartedAt)}
+	return &varvev1.RestorePlan{
+		Id: plan.ID, Names: plan.Names, To: FormatTimestamp(plan.To), StartedTime: FormatTimestamp(plan.StartedAt), Revision: int64(plan.Revision),
+	}
 }

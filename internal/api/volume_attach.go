@@ -27,8 +27,9 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 	}
 	var attachment volume.Attachment
 	if request.At != nil {
+		attempt, _ := ParseAttempt(ctx) // startAttempt has validated it.
 		attachment, err = s.Volumes.AttachAt(ctx, volume.AttachAtRequest{
-			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At),
+			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At), Attempt: attempt,
 		})
 	} else {
 		attachment, err = s.Volumes.Attach(ctx, volume.AttachRequest{

@@ -38,7 +38,21 @@ const (
 // Only a repeated request leaves a record. A pause has no bound, so the transaction that deletes
 // a record also raises a horizon, which refuses every request with the same or an earlier stamp.
 func (c *Catalog) StartAttempt(ctx context.Context, attempt Attempt) (context.Context, error) {
-	var requireLatest Option = func(tx *Transaction) error {
+	ctx = context.WithValue(ctx, attemptCheckKey{}, c.RequireLatestAttempt(attempt))
+	if attempt.Number == 0 {
+		return ctx, nil
+	}
+	_, err := c.Transact(ctx, c.getLatestAttempts().PutRecord(attempt.Request, attempt.Number))
+	return ctx, err
+}
+
+// RequireLatestAttempt is the check of StartAttempt, for a transaction under another context or on another node.
+// It accepts the zero Attempt.
+func (c *Catalog) RequireLatestAttempt(attempt Attempt) Option {
+	return func(tx *Transaction) error {
+		if attempt.Request == "" {
+			return nil
+		}
 		latest, _, latestErr := c.getLatestAttempts().Read(tx, attempt.Request)
 		horizon, _, horizonErr := c.getAttemptHorizon().Read(tx, attemptHorizonKey)
 		if latest.Value > attempt.Number {
@@ -49,12 +63,6 @@ func (c *Catalog) StartAttempt(ctx context.Context, attempt Attempt) (context.Co
 		}
 		return errors.Join(latestErr, horizonErr)
 	}
-	ctx = context.WithValue(ctx, attemptCheckKey{}, requireLatest)
-	if attempt.Number == 0 {
-		return ctx, nil
-	}
-	_, err := c.Transact(ctx, c.getLatestAttempts().PutRecord(attempt.Request, attempt.Number))
-	return ctx, err
 }
 
 // ExpireAttempts deletes the records of old stamped requests.

@@ -51,6 +51,23 @@ func (f *scalarFlag) Set(text string) error {
 	return f.Value.Set(text)
 }
 
+// mapFlag refuses two values for one key of a flag with comma-separated KEY=VALUE pairs.
+type mapFlag struct {
+	pflag.Value
+	previousValues map[string]string
+}
+
+func (f *mapFlag) Set(text string) error {
+	for pair := range strings.SplitSeq(text, ",") {
+		key, value, _ := strings.Cut(pair, "=")
+		if previous, exists := f.previousValues[key]; exists && previous != value {
+			return fmt.Errorf("key %q already has the value %q", key, previous)
+		}
+		f.previousValues[key] = value
+	}
+	return f.Value.Set(text)
+}
+
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
 
 func isLauncher(command *cobra.Command) bool {
@@ -61,7 +78,9 @@ func isLauncher(command *cobra.Command) bool {
 func wrapScalarFlags(command *cobra.Command) {
 	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 		_, isList := flag.Value.(pflag.SliceValue)
-		if kind := flag.Value.Type(); !isList && kind != "bool" && kind != "stringToString" {
+		if kind := flag.Value.Type(); kind == "stringToString" {
+			flag.Value = &mapFlag{Value: flag.Value, previousValues: map[string]string{}}
+		} else if !isList && kind != "bool" {
 			flag.Value = &scalarFlag{Value: flag.Value, name: flag.Name, isOverridable: isLauncher(command)}
 		}
 	})

@@ -127,6 +127,19 @@ func TestFailedCheckKeepsAPlanThatAnotherCommandHasResumed(t *testing.T) {
 	require.Contains(t, runner.requireSuccess("volume restore --abort b"), "Ended the restore")
 }
 
+func TestFinishedRestoreKeepsAnEarlierPlanThatALaterCommandHasResumed(t *testing.T) {
+	runner := startTestCluster(t)
+	for _, name := range []string{"a", "b"} {
+		runner.requireSuccess("volume create --size 1Mi " + name)
+	}
+	const line = "volume restore a b --to "
+	instant := runner.interruptCommand(line+presentAge, "Using the instant")
+	stderr := &interruptingWriter{trigger: "Using the instant", cancel: func() { runner.interruptCommand(line+instant, "Using the instant") }}
+	otherInstant := runner.requireObject("snapshot create a other")["time"].(string)
+	require.Equal(t, ExitSuccess, Run(t.Context(), runner.splitArguments(line+otherInstant), io.Discard, stderr))
+	require.Contains(t, runner.requireSuccess("volume restore --abort b"), instant)
+}
+
 func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 	runner := startTestCluster(t)
 	runner.requireSuccess("volume create data --size 1Mi")

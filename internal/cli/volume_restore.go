@@ -159,10 +159,6 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	if err != nil {
 		return err
 	}
-	isReplaced := map[string]bool{}
-	for _, plan := range earlierPlans {
-		isReplaced[plan.Id] = countPlannedVolumes(plan, sortedNames) == len(plan.Names)
-	}
 	begun, err := app.beginRestorePlan(ctx, cluster, request)
 	if err != nil {
 		return err
@@ -177,8 +173,7 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	}
 	// The plan ends after the output, so a repetition selects a new instant only after a printed result.
 	err = app.printRestoreReport(report, nil)
-	_, endErr := endRestorePlans(ctx, cluster, func(plan *varvev1.RestorePlan) bool { return plan.Id == begun.Plan.Id || isReplaced[plan.Id] })
-	return cmp.Or(err, endErr)
+	return cmp.Or(err, endFinishedRestorePlans(ctx, cluster, begun.Plan.Id, earlierPlans, sortedNames))
 }
 
 // printRestoreReport returns restoreErr. It omits a report that would only repeat that error.

@@ -53,9 +53,29 @@ func endRestorePlans(ctx context.Context, cluster *client.Client, isSelected fun
 // endUnusedRestorePlan ends a plan that this command has recorded, unless another command has resumed it.
 func endUnusedRestorePlan(ctx context.Context, cluster *client.Client, begun *varvev1.BeginRestorePlanResponse) (err error) {
 	if begun.Plan.Id != "" && !begun.Resumed {
-		_, err = cluster.EndRestorePlan(ctx, &varvev1.EndRestorePlanRequest{Id: begun.Plan.Id, Revision: begun.Revision})
+		_, err = cluster.EndRestorePlan(ctx, &varvev1.EndRestorePlanRequest{Id: begun.Plan.Id, Revision: begun.Plan.Revision})
 	}
 	return err
+}
+
+// endFinishedRestorePlans ends the plan of a finished command, and those of earlierPlans whose volumes it
+// has all restored. It keeps one of those that a later command has resumed.
+func endFinishedRestorePlans(ctx context.Context, cluster *client.Client, planID string, earlierPlans []*varvev1.RestorePlan, sortedNames []string) error {
+	var requests []*varvev1.EndRestorePlanRequest
+	for _, plan := range earlierPlans {
+		if plan.Id != planID && countPlannedVolumes(plan, sortedNames) == len(plan.Names) {
+			requests = append(requests, &varvev1.EndRestorePlanRequest{Id: plan.Id, Revision: plan.Revision})
+		}
+	}
+	if planID != "" {
+		requests = append(requests, &varvev1.EndRestorePlanRequest{Id: planID})
+	}
+	for _, request := range requests {
+		if _, err := cluster.EndRestorePlan(ctx, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func countPlannedVolumes(plan *varvev1.RestorePlan, sortedNames []string) (count int) {

@@ -36,14 +36,20 @@ func parseLabelChanges(volume string, changes []string) (*varvev1.UpdateLabelsRe
 		return nil, err
 	}
 	request := &varvev1.UpdateLabelsRequest{Name: volume, Set: map[string]string{}}
+	changesByKey := map[string]string{}
 	for _, change := range changes {
-		if key, value, found := strings.Cut(change, "="); found {
+		key, value, found := strings.Cut(change, "=")
+		if found {
 			request.Set[key] = value
-		} else if key, found := strings.CutSuffix(change, "-"); found {
+		} else if key, found = strings.CutSuffix(change, "-"); found {
 			request.Remove = append(request.Remove, key)
 		} else {
 			return nil, newUsageError("label change %q is neither KEY=VALUE nor KEY-", change)
 		}
+		if previous, exists := changesByKey[key]; exists && previous != change {
+			return nil, newUsageError("label changes %q and %q have the same key", previous, change)
+		}
+		changesByKey[key] = change
 	}
 	return request, labels.Validate(request.Set)
 }

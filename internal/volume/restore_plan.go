@@ -46,7 +46,7 @@ type RestorePlan struct {
 	StartedAt clock.Timestamp
 	// Role is that of the first caller. Each role has its own limit, so none can block the restores of another.
 	Role string `cbor:",omitempty"`
-	// Revision is set only by BeginRestorePlan, each call of which changes it.
+	// Revision is that of the record, which each BeginRestorePlan rewrites.
 	Revision id.Revision `cbor:"-"`
 }
 
@@ -243,6 +243,7 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePlan, err error) {
 	records, err := s.records.List(ctx, "")
 	for _, record := range records {
+		record.Value.Revision = record.Revision
 		plans = append(plans, record.Value)
 	}
 	return plans, err

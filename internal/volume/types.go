@@ -151,6 +151,8 @@ type AttachAtRequest struct {
 	// Node defaults to the node that receives the request.
 	Node   id.Node
 	Device bool
+	// Attempt, if set, creates no view once a later one has started.
+	Attempt catalog.Attempt
 }
 
 // Attachment describes an exported writer or read-only view.

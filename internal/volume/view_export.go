@@ -186,7 +186,7 @@ func (s *viewSet) attachViewLocally(ctx context.Context, request AttachAtRequest
 		if err != nil || existing.ID != 0 {
 			return existing, err
 		}
-		created, err := s.createView(ctx, record, state)
+		created, err := s.createView(ctx, record, state, request.Attempt)
 		if !errors.Is(err, errIdenticalView) {
 			return created, err
 		}
@@ -230,7 +230,7 @@ func (s *viewSet) restoreSocket(ctx context.Context, view *localView) (Attachmen
 }
 
 // createView exports a view and then stores its record and pin.
-func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState) (_ Attachment, err error) {
+func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState, attempt catalog.Attempt) (_ Attachment, err error) {
 	exported, err := s.exportView(ctx, s.tasks.ctx, record, state)
 	if err != nil {
 		return Attachment{}, err
@@ -252,7 +252,7 @@ func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinne
 	pin := state.pin
 	pin.ID, pin.Owner = record.Pin, catalog.Member{}
 	_, err = s.config.Catalog.Transact(s.tasks.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
-		catalog.AddPin(pin), s.records.PutRecord(record.getKey(), record))
+		s.config.Catalog.RequireLatestAttempt(attempt), catalog.AddPin(pin), s.records.PutRecord(record.getKey(), record))
 	if err != nil {
 		return Attachment{}, err
 	}

@@ -27,11 +27,13 @@ const (
 // RestorePlan is an unfinished restore. Once one of its volumes is restored, AttachVolume
 // without force fails for those that are not.
 type RestorePlan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Names         []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	To            *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	StartedTime   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=started_time,json=startedTime,proto3" json:"started_time,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Names       []string               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	To          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	StartedTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=started_time,json=startedTime,proto3" json:"started_time,omitempty"`
+	// Changes with each BeginRestorePlan that returns the plan.
+	Revision      int64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *RestorePlan) GetStartedTime() *timestamppb.Timestamp {
 		return x.StartedTime
 	}
 	return nil
+}
+
+func (x *RestorePlan) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type BeginRestorePlanRequest struct {
@@ -170,9 +179,7 @@ type BeginRestorePlanResponse struct {
 	// An earlier request recorded the plan, whose instant replaces the requested one.
 	Resumed bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	// By name, the volumes that the plan has restored. Restoring them again would roll back their later writes.
-	UndoTimes map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=undo_times,json=undoTimes,proto3" json:"undo_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Changes with each BeginRestorePlan that returns the plan.
-	Revision      int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	UndoTimes     map[string]*timestamppb.Timestamp `protobuf:"bytes,3,rep,name=undo_times,json=undoTimes,proto3" json:"undo_times,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,13 +233,6 @@ func (x *BeginRestorePlanResponse) GetUndoTimes() map[string]*timestamppb.Timest
 		return x.UndoTimes
 	}
 	return nil
-}
-
-func (x *BeginRestorePlanResponse) GetRevision() int64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 type ListRestorePlansRequest struct {
@@ -372,23 +372,23 @@ var File_varve_v1_restore_proto protoreflect.FileDescriptor
 
 const file_varve_v1_restore_proto_rawDesc = "" +
 	"\n" +
-	"\x16varve/v1/restore.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x01\n" +
+	"\x16varve/v1/restore.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xba\x01\n" +
 	"\vRestorePlan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12=\n" +
-	"\fstarted_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vstartedTime\"\xa4\x01\n" +
+	"\fstarted_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vstartedTime\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x03R\brevision\"\xa4\x01\n" +
 	"\x17BeginRestorePlanRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\tR\bselector\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\xa7\x02\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x8b\x02\n" +
 	"\x18BeginRestorePlanResponse\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x15.varve.v1.RestorePlanR\x04plan\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12P\n" +
 	"\n" +
-	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\x1aX\n" +
+	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x1aX\n" +
 	"\x0eUndoTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01\"\x19\n" +
