@@ -259,3 +259,17 @@ func TestVoterThatMissesAPollIsNotDeclaredDestroyed(t *testing.T) {
 	defer time.AfterFunc(pollTimeout*3/2, func() { _ = paused.Signal(syscall.SIGCONT) }).Stop()
 	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, c.settings[0].Name, c.agent.GetSnapshot()), ErrRunning)
 }
+
+func TestColdStartUsesTheLogOfAMovedVoterThatAloneHasACommit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.killNodes(3, 4)
+	c.createVolume("committed")
+	c.killNodes(0, 1, 2)
+	c.eraseDisks(1, 2)
+	c.changeAddresses(newAddress)
+	c.startNodes(c.listIndexes()...)
+	c.requireVolumes("committed")
+	c.waitForVoters(c.listIndexes()...)
+	c.waitUntilRedundant()
+}

@@ -77,3 +77,19 @@ func TestVoterWithHangingDiskDoesNotCountAsRunning(t *testing.T) {
 		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "waits for "+string(c.settings[follower].Name))
 	})
 }
+
+func TestColdStartCompletesWhenSyncsExceedTheElectionTimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*testTimeout)
+	t.Cleanup(cancel)
+	c.ctx = ctx
+	c.createVolume("before")
+	c.killNodes(0, 1, 2)
+	for index := range 3 { // No member starts before the last node has answered.
+		c.startNodes(index)
+		c.delaySyncs(2*electionTimeout+heartbeatInterval, index)
+	}
+	c.createVolume("after")
+	c.requireVolumes("before", "after")
+}
