@@ -8,8 +8,8 @@ Found by a model testing known suspicions. One failed sync of the Raft log ended
 
 A child process was rejected: the heartbeat monitor, fencing and verification all call into the member.
 
-A node with a broken disk now stays up, so the leader also replaces a voter that has saved no entries for 2 minutes. A tester had seen that a voter with a hung disk was never replaced.
+A node with a broken disk now stays up, so the leader [replaces a voter that saves no entries](bug-hung-voter-is-never-replaced.md).
 
 **Cost.** A failure that leaves a lock held leaks the goroutines, the index and the mapping of that member, so the restart delay doubles up to an hour. A bad sector under an uncached page of the mapped database still ends the process (by the code; not run).
 
-**Test.** `TestLeaderRecoversFromAFailedWriteWithoutRestart`, `TestNoCommitSucceedsWhileMostLogsFail`, `TestVoterThatCannotWriteIsReplacedWhileItsNodeIsUp`, `TestConnectedVoterThatSavesNoEntriesIsReplaced`.
+**Test.** `TestLeaderRecoversFromAFailedWriteWithoutRestart`, `TestNoCommitSucceedsWhileMostLogsFail`.

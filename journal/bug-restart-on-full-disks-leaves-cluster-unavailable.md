@@ -10,6 +10,8 @@ That passed with a filler that writes once. One that wrote every millisecond too
 
 The script then failed in its eighth round, because each restart used up a spare pack of the block store. A recovery on a full disk now resumes the last one.
 
-**Cost.** More private fields of etcd. Joining a running quorum still needs space for a copy, so only a minimal quorum votes until space returns. The runs used tmpfs, not XFS.
+Only a minimal quorum then voted, because the others need space for a copy. They now start on their own replicas after the barrier, one term above the leader. The election that follows resets what the leader remembers of their logs, so an older disk is safe too.
 
-**Test.** `TestVotersRestartOnFullDisks`, `TestVotersTakeRaftSnapshotsOnFullDisks`, `TestRestartsOnAFullDiskUseUpNoSparePack`.
+**Cost.** More private fields of etcd, and one election for each such start. A voter that needs a Raft snapshot, or has missed a change of the voters, still waits for space. The tests use tmpfs; the restart and snapshot tests also passed once each on ext4 and XFS.
+
+**Test.** `TestVotersRestartOnFullDisks`, `TestVotersRejoinOneByOneOnFullDisks`, `TestVoterRejoinsOnAFullDiskWithAnOlderLog`, `TestVotersTakeRaftSnapshotsOnFullDisks`, `TestRestartsOnAFullDiskUseUpNoSparePack`.

@@ -147,10 +147,16 @@ those that their disks have recorded. No volume attaches until each has answered
 			return fmt.Errorf("restore %s: %w", arguments[0], err)
 		}
 		return node.UseCatalogDirectory(*dataDirectory, func(directory string) error {
-			if err := addPeersOfReplica(*dataDirectory, directory, content); err != nil {
-				return err
+			backup, err := catalog.DecodeBackup(content)
+			if err == nil {
+				err = node.CheckBackupCatalog(*dataDirectory, backup)
 			}
-			backup, err := voter.StageRestore(directory, content, clock.System{}.ReadWall())
+			if err == nil {
+				err = addPeersOfReplica(*dataDirectory, directory, backup)
+			}
+			if err == nil {
+				backup, err = voter.StageRestore(directory, content, clock.System{}.ReadWall())
+			}
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
@@ -161,12 +167,8 @@ those that their disks have recorded. No volume attaches until each has answered
 }
 
 // addPeersOfReplica is for a node of release 0.1.0, which has recorded its peers only in its replica.
-func addPeersOfReplica(dataDirectory, catalogDirectory string, backupContent []byte) error {
+func addPeersOfReplica(dataDirectory, catalogDirectory string, backup catalog.Backup) error {
 	replica, _ := salvageReplica(catalogDirectory, true) // A replica that has not survived has no entries.
-	backup, err := catalog.DecodeBackup(backupContent)
-	if err != nil {
-		return err
-	}
 	return node.AddKnownPeers(dataDirectory, backup, replica)
 }
 

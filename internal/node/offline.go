@@ -15,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/voter"
 )
 
 const (
@@ -68,4 +69,16 @@ func listAuditedPeers(dataDirectory string, backup catalog.Backup) (peers []cata
 		}
 	}
 	return peers
+}
+
+// CheckBackupCatalog returns an error if the stopped node at dataDirectory holds data of another catalog than that of backup.
+func CheckBackupCatalog(dataDirectory string, backup catalog.Backup) error {
+	backupID, backupErr := voter.FindBackupCatalogID(backup)
+	copies, err := loadIdentities(vfs.Default, dataDirectory, slog.Default())
+	for _, stored := range copies {
+		if stored.Catalog != "" && backupID != "" && stored.Catalog != backupID {
+			return fmt.Errorf("the backup is of catalog %s, but %s holds data of catalog %s; use a backup of this cluster, or an empty directory", backupID, dataDirectory, stored.Catalog)
+		}
+	}
+	return errors.Join(backupErr, err)
 }

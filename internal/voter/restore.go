@@ -122,6 +122,11 @@ func ListDisplacedReplicas(fileSystem vfs.FS, directory string) (paths []string)
 	return paths
 }
 
+// FindBackupCatalogID returns the catalog that backup was taken of.
+func FindBackupCatalogID(backup catalog.Backup) (id.Catalog, error) {
+	return findCatalogID(backup.Entries)
+}
+
 func findCatalogID(entries []catalog.Entry) (id.Catalog, error) {
 	index := slices.IndexFunc(entries, func(entry catalog.Entry) bool { return entry.Key == catalog.IdentityKey })
 	if index < 0 {

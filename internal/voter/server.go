@@ -73,6 +73,7 @@ type server struct {
 	hasCaughtUp, isStalled atomic.Bool
 	// isVerified means that other voters have confirmed the replica's records, and no damage was found since.
 	isVerified atomic.Bool
+	isDamaged  atomic.Bool
 	// verificationRequests holds one pending signal.
 	verificationRequests chan struct{}
 	// hasFailedRequest means that a request to another member has failed since followPeers last polled.

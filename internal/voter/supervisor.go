@@ -46,6 +46,8 @@ type supervisorState struct {
 	databaseBytes int64
 	// isReplicaDurable means that rewriteReplica has succeeded since the last inspection.
 	isReplicaDurable bool
+	// isReplicaRefuted means that the running member has found its replica damaged, which an inspection may not show.
+	isReplicaRefuted bool
 	// hasLeakedFiles means that a failed etcd member holds the replica's files open.
 	hasLeakedFiles  bool
 	restartDelay    time.Duration
@@ -63,7 +65,7 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 		s.running.Store(running)
 		startTime := time.Now()
 		s.runMemberTasks(ctx, running, manager)
-		s.hasLeakedFiles = !running.stop()
+		s.hasLeakedFiles, s.isReplicaRefuted = !running.stop(), running.isDamaged.Load()
 		if time.Since(startTime) > max(minStableRunTime, s.restartDelay) {
 			s.restartDelay = 0
 		}
@@ -301,13 +303,21 @@ func (s *Service) startFromLeader(ctx context.Context, leader report, current co
 		s.keepFaultyReplica()
 		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
 		err = s.copyReplica(ctx, leader.endpoint, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })
+		if isOutOfSpace(err) {
+			running, rejoinErr := s.rejoinWithOwnReplica(ctx, leader, current, self)
+			if rejoinErr == nil {
+				s.markReady() // The member may be too far behind to catch up without space.
+				return running, nil
+			}
+			err = fmt.Errorf("%w; %w", err, rejoinErr)
+		}
 	}
 	if err != nil {
 		s.setPhase(PhaseStarting, 0)
 		s.recordFailure(err)
 		return nil, err
 	}
-	s.hasLeakedFiles = false
+	s.hasLeakedFiles, s.isReplicaRefuted = false, false
 	return s.startMember(s.buildEtcdConfig(), current.Incarnation, minHardState{})
 }
 

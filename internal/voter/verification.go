@@ -117,6 +117,7 @@ func (s *Service) retireDamagedMember(ctx context.Context, running *server, caus
 	s.config.Logger.Error("replacing the catalog replica", "error", cause)
 	s.recordFailure(cause)
 	running.isVerified.Store(false)
+	running.isDamaged.Store(true)
 	running.grpcServer.Stop()
 	s.markReady()
 	for ctx.Err() == nil {

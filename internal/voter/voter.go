@@ -5,7 +5,7 @@
 //   - A voter with an empty, older or corrupt disk never helps to elect a leader that
 //     lacks a commit. No voter can tell that its disk is older, so none trusts its own.
 //   - While a quorum runs, a starting voter has the others commit a barrier, and starts
-//     on a copy of their state that includes it.
+//     on a copy of their state that includes it or, without space for that, on its own replica in a later term.
 //   - Without a quorum, a voter starts only after hearing from every member that is not
 //     declared destroyed, and only as part of a minimal quorum that includes the most
 //     complete log. That log's vote is then necessary for any election.

@@ -205,6 +205,44 @@ func TestVotersRestartOnFullDisks(t *testing.T) {
 	c.requireVolumes("before", "first", "second")
 }
 
+func TestVotersRejoinOneByOneOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.waitUntilFollowing(0, 1, 2)
+	fillDisk(t, disk)
+	var names []string
+	for index := range 3 {
+		c.killNodes(index)
+		names = append(names, fmt.Sprint("without-", index))
+		c.createVolume(names[index])
+		c.startNodes(index)
+		c.waitUntilFollowing(0, 1, 2)
+	}
+	c.requireVolumes(names...)
+}
+
+func TestVoterRejoinsOnAFullDiskWithAnOlderLog(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.waitUntilFollowing(0, 1, 2)
+	followers := c.listIndexes(c.findLeader())
+	c.killNodes(followers[0])
+	revertDisk := c.copyDisks(followers[0])
+	c.startNodes(followers[0])
+	c.waitUntilFollowing(followers[0])
+	c.signalNodes(syscall.SIGSTOP, followers[1])
+	c.createVolume("acknowledged-by-the-older-log")
+	c.killNodes(followers[0])
+	c.signalNodes(syscall.SIGCONT, followers[1])
+	revertDisk()
+	require.NoError(t, prepareForWrites(c.getReplicaPath(followers[0]), 0))
+	fillDisk(t, disk)
+	c.startNodes(followers[0])
+	c.waitUntilFollowing(0, 1, 2)
+	c.killNodes(c.listIndexes(followers...)...)
+	c.requireVolumes("acknowledged-by-the-older-log")
+}
+
 func TestVotersTakeRaftSnapshotsOnFullDisks(t *testing.T) {
 	t.Parallel()
 	c, disk := startClusterOnSmallDisk(t)
