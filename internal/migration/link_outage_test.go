@@ -2,7 +2,6 @@ package migration
 
 import (
 	"bytes"
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,13 +54,14 @@ func TestDroppingRemoteHistoryDuringAnOutageDelaysNoPublish(t *testing.T) {
 
 				result := make(chan error, 1)
 				go func() { result <- dropHistory(model, b) }()
-				time.Sleep(4 * time.Second)
-				model.writeBlock(b)
-				record, err := b.Catalog.GetVolumeByName(f.ctx, volumeName)
+				time.Sleep(30 * time.Second) // The requester has published the log once, and now waits for the link too.
+				before, err := b.Catalog.GetVolumeByName(f.ctx, volumeName)
 				require.NoError(t, err)
-				ctx, cancel := context.WithTimeout(f.ctx, time.Second) // After 5 s, another publisher would take over.
-				defer cancel()
-				require.NoError(t, b.Volumes.PublishWrites(ctx, record.ID))
+				model.writeBlock(b)
+				f.waitUntil("the writer publishes", func() bool {
+					record, err := b.Catalog.GetVolume(f.ctx, before.ID)
+					return err == nil && record.PublishedSequence > before.PublishedSequence
+				})
 				require.Empty(t, result, "the history is remote")
 
 				a.startNodes()
