@@ -30,7 +30,7 @@ func (m *merger) adoptImport(ctx context.Context, remote registry.Move) error {
 // storeAdoptedMove stores the source's record of remote. manifest may be nil.
 func (m *merger) storeAdoptedMove(ctx context.Context, remote registry.Move, manifest *registry.Manifest) error {
 	adopted := registry.Move{
-		Proposal: remote.Proposal, Direction: registry.Outgoing, Peer: remote.Peer, Volume: remote.SourceVolume, State: registry.Completed,
+		Proposal: remote.Proposal, Direction: registry.Outgoing, Peer: remote.Peer, PeerIdentity: remote.PeerIdentity, Volume: remote.SourceVolume, State: registry.Completed,
 		StartedAt: remote.StartedAt, ImportedAt: remote.ImportedAt, EndedAt: cmp.Or(remote.EndedAt, m.restore.Time),
 		Root: remote.Root, RestoreTime: m.restore.Time, IsAdopted: true,
 	}

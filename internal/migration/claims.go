@@ -86,12 +86,18 @@ type claimsRequest struct {
 	Path, Asked []string
 }
 
-// lastMoves holds, by peer and volume name, the newest imported move.
+// lastMoves holds, by peer and volume name, the newest imported move. A peer that another cluster of its name
+// has replaced gets formerPeerSuffix, which no paired cluster has.
 type lastMoves map[string]map[string]registry.Move
 
-func findLastMoves(moves []registry.Move) lastMoves {
+const formerPeerSuffix = " (former)"
+
+func findLastMoves(moves []registry.Move, peers []registry.Peer) lastMoves {
 	last := lastMoves{}
 	for _, move := range moves {
+		if move.IsPeerReplaced(peers) {
+			move.Peer += formerPeerSuffix
+		}
 		if move.State.IsImported() && move.ImportedAt > last[move.Peer][move.Name].ImportedAt {
 			if last[move.Peer] == nil {
 				last[move.Peer] = map[string]registry.Move{}
@@ -120,7 +126,7 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 	if err := errors.Join(movesErr, volumesErr, peersErr); err != nil {
 		return nil, err
 	}
-	lastBefore := findLastMoves(movesBefore)
+	lastBefore := findLastMoves(movesBefore, peers)
 	forwarded := claimsRequest{Lineages: request.Lineages, Path: append(slices.Clip(request.Path), s.Cluster), Asked: slices.Clip(request.Asked)}
 	targets := slices.Collect(maps.Keys(lastBefore))
 	for _, peer := range peers {
@@ -135,7 +141,7 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 	claims := append(slices.Concat(remote...), s.listLocalClaims(request.Lineages, volumes, movesBefore)...)
 	// A volume that moved during the search may have been absent from each cluster when that was read.
 	movesAfter, err := s.Registry.ListMoves(ctx, true)
-	for peer, movesByName := range findLastMoves(movesAfter) {
+	for peer, movesByName := range findLastMoves(movesAfter, peers) {
 		for _, volume := range request.Lineages {
 			if movesByName[volume.Name].ImportedAt != lastBefore[peer][volume.Name].ImportedAt {
 				claims = append(claims, claim{Lineage: volume, Kind: claimUndecided, Cluster: s.Cluster})

@@ -73,7 +73,7 @@ func (s *Service) endUnneededHydrations(ctx context.Context, open []registry.Mov
 			return true
 		}
 		// This is the only step that derives a root from the move's own pin, so it precedes the listing.
-		retainErr := s.retainImportForBackups(ctx, move)
+		retainErr := s.retainImportForBackups(ctx, move, catalog.RequirePin(move.Pins[0]))
 		err = errors.Join(err, retainErr)
 		return retainErr != nil
 	})

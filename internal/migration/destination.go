@@ -32,7 +32,11 @@ func (s *Service) handlePrepare(ctx context.Context, peer string, proposal regis
 	if err != nil {
 		return outcome{}, err
 	}
-	move, err := s.createIncomingMove(ctx, peer, proposal, requireUnexpired, s.Registry.AdmitMove(proposal.ID, peer))
+	identity, err := s.Registry.GetPeerIdentity(ctx, peer)
+	if err != nil {
+		return outcome{}, err
+	}
+	move, err := s.createIncomingMove(ctx, peer, identity, proposal, requireUnexpired, s.Registry.AdmitMove(proposal.ID, peer))
 	if err == nil {
 		err = s.Registry.ReleaseSpace(ctx, peer, proposal.Name)
 	}
@@ -40,12 +44,15 @@ func (s *Service) handlePrepare(ctx context.Context, peer string, proposal regis
 }
 
 // createIncomingMove returns the existing record of the move, if there is one.
-func (s *Service) createIncomingMove(ctx context.Context, peer string, proposal registry.Proposal, conditions ...catalog.Option) (registry.Move, error) {
+func (s *Service) createIncomingMove(
+	ctx context.Context, peer string, identity *registry.PeerIdentity, proposal registry.Proposal, conditions ...catalog.Option,
+) (registry.Move, error) {
 	return s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
 		if move.State != "" {
 			return cmp.Or(checkParty(*move, peer, registry.Incoming), registry.ErrUnchanged)
 		}
 		*move = s.newIncomingMove(peer, proposal)
+		move.PeerIdentity = identity
 		return nil
 	}, conditions...)
 }

@@ -37,12 +37,12 @@ func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, late
 	if err != nil || earlier.Peer == "" {
 		return err
 	}
-	created, err := m.createIncomingMove(ctx, earlier.Peer, earlier.Proposal, catalog.RequireRestore(m.restore))
+	created, err := m.createIncomingMove(ctx, earlier.Peer, nil, earlier.Proposal, catalog.RequireRestore(m.restore))
 	if err != nil {
 		return err
 	}
 	_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.acceptMove(created, earlier.Root, func(move *registry.Move) {
-		move.ImportedAt, move.RestoreTime = earlier.ImportedAt, m.restore.Time
+		move.StartedAt, move.ImportedAt, move.RestoreTime = earlier.StartedAt, earlier.ImportedAt, m.restore.Time
 	}))
 	return ignoreUnchanged(err)
 }
@@ -121,7 +121,7 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 		return 0, err
 	}
 	remote, m := request.Replacement, &merger{Service: s, restore: restore}
-	remote.Peer = peer
+	remote.Peer, remote.PeerIdentity = peer, nil // The request has the identity of this cluster.
 	volumes, err := s.Catalog.ListVolumesByPrefix(ctx, request.Lineage.Name)
 	for _, record := range volumes {
 		if record.Leaving == catalog.UnconfirmedMove && getLineage(record) == request.Lineage {

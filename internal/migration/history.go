@@ -99,9 +99,9 @@ func (s *Service) markRestored(ctx context.Context, move registry.Move, restoreT
 	return err
 }
 
-// fetchManifest returns nil if the peer of move has no manifest of it, or is unpaired.
+// fetchManifest returns nil if the peer of move has no manifest or no record of it, or is unpaired.
 func (m *merger) fetchManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
-	if !m.isPaired(move.Peer) {
+	if !m.isKnownToPeer(move) {
 		return nil, nil
 	}
 	manifest, err := callPeer[*registry.Manifest](ctx, m.Service, move.Peer, manifestMethod, move.ID)

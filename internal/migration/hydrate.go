@@ -57,7 +57,7 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
-	if err := s.retainImportForBackups(ctx, move); err != nil {
+	if err := s.retainImportForBackups(ctx, move, catalog.RequirePin(move.Pins[0])); err != nil {
 		return err
 	}
 	if s.Disabled.Hydration {
@@ -80,6 +80,9 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveReleasing)
 	sendRelease := func(ctx context.Context) error {
+		if move.IsSourceReleased { // A restored source may have an aborted record, whose release it refuses.
+			return nil
+		}
 		_, err := callPeer[struct{}](ctx, s, move.Peer, releaseMethod, move.ID)
 		if errors.Is(err, registry.ErrNotPaired) || errors.Is(err, registry.ErrUnknownMove) {
 			return nil // The source was unpaired or replaced.

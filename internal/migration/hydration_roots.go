@@ -76,8 +76,8 @@ func (s *Service) pinAndListImportingRoots(ctx context.Context, moveID id.Move) 
 }
 
 // retainImportForBackups adds the imported roots to the newest backup. A catalog
-// that is restored to before the import can then repeat it, although the source was released.
-func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move) error {
+// that is restored to before the import can then repeat it, although the source was released. requireRetained must fail once move.Root can be collected.
+func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move, requireRetained catalog.Option) error {
 	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
 	if err != nil || backupTimes.Latest == 0 || backupTimes.Earliest > move.ImportedAt && !s.mayHaveImportedVolume(ctx, move) {
 		return err
@@ -92,7 +92,7 @@ func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move
 		return err
 	}
 	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
-	return errors.Join(err, retainRoot(move.Root, catalog.RequirePin(move.Pins[0])),
+	return errors.Join(err, retainRoot(move.Root, requireRetained),
 		runConcurrently(snapshots, func(snapshot catalog.Snapshot) error {
 			return retainRoot(snapshot.Root, catalog.RequireSnapshot(snapshot))
 		}))

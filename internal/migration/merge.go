@@ -23,6 +23,8 @@ type merger struct {
 	local map[id.Move]registry.Move
 	// recorded holds the moves that this cluster's nodes have reported.
 	recorded map[id.Move]registry.RecordedMove
+	// unknownToPeer holds the moves among those that no peer serves.
+	unknownToPeer map[id.Move]bool
 	// straysErr is the result of CheckNoStrays before the first read of the attempt. A block counts as absent only if it is nil.
 	straysErr error
 	// isVolumeLost means that the move to adopt is of a volume that was created after the backup, and that its destination has no report on it.
@@ -46,7 +48,7 @@ func (s *Service) mergeMoves(ctx context.Context, restore catalog.Restore) error
 	histories, fetchErr := mapConcurrently(peers, func(peer registry.Peer) ([]registry.Move, error) {
 		history, err := s.fetchHistory(ctx, peer.Name, restore.Time)
 		for index := range history {
-			history[index].Peer = peer.Name
+			history[index].Peer, history[index].PeerIdentity = peer.Name, peer.GetIdentity()
 		}
 		return history, err
 	})
@@ -122,6 +124,9 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	}
 	handedOver, err := m.fetchManifest(ctx, remote)
 	recorded := m.recorded[remote.ID]
+	if recorded.Manifest != nil && recorded.Move.ID != remote.ID { // A source that has reopened a move describes the volume as of its own backup.
+		handedOver = recorded.Manifest
+	}
 	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil || handedOver == nil && remote.State.NeedsSource() {
 		return err
 	}
@@ -135,11 +140,11 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 		}
 	}
 	// A volume that was never hydrated would stop garbage collection, as in abandonHydration.
-	wasNeverHydrated := !m.isPaired(remote.Peer) && recorded.Move.State.NeedsSource()
+	wasNeverHydrated := !m.isKnownToPeer(remote) && recorded.Move.State.NeedsSource()
 	if manifest == nil || !incompleteRoot.IsZero() && wasNeverHydrated {
 		return m.reportLostImport(ctx, remote)
 	}
-	move, err := m.createIncomingMove(ctx, remote.Peer, remote.Proposal, catalog.RequireRestore(m.restore))
+	move, err := m.createIncomingMove(ctx, remote.Peer, remote.PeerIdentity, remote.Proposal, catalog.RequireRestore(m.restore))
 	if err != nil {
 		return err
 	}
@@ -152,6 +157,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	record := m.newCandidate(move, manifest.Volume)
 	record.Imports = []id.Move{move.ID}
 	editMove := func(move *registry.Move) {
+		move.StartedAt = remote.StartedAt // The nodes record the move again, and a later restore dates the arrival by that.
 		move.Root, move.ImportedAt, move.RestoreTime = record.Root, max(record.PublishedTime+1, remote.StartedAt), m.restore.Time
 		move.IsSourceReleased, move.IsIncomplete = !remote.State.NeedsSource(), incompleteRoot == record.Root
 	}
@@ -160,7 +166,14 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if isPartlyLost {
 		m.Logger.Warn("a volume that arrived after the backup lacks blocks or snapshots", "volume", move.Name, "move", move.ID, "root", incompleteRoot)
 	}
-	if !incompleteRoot.IsZero() || !m.isPaired(remote.Peer) { // No source serves the absent blocks, so a hydration would never end.
+	if !incompleteRoot.IsZero() || !m.isKnownToPeer(remote) { // No source serves the absent blocks, so a hydration would never end.
+		if incompleteRoot.IsZero() {
+			imported := move
+			editMove(&imported)
+			if err := m.retainImportForBackups(ctx, imported, catalog.RequireRestore(m.restore)); err != nil {
+				return err
+			}
+		}
 		acceptMove = m.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
 			editMove(move)
 			return newTransition(registry.Releasing, registry.Warming)(move)

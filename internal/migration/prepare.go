@@ -185,12 +185,15 @@ func (s *Service) startWarming(ctx context.Context, c candidate, warmTime time.D
 }
 
 // createMove pins the volume's root and its heat map, and stores the move.
-func (s *Service) createMove(ctx context.Context, c candidate) error {
+func (s *Service) createMove(ctx context.Context, c candidate) (err error) {
 	move := c.move
+	if move.PeerIdentity, err = s.Registry.GetPeerIdentity(ctx, move.Peer); err != nil {
+		return err
+	}
 	move.State, move.StartedAt, move.Pins = registry.Warming, s.readTime(), []id.Pin{id.NewRandom[id.Pin](), id.NewRandom[id.Pin]()}
 	move.ExpiresAt = move.StartedAt.Add(abandonTimeout)
 	var heatPin catalog.Pin
-	_, err := s.Catalog.Transact(ctx,
+	_, err = s.Catalog.Transact(ctx,
 		catalog.ReadPin(catalog.GetHeatPinID(move.Volume), &heatPin),
 		catalog.RequireVolume(c.volume, func(current catalog.Volume) error {
 			move.WarmRoot, move.HeatRoot, move.Imports = current.Root, heatPin.Root, current.Imports

@@ -2,59 +2,95 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
-// addRecordedMoves appends to remote the peers' side of the moves that only this cluster's nodes have recorded, and sets m.recorded.
-// A former peer lists no moves, and release 0.1.0 no outgoing ones. missingPeers may still list theirs.
+// addRecordedMoves appends to remote the peers' side of the moves that only this cluster's nodes have recorded, and sets m.recorded and m.unknownToPeer.
+// A former peer lists no moves, release 0.1.0 no outgoing ones, and a restored peer none since its backup. missingPeers may still list theirs.
 func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, missingPeers []string) ([]registry.Move, error) {
 	isListed := map[id.Move]bool{}
 	for _, move := range remote {
-		isListed[move.ID] = true
+		isListed[move.ID] = !move.Root.IsZero() && move.State != registry.Aborted
 	}
-	recordedMoves, err := m.Registry.ListRecordedMoves(ctx)
-	m.recorded = map[id.Move]registry.RecordedMove{}
+	recordedMoves, movesErr := m.Registry.ListRecordedMoves(ctx)
+	peers, peersErr := m.Registry.ListPeers(ctx) // The requests for their histories have recorded their catalog IDs.
+	if err := errors.Join(movesErr, peersErr); err != nil {
+		return remote, err
+	}
+	m.recorded, m.unknownToPeer = map[id.Move]registry.RecordedMove{}, map[id.Move]bool{}
 	for _, recorded := range recordedMoves {
 		move := recorded.Move
 		m.recorded[move.ID] = recorded
 		if isListed[move.ID] || !move.State.IsImported() || m.local[move.ID].ImportedAt != 0 || slices.Contains(missingPeers, move.Peer) {
 			continue
 		}
-		derived, err := m.derivePeerRecord(ctx, move)
+		derived, isKnown, err := m.derivePeerRecord(ctx, recorded, m.isPaired(move.Peer) && !move.IsPeerReplaced(peers))
 		if err != nil {
 			return remote, err
 		}
 		if derived.State.IsImported() {
-			remote, m.recorded[derived.ID] = append(remote, derived), recorded
+			remote = append(slices.DeleteFunc(remote, func(listed registry.Move) bool { return listed.ID == derived.ID }), derived)
+			m.recorded[derived.ID], m.unknownToPeer[derived.ID] = recorded, !isKnown
 		}
 	}
-	return remote, err
+	return remote, nil
 }
 
-// derivePeerRecord returns the peer's side of move. Its State is empty if a paired peer has lost the move too.
-func (m *merger) derivePeerRecord(ctx context.Context, move registry.Move) (registry.Move, error) {
-	derived := registry.Move{
-		Proposal: move.Proposal, Direction: registry.Outgoing, Peer: move.Peer, Root: move.Root,
+// derivePeerRecord returns the peer's side of a move, and whether the peer has that record. Its State is not imported if there is nothing to merge.
+func (m *merger) derivePeerRecord(ctx context.Context, recorded registry.RecordedMove, isPaired bool) (derived registry.Move, isKnown bool, err error) {
+	move := recorded.Move
+	derived = registry.Move{
+		Proposal: move.Proposal, Direction: registry.Outgoing, Peer: move.Peer, PeerIdentity: move.PeerIdentity, Root: move.Root,
 		StartedAt: move.StartedAt, ImportedAt: move.ImportedAt, EndedAt: move.EndedAt,
 	}
 	if move.Direction == registry.Outgoing {
-		derived.Direction = registry.Incoming
-	}
-	switch {
-	case !m.isPaired(move.Peer):
-		derived.State = registry.Completed
-		if m.local[move.ID].State == registry.Aborted { // The backup had the move open, and the unpair has closed it.
-			derived.ID = id.Move(derivePinID(move.ID, move.Peer))
+		if derived.Direction = registry.Incoming; isPaired {
+			return derived, false, nil // A restored destination repeats the import from its own record, and its claims decide.
 		}
-	case move.Direction == registry.Incoming:
-		var err error
-		derived.State, err = m.fetchSourceState(ctx, move.Peer, move.ID)
-		return derived, err
 	}
-	return derived, nil
+	if isPaired {
+		derived.State, err = m.fetchSourceState(ctx, move.Peer, move.ID)
+		if hasLostMove := derived.State == "" || derived.State == registry.Warming || derived.State == registry.Aborted; err != nil || !hasLostMove {
+			return derived, true, err
+		}
+		if m.local[m.deriveMoveID(move.ID)].ImportedAt != 0 {
+			return derived, false, nil // An earlier attempt has imported the replacement.
+		}
+		if replacement, err := m.reopenRecordedMove(ctx, recorded, derived); err != nil || replacement.SourceVolume != 0 {
+			return replacement, true, err
+		}
+	}
+	derived.State = registry.Completed
+	if m.local[move.ID].State == registry.Aborted { // The backup had the move open, and an unpair or an earlier merge has closed it.
+		derived.ID = id.Move(derivePinID(move.ID, move.Peer))
+	}
+	return derived, false, nil
+}
+
+// reopenRecordedMove returns the move under which a restored source continues the hydration of lost, or the zero Move.
+// A source that was hydrating the volume itself is not asked, because it may have lost its own source.
+func (m *merger) reopenRecordedMove(ctx context.Context, recorded registry.RecordedMove, lost registry.Move) (registry.Move, error) {
+	if !recorded.Move.State.NeedsSource() || recorded.Manifest == nil || len(recorded.Manifest.Volume.Imports) > 0 {
+		return registry.Move{}, nil
+	}
+	replacement := lost
+	replacement.ID, replacement.State = m.deriveMoveID(lost.ID), registry.Hydrating
+	request := reopenRequest{Lost: lost.ID, Lineage: getLineage(recorded.Manifest.Volume), Replacement: replacement}
+	var err error
+	if replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, lost.Peer, reopenMethod, request); errors.Is(err, transport.ErrUnknownMethod) {
+		err = nil
+	}
+	return replacement, err
+}
+
+// isKnownToPeer reports whether the peer of remote is paired, and can describe and serve that move.
+func (m *merger) isKnownToPeer(remote registry.Move) bool {
+	return m.isPaired(remote.Peer) && !m.unknownToPeer[remote.ID]
 }
 
 func (m *merger) isPaired(name string) bool {

@@ -28,6 +28,15 @@ func newNotPairedError(name string) error {
 	return fmt.Errorf("%w: %q is not a peer; run `varve cluster pair`", ErrNotPaired, name)
 }
 
+// GetPeerIdentity bypasses the cache, which may still have a former peer of that name. It returns ErrNotPaired if there is none.
+func (r *Registry) GetPeerIdentity(ctx context.Context, name string) (*PeerIdentity, error) {
+	record, err := r.peers.Get(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = newNotPairedError(name)
+	}
+	return record.Value.GetIdentity(), err
+}
+
 // ListPeers returns all peers, sorted by name.
 func (r *Registry) ListPeers(ctx context.Context) ([]Peer, error) {
 	records, err := r.peers.List(ctx, "")

@@ -1,6 +1,10 @@
 package registry
 
 import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
@@ -19,6 +23,30 @@ type Peer struct {
 	Catalog id.Catalog `cbor:",omitempty"`
 	// BitsPerSecond is the budget of all pulls from the peer.
 	BitsPerSecond uint64
+}
+
+// PeerIdentity distinguishes clusters of the same name. Field names are part of the stored format.
+type PeerIdentity struct {
+	Catalog       id.Catalog `cbor:",omitempty"`
+	AuthorityHash uint64     `cbor:",omitempty"`
+}
+
+// GetIdentity returns the value for Move.PeerIdentity.
+func (p Peer) GetIdentity() *PeerIdentity {
+	return &PeerIdentity{Catalog: p.Catalog, AuthorityHash: xxhash.Sum64String(p.Credential.Authority)}
+}
+
+// IsPeerReplaced reports whether peers has another cluster under the name of the move's peer.
+func (m Move) IsPeerReplaced(peers []Peer) bool {
+	index := slices.IndexFunc(peers, func(peer Peer) bool { return peer.Name == m.Peer })
+	if index < 0 || m.PeerIdentity == nil {
+		return false
+	}
+	current := peers[index].GetIdentity()
+	if current.Catalog != "" && m.PeerIdentity.Catalog != "" {
+		return current.Catalog != m.PeerIdentity.Catalog
+	}
+	return current.AuthorityHash != m.PeerIdentity.AuthorityHash
 }
 
 // Direction is the part that a cluster plays in a move.
@@ -64,6 +92,8 @@ type Move struct {
 	Proposal
 	Direction Direction
 	Peer      string
+	// PeerIdentity is nil if a node of an earlier release has written the record.
+	PeerIdentity *PeerIdentity `cbor:",omitempty"`
 	// Volume is the ID that the volume has, or will have, in this cluster.
 	Volume id.Volume
 	State  State
