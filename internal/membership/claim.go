@@ -33,6 +33,8 @@ const (
 	claimUnsupported
 	// claimPending means that the predecessor has not reacted to the claim yet.
 	claimPending
+	// claimUnlisted means that the cached view lists this node, but the catalog does not.
+	claimUnlisted
 )
 
 // registerNode makes this process the owner of the node's name, unless its predecessor still runs.
@@ -51,6 +53,10 @@ func (a *Agent) registerNode(ctx context.Context) error {
 		switch {
 		case err != nil || outcome == claimAccepted:
 			return err
+		case outcome == claimUnlisted:
+			if err := a.checkNotRemoved(ctx); err != nil {
+				return err
+			}
 		case outcome == claimPending:
 			pendingFor += claimInterval
 		case isFinalClaim || outcome == claimUnsupported && waited >= nameConflictTimeout:
@@ -68,7 +74,7 @@ func (a *Agent) registerNode(ctx context.Context) error {
 // claim pending that hasClaimExpired. An equal address proves nothing, because a clone has it too.
 func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimOutcome, nodeRecord, error) {
 	self := a.config.Self
-	node, _, nodeErr := a.records.Read(tx, nodeKeyPrefix+string(self.Name))
+	node, isListed, nodeErr := a.records.Read(tx, nodeKeyPrefix+string(self.Name))
 	liveness, isUp, livenessErr := a.records.Read(tx, livenessKeyPrefix+string(self.Name))
 	if err := errors.Join(nodeErr, livenessErr); err != nil {
 		return claimPending, node.Value, err
@@ -76,7 +82,10 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 	isClaimPending := liveness.Value.Claimant == self.Boot
 	hasExited := node.Value.Address == self.Address &&
 		slices.ContainsFunc(liveness.Value.Locks, func(lock LockID) bool { return slices.Contains(a.config.Locks, lock) })
+	cached, isCached := a.GetSnapshot().GetNode(self.Name)
 	switch {
+	case !isListed && isCached && cached.Directory == self.Directory && cached.State != Destroyed:
+		return claimUnlisted, node.Value, nil
 	case !isUp || hasExited || isClaimPending && hasClaimExpired:
 		return claimAccepted, node.Value, a.writeRegistration(tx, node.Value)
 	case isClaimPending:
@@ -87,6 +96,22 @@ func (a *Agent) claimName(tx *catalog.Transaction, hasClaimExpired bool) (claimO
 		liveness.Value.Claimant = self.Boot
 		return claimWritten, node.Value, a.records.Write(tx, livenessKeyPrefix+string(self.Name), liveness.Value)
 	}
+}
+
+// checkNotRemoved returns ErrRemoved if the node was removed after its last process had stopped.
+// It then drops the node from the cached view, as a removal of a running node does, so that the next process joins again.
+func (a *Agent) checkNotRemoved(ctx context.Context) error {
+	self, _ := a.GetSnapshot().GetNode(a.config.Self.Name)
+	if isRestored, err := a.recoverDroppedNodes(ctx, NewSnapshot([]Node{self}), nil); err != nil || isRestored {
+		return err
+	}
+	cached := a.GetSnapshot()
+	others := slices.DeleteFunc(slices.Clone(cached.nodes), func(node Node) bool { return node.Name == self.Name })
+	a.publisher.PublishSnapshot(NewSnapshot(others).WithClusterVersion(cached.clusterVersion))
+	if err := a.saveCache(); err != nil {
+		a.config.Logger.Warn("cannot save the membership cache", "error", err)
+	}
+	return a.checkOwnRecord(nil, false)
 }
 
 func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) error {

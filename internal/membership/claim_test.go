@@ -88,3 +88,20 @@ func TestViewHasTheDirectoryOfTheRegisteredProcess(t *testing.T) {
 		require.Equal(t, directoryID, observer.getSubject().Directory)
 	})
 }
+
+func TestNodeThatWasRemovedWhileStoppedExitsOnceBeforeItJoinsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, directory := startMonitoredStore(t), t.TempDir()
+		observer := startAgent(t, store.NewClient(), "observer", "host-0", t.TempDir())
+		startAgent(t, store.NewClient(), "subject", "host-1", directory).stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, observer.RemoveNode(t.Context(), "subject"))
+
+		restarted := startAgent(t, store.NewClient(), "subject", "host-1", directory)
+		require.Zero(t, observer.getSubject())
+		require.ErrorIs(t, <-restarted.result, membership.ErrRemoved)
+
+		startAgent(t, store.NewClient(), "subject", "host-1", directory)
+		require.True(t, observer.getSubject().Up)
+	})
+}

@@ -200,6 +200,24 @@ func TestRemovedNodeIdlesUnderASupervisor(t *testing.T) {
 	waitForStates(t, cluster, "up", "up", "up", "up", "up", "up")
 }
 
+func TestNodeThatWasStoppedDuringItsDrainStaysRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.StartCluster(t, 6)
+	removed := cluster.Nodes[5]
+	nodetest.StopNodes(t, removed)
+	_, err := cluster.RemoveNode(t.Context(), &varvev1.RemoveNodeRequest{Node: "a-5"})
+	require.NoError(t, err)
+
+	removed.Options.StaysRemoved = true
+	removed.Start()
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(removed.Options.DataDirectory, "removed"))
+		return err == nil
+	}, 2*time.Minute, 10*time.Millisecond)
+	removed.WaitUntilStopped(t)
+	waitForStates(t, cluster, "up", "up", "up", "up", "up")
+}
+
 func TestNodeCredentialIsRotatedAndRevokedWithoutInterruption(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 5)

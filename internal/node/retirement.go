@@ -57,9 +57,11 @@ func (p *process) trackDraining(ctx context.Context) error {
 	}
 }
 
-// recordRemoval spares a node that was declared destroyed, or that a restored catalog does not list.
+// recordRemoval spares a node that was declared destroyed, which remains listed.
+// A node that was stopped or cut off during its drain has never seen itself as draining.
 func (p *process) recordRemoval() error {
-	if !p.options.StaysRemoved || !p.isDraining.Load() {
+	_, isListed := p.members.GetSnapshot().GetNode(p.self.Name)
+	if !p.options.StaysRemoved || isListed && !p.isDraining.Load() {
 		return nil
 	}
 	return catalog.CacheFile{FS: p.environment.FS, Path: p.getRemovalMarkerPath()}.Save(p.self.Name)
