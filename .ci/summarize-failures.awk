@@ -18,7 +18,7 @@ function finish_failure() {
 /^ok  \t/ { last_log_line = "" }
 /^ +[a-z0-9_]+\.go:[0-9]+: / {
   is_in_message = 0
-  if ($0 !~ /end of the log of|the records and the node logs/) last_log_line = $0
+  if ($0 !~ /end of the log of|the node logs/) last_log_line = $0
 }
 /\tError Trace:/ { is_in_trace = 1; location = "" }
 /\tError: / { is_in_trace = 0; is_in_message = 1; sub(/\tError: /, location ": ") }

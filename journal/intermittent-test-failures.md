@@ -25,6 +25,26 @@ A node once exited with status 1 during `TestDirectWritesUnderRandomFaultsAndGar
 Two timeouts remain, each seen once under extreme load: `cluster pair` gave up on a peer that missed a probe, and
 `TestCommitsApplyExactlyOnceUnderRandomFaults` needed over 90 s at a load average of 280 on 8 cores.
 
+## The refused restore test
+
+CI once refused `TestRestoreOfThePreviousReleaseFindsAnOmittedPeerAndKeepsAReturnedVolume`, and its output is not in the repository, so the cause is inferred.
+The test kills five nodes of 0.1.0, and at once runs `cluster restore`, which locks their directories. That is the first row of the table.
+A script killed five such nodes, polled `dev status` until none ran, and tried the locks, at a load average of about 110 on 32 cores:
+
+| `dev status` of | Rounds with a locked directory |
+| --- | --- |
+| 0.1.0, which the harness used until `d190cd2` | 4 of 12 |
+| Today's binary | 0 of 12 |
+
+The whole test did not fail: not in 30 runs with the binary of `d6f845c`, and not in 24 with the old wait put back. Those runs shared four cores, where
+the next command starts later than the script's lock.
+
+## Logs of failed tests
+
+The process harness kept whole logs only with `VARVE_TEST_LOGS`, and none if the test binary timed out or the cluster's stop failed. Its cleanup process now copies them
+unless the test reports a pass. The fault testbed kept its logs, but printed none, and a CI machine does not outlive its run.
+It now prints the end of each. Daemons and CSI drivers keep their whole logs too. The other harnesses log to the test's output.
+
 ## The short tier
 
 With a warm build cache on two cores, the packages outside `test/` took 373 s, of which `internal/voter` ran for 213 s.

@@ -63,9 +63,7 @@ func startDriver(t testing.TB, cluster *harness.Cluster, node string, flags ...s
 		d.stopProcess(syscall.SIGKILL)
 		log, err := os.ReadFile(d.logFile.Name())
 		require.NoError(t, err)
-		if t.Failed() {
-			t.Logf("end of the log of the driver on %s:\n%s", node, log[max(len(log)-4000, 0):])
-		}
+		harness.LogTailOnFailure(t, "the driver on "+node, d.logFile.Name())
 		require.NoError(t, d.logFile.Close())
 		require.NoError(t, os.RemoveAll(directory))
 		require.NotContains(t, string(log), "DATA RACE")

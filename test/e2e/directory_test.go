@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,8 +32,11 @@ func TestCreatedDirectoriesAreSyncedInTheirParents(t *testing.T) {
 
 	node := exec.CommandContext(t.Context(), "strace", append(traceArguments, "node", "run",
 		"--join", filepath.Join(configDirectory, "join.yaml"), "--data-dir", dataDirectory, "--advertise", addresses[0], "--listen", addresses[0])...)
-	node.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, node.Start())
+	log, err := os.Create(filepath.Join(t.TempDir(), "node.log"))
+	require.NoError(t, err)
+	node.Stderr, node.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, errors.Join(node.Start(), log.Close()))
+	t.Cleanup(func() { harness.LogTailOnFailure(t, "the node", log.Name()) })
 	t.Cleanup(func() { require.Error(t, node.Wait(), "the end of the test kills the node") })
 	harness.WaitUntil(t, "the node has stored its identity", func() bool { return isSynced(dataDirectory) })
 	require.True(t, isSynced(filepath.Dir(dataDirectory)))

@@ -20,7 +20,14 @@ const logExcerptSize = 6000
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
 
 // cleanupScript waits for the end of its standard input, which also comes when the test binary dies.
-const cleanupScript = `read -r line; "$1" dev down --dir "$2"; rm -rf "$2" "$3"`
+// Unless the input says that the test has passed, it copies the node logs to the directory $4.
+const cleanupScript = `read -r result; "$1" dev down --dir "$2"
+if [ "$result" != passed ]; then
+  for log in "$2"/nodes/*/output.log; do
+    mkdir -p "$4" && cp "$log" "$4/$(basename "$(dirname "$log")").log"
+  done
+fi
+rm -rf "$2" "$3"`
 
 // Cluster is a directory of `varve dev up`. Its commands use that directory's configuration.
 type Cluster struct {
@@ -80,12 +87,18 @@ func StartClusterWithCLI(t testing.TB, cli CLI, upArguments ...string) *Cluster 
 	runtimeDirectory, err := os.MkdirTemp("/tmp", "varve-test-sockets-") // TMPDIR can be too long for a socket path.
 	require.NoError(t, err)
 
-	cleanup := exec.Command("sh", "-c", cleanupScript, "sh", binary, directory, runtimeDirectory)
+	logDirectory := filepath.Join(getLogDirectory(t), filepath.Base(directory))
+	cleanup := exec.Command("sh", "-c", cleanupScript, "sh", binary, directory, runtimeDirectory, logDirectory)
 	cleanup.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Ctrl-C must not reach it.
 	trigger, err := cleanup.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, cleanup.Start())
 	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the node logs, with goroutine dumps, are in %s", logDirectory)
+		} else {
+			_, _ = fmt.Fprintln(trigger, "passed") // Wait reports a script that has exited.
+		}
 		require.NoError(t, trigger.Close())
 		require.NoError(t, cleanup.Wait())
 	})
@@ -191,38 +204,20 @@ func (c *Cluster) runDevCommand(t testing.TB, subcommand string, arguments ...st
 	return status.Nodes
 }
 
-// stopAndCheckLogs reports crashes. After a failure it prints the end of each log, and
-// saves the whole logs with goroutine dumps if VARVE_TEST_LOGS is set.
+// stopAndCheckLogs reports crashes. After a failure it prints the end of each log, and adds goroutine dumps to the logs.
 func (c *Cluster) stopAndCheckLogs(t testing.TB) {
 	if t.Failed() {
 		for _, node := range c.ListNodes(t) {
-			log := readLog(node)
-			t.Logf("end of the log of node %s:\n%s", node.Name, log[max(len(log)-logExcerptSize, 0):])
+			LogTail(t, "node "+node.Name, node.LogFile)
 			if node.Running {
 				_ = syscall.Kill(node.PID, syscall.SIGQUIT) // The node may have exited since.
 			}
 		}
 	}
-	nodes := c.StopAllNodes(t)
-	for _, node := range nodes {
-		log := readLog(node)
+	for _, node := range c.StopAllNodes(t) {
+		log := readLog(node.LogFile)
 		if match := crashPattern.FindIndex(log); match != nil {
 			t.Errorf("node %s crashed:\n%s", node.Name, log[match[0]:min(match[0]+logExcerptSize, len(log))])
 		}
 	}
-	if parent := os.Getenv("VARVE_TEST_LOGS"); parent != "" && t.Failed() {
-		outputDirectory := filepath.Join(parent, t.Name(), filepath.Base(c.Directory))
-		require.NoError(t, os.MkdirAll(outputDirectory, 0o700))
-		for _, node := range nodes {
-			require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, node.Name+".log"), readLog(node), 0o600))
-		}
-	}
-}
-
-func readLog(node Node) []byte {
-	log, err := os.ReadFile(node.LogFile)
-	if err != nil {
-		return fmt.Appendf(nil, "no log: %v", err)
-	}
-	return log
 }

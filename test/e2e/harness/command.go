@@ -5,7 +5,7 @@
 //
 // Environment variables:
 //   - VARVE_TEST_BINARY names a binary to use instead of building one.
-//   - VARVE_TEST_LOGS names a directory that receives the node logs of failed tests.
+//   - VARVE_TEST_LOGS names the directory that keeps the logs of failed tests, instead of one in TMPDIR.
 //   - GOFLAGS applies to the build, for example -race or -tags=defects.
 //
 // Invariant: no node process or data directory outlives the test binary, however that ends.

@@ -1,6 +1,8 @@
 package harness
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,9 +31,37 @@ func StartDaemon(t testing.TB, program string, arguments ...string) {
 	})
 }
 
-// LogTailOnFailure logs the end of the file at logPath if the test has failed.
+// LogTailOnFailure logs the end of the file at logPath, and keeps a copy of the whole file, if the test has failed.
 func LogTailOnFailure(t testing.TB, processName, logPath string) {
-	if log, _ := os.ReadFile(logPath); t.Failed() {
-		t.Logf("end of the log of %s:\n%s", processName, log[max(len(log)-logExcerptSize, 0):])
+	if !t.Failed() {
+		return
 	}
+	log, outputDirectory := readLog(logPath), getLogDirectory(t)
+	require.NoError(t, os.MkdirAll(outputDirectory, 0o700))
+	copied, err := os.CreateTemp(outputDirectory, "*-"+filepath.Base(logPath))
+	require.NoError(t, err)
+	_, err = copied.Write(log)
+	require.NoError(t, errors.Join(err, copied.Close()))
+	t.Logf("end of the log of %s, which is kept as %s:\n%s", processName, copied.Name(), getLogTail(log))
+}
+
+// LogTail logs the end of the file at logPath.
+func LogTail(t testing.TB, processName, logPath string) {
+	t.Logf("end of the log of %s:\n%s", processName, getLogTail(readLog(logPath)))
+}
+
+// getLogDirectory returns the directory that keeps the logs of a failed test. It may not exist.
+func getLogDirectory(t testing.TB) string {
+	defaultParent := filepath.Join(os.TempDir(), fmt.Sprintf("varve-test-logs-%d", os.Getuid()))
+	return filepath.Join(cmp.Or(os.Getenv("VARVE_TEST_LOGS"), defaultParent), t.Name())
+}
+
+func getLogTail(log []byte) []byte { return log[max(len(log)-logExcerptSize, 0):] }
+
+func readLog(path string) []byte {
+	log, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Appendf(nil, "no log: %v", err)
+	}
+	return log
 }

@@ -159,8 +159,13 @@ func (c *Cluster) createMachine(name string) *Node {
 }
 
 func (c *Cluster) stopFinally(node *Node) {
+	isStopped := node.command == nil || node.isLeaving && node.hasExited()
+	// The machine of a CI run, and so c.directory, does not outlive the output.
+	if c.t.Failed() || !isStopped && node.hasExited() {
+		harness.LogTail(c.t, "node "+node.Name, node.getLogPath())
+	}
 	switch {
-	case node.command == nil, node.isLeaving && node.hasExited():
+	case isStopped:
 	case node.hasExited():
 		c.t.Errorf("node %s exited by itself with %s; see %s", node.Name, node.command.ProcessState, node.getLogPath())
 	case c.t.Failed():
