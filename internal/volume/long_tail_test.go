@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -174,15 +175,22 @@ func TestDrainShortensATailWhileWritesContinue(t *testing.T) {
 		}
 	})
 	volumeID := l.getRecord("data").ID
-	draining.Go(func() { l.manager.DrainForMove(l.ctx, volumeID) })
+	var isShort bool
+	draining.Go(func() {
+		// Only a call that may have timed out, as the blocked puts can cause, is repeated.
+		for mayHaveTimedOut := true; mayHaveTimedOut; {
+			startTime := time.Now()
+			l.manager.DrainForMove(l.ctx, volumeID)
+			isShort = l.hasBlock(l.content[longTailBytes-2*smallLimits.ShortTailBytes:][:block.Size])
+			mayHaveTimedOut = time.Since(startTime) >= volume.WriterProgressTimeout
+		}
+	})
 	l.waitUntil("the destage is urgent", func() bool { return l.flow.Load().GetClass() == scheduling.ClassUrgent })
 	close(l.puts.resumed)
-	l.waitUntil("the writer publishes", func() bool { return l.getRecord("data").PublishedSequence > 0 })
-	l.manager.DrainForMove(l.ctx, volumeID) // The first call may have timed out while the puts were blocked.
 	draining.Wait()
 	stopWrites()
 	writing.Wait()
-	require.True(t, l.hasBlock(l.content[longTailBytes-2*smallLimits.ShortTailBytes:][:block.Size]))
+	require.True(t, isShort, "the drain has returned with a long tail")
 	l.writer.requireData(0, l.content)
 }
 

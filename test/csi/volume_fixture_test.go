@@ -6,9 +6,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -88,11 +90,27 @@ func (m *podMount) publishVolume(isReadOnly bool) error {
 	return err
 }
 
+// requireNoDriverDescriptor fails if the driver, which has no request in progress, keeps the mount busy itself.
+func (m *podMount) requireNoDriverDescriptor() {
+	process, err := procfs.NewProc(m.driver.command.Process.Pid)
+	require.NoError(m.t, err)
+	targets, err := process.FileDescriptorTargets()
+	require.NoError(m.t, err)
+	for _, target := range targets {
+		require.False(m.t, strings.HasPrefix(target, m.targetPath), "the driver has a descriptor of %s", target)
+	}
+}
+
 // unpublishVolume first waits for the end of the pod, as a kubelet does. A child of a
 // parallel test holds copies of this process's descriptors between fork and exec.
 func (m *podMount) unpublishVolume() error {
 	// MNT_EXPIRE only marks an unused mount, and the next access clears the mark.
-	harness.WaitUntil(m.t, m.targetPath+" has no open file", func() bool { return !errors.Is(unix.Unmount(m.targetPath, unix.MNT_EXPIRE), unix.EBUSY) })
+	harness.WaitUntil(m.t, m.targetPath+" has no open file", func() bool {
+		m.requireNoDriverDescriptor()
+		isBusy := errors.Is(unix.Unmount(m.targetPath, unix.MNT_EXPIRE), unix.EBUSY)
+		m.requireNoDriverDescriptor()
+		return !isBusy
+	})
 	_, err := m.driver.NodeUnpublishVolume(harness.NewContext(m.t), &spec.NodeUnpublishVolumeRequest{VolumeId: m.id, TargetPath: m.targetPath})
 	return err
 }

@@ -81,3 +81,28 @@ func checkLongTail(t *testing.T, scenario string) {
 	requireTail(t, attachment, 1)
 	attachment.RequireContent(t, 0, added)
 }
+
+// A deep queue is a stream, whose tail is limited to memory and is written in large batches or directly.
+func TestTailOfADeepQueueReachesTheNextWriter(t *testing.T) {
+	t.Parallel()
+	const tailBytes, queueDepth = 8 << 20, 32
+	visitWrites := func(visit func(offset block.Offset, content []byte) error) {
+		visitGeneratedData(t, tailBytes/tailWriteBytes, 1, tailWriteBytes, queueDepth, func(index int, content []byte) error {
+			return visit(block.Offset(index*tailWriteBytes), content)
+		})
+	}
+	pausePath := filepath.Join(t.TempDir(), string(defect.PointDestage))
+	cluster := testbed.StartCluster(t, testbed.Options{
+		Binary: harness.GetDefectsBinary(t), Environment: []string{"VARVE_PAUSE_DIRECTORY=" + filepath.Dir(pausePath)},
+	})
+	require.NoError(t, os.WriteFile(pausePath, nil, 0o600))
+	ctx, connection := harness.NewContext(t), cluster.CLI.CreateAndAttachVolume(t, "data", 1<<30, "--node", "a-4").Dial(t)
+	visitWrites(func(offset block.Offset, content []byte) error { return connection.Write(ctx, offset, content) })
+	cluster.KillNodes(cluster.Nodes[3:]...)
+	require.NoError(t, os.Remove(pausePath))
+
+	attachment := cluster.CLI.AttachVolume(t, "data", "--node", "a-2", "--force")
+	visitWrites(newContentCheck(t, attachment))
+	cluster.CLI.Run(t, "snapshot", "create", "data", "published")
+	visitWrites(newContentCheck(t, attachment))
+}

@@ -48,7 +48,7 @@ type cluster struct {
 	// addressCount counts the addresses that were ever used. freeAddresses are those without a machine.
 	addressCount  int
 	freeAddresses []string
-	// hasRestoredCatalog means that a backup may have returned a node to the state of draining.
+	// hasRestoredCatalog means that a backup may have returned a node to the state of draining in this round.
 	hasRestoredCatalog bool
 }
 
@@ -113,10 +113,10 @@ func (c *cluster) stopCluster() {
 	stopNodes(c.machines)
 }
 
-// waitUntilHealthy returns at the first status that is healthy and shows all nodes as up.
-func (c *cluster) waitUntilHealthy() {
-	err := c.retryUntilTimeout(func(ctx context.Context) error {
-		status, err := c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+// waitUntilHealthy returns the first status that is healthy and shows all nodes as up.
+func (c *cluster) waitUntilHealthy() (status *varvev1.ClusterStatus) {
+	err := c.retryUntilTimeout(func(ctx context.Context) (err error) {
+		status, err = c.client.GetStatus(ctx, &varvev1.GetStatusRequest{})
 		if slices.ContainsFunc(status.GetProblems(), lossPattern.MatchString) {
 			c.failRun("cluster %s has lost data: %q", c.name, status.Problems)
 		}
@@ -134,8 +134,8 @@ func (c *cluster) waitUntilHealthy() {
 		_ = c.retryUntilTimeout(c.scrubOnce)
 	}
 	c.requireNoError(err, "wait until cluster "+c.name+" is healthy")
-	applySteps(c.machines, func(m *machine) { m.process.hasJoined = true })
 	c.logEvent("cluster %s: healthy", c.name)
+	return status
 }
 
 // scrubOnce fails the run if a retained block has no copy.

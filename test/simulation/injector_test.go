@@ -88,6 +88,7 @@ func (i *injector) runRound() {
 		i.sleepUpTo(selectElement(i.random, time.Second, time.Second, time.Second, 5*time.Second)) // A start can take over 2 s.
 	}
 	finishReplacement()
+	i.finishRestoredDrains()
 	i.waitUntilHealthy()
 	if !i.hasLatentDamage {
 		targets := selectElements(i.random, i.machines, maxDamagedCount)

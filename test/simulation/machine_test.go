@@ -56,8 +56,6 @@ type process struct {
 	stack  *simnet.Stack
 	cancel context.CancelFunc
 	exited chan struct{}
-	// hasJoined is set once a healthy status has shown the node as up.
-	hasJoined bool
 
 	detachOnce sync.Once
 	isDetached atomic.Bool

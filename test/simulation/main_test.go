@@ -29,7 +29,7 @@ import (
 var (
 	firstSeed       = flag.Uint64("seed", 1, "first seed")
 	seedCount       = flag.Uint64("seeds", 10, "number of consecutive seeds")
-	faultCount      = flag.Int("faults", 40, "least number of faults per seed")
+	faultCount      = flag.Int("faults", 60, "least number of faults per seed")
 	workerCount     = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at a time")
 	scenarioName    = flag.String("scenario", "", "scenario of all seeds; by default the seed selects it")
 	kindNames       = flag.String("kinds", "", "comma-separated kinds of fault; by default all that the scenario allows")

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,14 +36,33 @@ func (i *injector) startReplacement(m *machine) (finish func()) {
 			i.destroyNode(m)
 		case m.process != nil:
 			i.requireNoError(err, "drain node "+m.String())
-			if m.process.hasJoined { // A process that registers after the removal joins as a new node.
-				m.waitForExit()
-			}
-			m.killNode()
+			applySteps([]*machine{m}, (*machine).waitForExit, (*machine).killNode)
 		}
-		// The disk of a removed node must never return.
-		applySteps([]*machine{m}, (*machine).forbidExit, (*machine).eraseDisk, (*machine).saveDisk, (*machine).startNode)
+		m.startWithNewDisk()
 	}
+}
+
+// startWithNewDisk also replaces savedDisk, because the disk of a removed node must never return.
+func (m *machine) startWithNewDisk() {
+	applySteps([]*machine{m}, (*machine).forbidExit, (*machine).eraseDisk, (*machine).saveDisk, (*machine).startNode)
+}
+
+// finishRestoredDrains repeats the removal of each node that a restored catalog has as draining. Only that command ends a drain.
+func (i *injector) finishRestoredDrains() {
+	if !i.hasRestoredCatalog {
+		return
+	}
+	for _, node := range i.waitUntilHealthy().Nodes {
+		if node.State == "draining" {
+			m := i.machines[slices.Index(i.listNames(), node.Name)]
+			i.logEvent("cluster %s: repeating the restored drain of %s", i.name, m)
+			i.addCount("restored drains", 1)
+			m.allowExit()
+			i.retryUntilSuccess("repeat the drain of node "+m.String(), func(ctx context.Context) error { return i.removeNode(ctx, m, false) })
+			applySteps([]*machine{m}, (*machine).waitForExit, (*machine).killNode, (*machine).startWithNewDisk)
+		}
+	}
+	i.hasRestoredCatalog = false
 }
 
 func (i *injector) destroyNode(m *machine) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/defect"
@@ -59,6 +60,30 @@ func verifyAtEachStep(t *testing.T, inject injectFault) {
 }
 
 func TestResumedRecordCompletesAnInterruptedMove(t *testing.T) {
+	checkResumedMove(t, func(f *fixture, release func()) {
+		release()
+		waitUntilNoMoveIsOpen(t, f.a, f.b)
+	})
+}
+
+// This is the state after a recorder whose abort has won is killed during its next attempt.
+func TestResumedRecordCompletesAMoveThatWasAbortedAndPreparedAgain(t *testing.T) {
+	checkResumedMove(t, func(f *fixture, release func()) {
+		var volumes []harness.Volume
+		f.a.RunJSON(t, &volumes, "volume", "list")
+		require.Len(t, volumes, 1)
+		f.a.Run(t, "volume", "move", volumes[0].Name, "--abort")
+		release()
+		waitUntilNoMoveIsOpen(t, f.a, f.b)
+		request := &varvev1.PrepareMoveRequest{Names: []string{volumes[0].Name}, Peer: "b"}
+		_, err := f.connectToClusters(t)[0].Client.PrepareMove(harness.NewContext(t), request)
+		require.NoError(t, err)
+		require.Len(t, listMoves(t, f.a), 1)
+	})
+}
+
+// checkResumedMove kills a recorder at the offer of its move, calls continueMove, and resumes the record.
+func checkResumedMove(t *testing.T, continueMove func(f *fixture, release func())) {
 	f := startFixture(t, "--clusters", "a,b")
 	firstPath, secondPath := filepath.Join(t.TempDir(), "first.jsonl"), filepath.Join(t.TempDir(), "second.jsonl")
 	release := f.holdPoint(t, defect.PointMoveOffered) // The destination would finish a move that is held at the source.
@@ -68,8 +93,7 @@ func TestResumedRecordCompletesAnInterruptedMove(t *testing.T) {
 	f.waitForPoint(t, defect.PointMoveOffered)
 	require.NoError(t, recorder.Process.Kill())
 	require.Error(t, recorder.Wait())
-	release()
-	waitUntilNoMoveIsOpen(t, f.a, f.b)
+	continueMove(f, release)
 
 	var first, merged verify.Report
 	f.a.RunJSON(t, &first, "verify", "check", firstPath)
