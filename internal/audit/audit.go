@@ -232,6 +232,7 @@ func (l *Log) Close() (err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, stream := range l.streams {
+		stream.writes.WaitForBacklog()
 		err = errors.Join(err, stream.writes.RunWrite(stream.closeFile))
 	}
 	return err

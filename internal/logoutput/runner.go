@@ -81,6 +81,18 @@ func (r *Runner) waitForWrite(result <-chan error) error {
 	return ErrDeferred
 }
 
+// WaitForBacklog returns when no write is deferred, or none has completed for StallTimeout.
+func (r *Runner) WaitForBacklog() {
+	for start := time.Now(); ; time.Sleep(r.StallTimeout / 64) {
+		r.mutex.Lock()
+		isDraining := r.isStalled && min(time.Since(start), time.Since(r.progressTime)) < r.StallTimeout
+		r.mutex.Unlock()
+		if !isDraining {
+			return
+		}
+	}
+}
+
 // IsStalled reports whether writes are deferred.
 func (r *Runner) IsStalled() bool {
 	r.mutex.Lock()
