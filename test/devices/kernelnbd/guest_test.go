@@ -17,12 +17,12 @@ import (
 )
 
 const guestScript = `
-modprobe -a nbd ext4 xfs
+modprobe -a nbd loop ext4 xfs
 dmesg --console-off
 cp -r /shared/* /tmp
 /tmp/device.test -test.v -test.timeout 5m
 export GOMAXPROCS=1 # Waking another emulated CPU costs more than it gains.
-XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 \
+XDG_CACHE_HOME=/tmp VARVE_TEST_BINARY=/tmp/varve /tmp/devices.test -test.v -test.timeout 35m -test.parallel 1 -full-size \
   -test.run 'FileSystem|MountSurvives(Restarts|Crashes|Upgrade)|FencedDevice|LostDevice'
 `
 
