@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/device/kernel"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // newStalledBackend returns a backend whose intercepted requests succeed after release, or at the end of the test.
@@ -95,4 +99,39 @@ func TestFindUserSeesDeviceDuringResizeAndWhileSuspended(t *testing.T) {
 
 	s.Suspend(testKey)
 	requireUser(t, s)
+}
+
+func TestFindUserSeesUserOfStackedLoopDevice(t *testing.T) {
+	s := newTestSet(t)
+	path, err := s.Attach(t.Context(), testKey, newTestBackend(), block.SectorSize512)
+	require.NoError(t, err)
+	// `losetup --find` could take a device that a parallel test has added and not yet configured.
+	stacked, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.DriverLoop, strings.TrimPrefix(path, "/"))
+	require.NoError(t, err)
+	require.NoError(t, exec.CommandContext(t.Context(), testenv.RequireProgram(t, "losetup"), stacked.GetPath(), path).Run())
+	defer func() { require.NoError(t, stacked.Remove(t.Context())) }()
+	waitUntilUnused(t, s) // The kubelet keeps an idle loop device on each raw block volume.
+
+	file, err := os.Open(stacked.GetPath())
+	require.NoError(t, err)
+	defer func() { _ = file.Close() }()
+	requireUser(t, s)
+}
+
+func TestFindUserIgnoresOnlyUdevItself(t *testing.T) {
+	for name, isUser := range map[string]bool{"cloudevents-db": true, "systemd-udevd": false} {
+		t.Run(name, func(t *testing.T) {
+			s, program := newTestSet(t), filepath.Join(t.TempDir(), name)
+			require.NoError(t, os.Symlink(testenv.RequireProgram(t, "sleep"), program))
+			command, file := exec.CommandContext(t.Context(), program, "600"), attachAndOpen(t, s, testKey, newTestBackend())
+			command.Stdin = file
+			require.NoError(t, command.Start())
+			t.Cleanup(func() { _ = command.Wait() })
+			require.NoError(t, file.Close())
+			require.Eventually(t, func() bool {
+				user, err := s.FindUser(t.Context(), testKey)
+				return err == nil && (isUser && strings.Contains(user, name) || !isUser && user == "")
+			}, testTimeout, 10*time.Millisecond)
+		})
+	}
 }

@@ -1,19 +1,20 @@
 package kernel
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// findUser sees mounts in all namespaces, but open files only in this PID namespace.
+var udevProcessNames = []string{"systemd-udevd", "(udev-worker)", "udevd"}
+
+// findUser sees mounts in all namespaces, but open files only in this PID namespace. A loop device
+// on the device counts only if it has a user, because the kubelet keeps one on each raw block volume.
 func (d Device) findUser() (user string, err error) {
 	// This precedes the open, which waits while the resize of a loop device does.
 	if user, err = d.findVisibleUser(); user != "" || err != nil {
@@ -21,8 +22,7 @@ func (d Device) findUser() (user string, err error) {
 	}
 	// This descriptor keeps the close of an exclusive one from being the last, which would wait for the write-back.
 	err = useDescriptor(d.GetPath(), os.O_RDONLY, func(descriptor int) (err error) {
-		err = useDescriptor(d.GetPath(), os.O_RDONLY|unix.O_EXCL, func(int) error { return nil })
-		if errors.Is(err, unix.EBUSY) {
+		if isClaimed, err := readDeviceStack(d.GetPath()).isClaimed(); isClaimed {
 			user = "mounted or opened exclusively"
 			return nil
 		} else if err != nil {
@@ -41,13 +41,7 @@ func (d Device) findUser() (user string, err error) {
 // findVisibleUser searches the mounts and processes of this process's namespaces. It does not open the device.
 func (d Device) findVisibleUser() (string, error) {
 	// A program can reach the device under any path, such as a bind mount or a container's own device file.
-	partitionPaths, _ := filepath.Glob(d.GetPath() + "p*") // The pattern is valid.
-	var deviceNumbers []uint64
-	for _, path := range append(partitionPaths, d.GetPath()) {
-		if number := readDeviceNumber(path); number != 0 {
-			deviceNumbers = append(deviceNumbers, number)
-		}
-	}
+	deviceNumbers := readDeviceStack(d.GetPath()).numbers
 	mounts, _ := procfs.GetMounts() // The exclusive open finds a mount too.
 	for _, mount := range mounts {
 		if slices.ContainsFunc(deviceNumbers, func(number uint64) bool {
@@ -108,5 +102,5 @@ func isWorkload(thread procfs.Proc) bool {
 	name, err := thread.Comm()
 	arguments, _ := thread.CmdLine()
 	isControl := len(arguments) == 4 && arguments[1] == "device" && arguments[2] == "control"
-	return err == nil && len(arguments) > 0 && !isControl && !strings.Contains(name, "udev")
+	return err == nil && len(arguments) > 0 && !isControl && !slices.Contains(udevProcessNames, name)
 }
