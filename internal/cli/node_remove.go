@@ -60,12 +60,13 @@ func checkNodesStopped(ctx context.Context, cluster *client.Client, names []stri
 	if err != nil {
 		return err
 	}
+	released := strings.Fields(strings.TrimPrefix(status.ReleaseCommand, "varve node remove")) // It names a running voter whose replica is faulty.
 	for _, name := range names {
 		index := slices.IndexFunc(status.Nodes, func(node *varvev1.NodeStatus) bool { return node.Name == name })
 		if index < 0 {
 			return fmt.Errorf("the cluster has no node %q; see `varve cluster status`", name)
 		}
-		if hasAnswered := status.Nodes[index].Version != "" || status.Nodes[index].State == "starting"; hasAnswered {
+		if hasAnswered := status.Nodes[index].Version != "" || status.Nodes[index].State == "starting"; hasAnswered && !slices.Contains(released, name) {
 			return fmt.Errorf("node %s is running; stop it first, or leave it out", name)
 		}
 	}

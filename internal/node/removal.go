@@ -37,9 +37,14 @@ func (s *clusterService) RemoveNode(ctx context.Context, request *varvev1.Remove
 
 // declareDestroyed keeps the node's record, because recoveries read its state.
 func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) error {
-	members := s.members.GetSnapshot()
-	// A declaration applies to one process, and the view may have an earlier one.
-	if s.readiness.checkQuorum(catalogProbeTimeout) == nil || s.voters.GetStatus(ctx).Available {
+	members, voters := s.members.GetSnapshot(), voter.Status{Available: true}
+	if s.readiness.checkQuorum(catalogProbeTimeout) != nil {
+		voters = s.voters.GetStatus(ctx)
+	}
+	if slices.Contains(voters.Faulty, name) {
+		return s.voters.DeclareDestroyed(ctx, name, members)
+	}
+	if voters.Available { // A declaration applies to one process, and the view may have an earlier one.
 		readContext, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
 		defer cancel()
 		current, err := s.members.ReadSnapshot(readContext)
@@ -63,11 +68,12 @@ func (s *clusterService) declareDestroyed(ctx context.Context, name id.Node) err
 
 // addReleaseCommand names every missing node, not only the awaited ones: the log
 // recoveries start, and show what they wait for, only after the catalog is released.
-func addReleaseCommand(cluster *varvev1.ClusterStatus) {
+// A node in faultyVoters runs, and counts as missing.
+func addReleaseCommand(cluster *varvev1.ClusterStatus, faultyVoters ...id.Node) {
 	var missing []string
 	isAwaited := false
 	for _, node := range cluster.Nodes {
-		if node.State == stateDown || node.State == stateUnresponsive {
+		if node.State == stateDown || node.State == stateUnresponsive || slices.Contains(faultyVoters, id.Node(node.Name)) {
 			missing = append(missing, node.Name)
 			isAwaited = isAwaited ||
 				slices.ContainsFunc(cluster.WaitingRecoveries, func(wait *varvev1.RecoveryWait) bool { return slices.Contains(wait.WaitingFor, node.Name) })

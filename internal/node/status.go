@@ -45,11 +45,12 @@ type observation struct {
 }
 
 func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequest) (*varvev1.ClusterStatus, error) {
-	status := s.observeCluster(ctx).computeStatus()
+	observed := s.observeCluster(ctx)
+	status := observed.computeStatus()
 	status.Cluster = s.join.Cluster
 	addVersionStatus(status, s.members.GetSnapshot())
 	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable())
-	addReleaseCommand(status)
+	addReleaseCommand(status, observed.voters.Faulty...)
 	return status, nil
 }
 

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"time"
 
@@ -23,6 +24,8 @@ type replicaFault struct {
 	// startTime is zero without a fault.
 	startTime     time.Time
 	isLoadFailure bool
+	// logEnd is nil while the end of the log is unknown.
+	logEnd *logPosition
 	// isGivenUp means that the node reports no log.
 	isGivenUp bool
 }
@@ -37,7 +40,7 @@ func (f *replicaFault) recordInspection(err error) {
 	if f.isGivenUp = false; fileio.IsMediaError(err) {
 		f.recordOccurrence()
 	} else if !f.isLoadFailure {
-		f.startTime = time.Time{}
+		*f = replicaFault{}
 	}
 }
 
@@ -48,16 +51,23 @@ func readAllFiles(directory string) error {
 	})
 }
 
-// updateFaultyReplica counts this node's replica as lost while its fault has timed out and
-// the intact replicas of other nodes are a quorum. It reports whether it has changed the phase.
+// updateFaultyReplica counts this node's replica as lost while its fault has timed out, the intact replicas of other nodes are a
+// quorum, and one of them is at least as complete. Two may be older disks, so only an administrator can waive the last condition.
+// It reports whether it has changed the phase.
 func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
-	voters, intactCount := result.newest.listVoters(), 0
+	var intact []report
+	voters := result.newest.listVoters()
 	for _, voter := range voters {
 		if r, _ := result.findReport(voter); r.Process != s.getProcess() && (r.hasStarted(voter) || result.findVoterForReplica(r) == voter.ID) {
-			intactCount++
+			intact = append(intact, r)
 		}
 	}
-	isGivenUp := !s.fault.startTime.IsZero() && time.Since(s.fault.startTime) >= replicaFaultTimeout && intactCount >= computeQuorum(len(voters))
+	isDispensable := !s.fault.startTime.IsZero() && time.Since(s.fault.startTime) >= replicaFaultTimeout && len(intact) >= computeQuorum(len(voters))
+	if isDispensable && s.fault.logEnd == nil {
+		s.fault.logEnd = s.findOwnLogEnd()
+	}
+	isGivenUp := isDispensable && (s.isReplicaReleased.Load() || s.fault.logEnd != nil && isLogCovered(s.fault.logEnd, result.listLogs(intact)))
+	s.awaitsRelease.Store(isDispensable && !isGivenUp)
 	if isGivenUp == s.fault.isGivenUp {
 		return false
 	}
@@ -79,5 +89,28 @@ func (s *Service) keepFaultyReplica() {
 			s.config.Logger.Warn("cannot keep the faulty catalog replica", "error", errors.Join(removalErr, err))
 		}
 	}
+	s.clearFault()
+}
+
+func (s *Service) clearFault() {
 	s.fault = replicaFault{}
+	s.awaitsRelease.Store(false)
+	s.isReplicaReleased.Store(false)
+}
+
+func (s *Service) findOwnLogEnd() *logPosition {
+	directory := s.getPath(replicaDirectoryName)
+	if position, _, err := readLog(directory, 0); err == nil {
+		return position
+	}
+	return findLogEnd(directory)
+}
+
+// serveRelease lets the cold start proceed without this node's faulty replica.
+func (s *Service) serveRelease(writer http.ResponseWriter, _ *http.Request) {
+	if !s.awaitsRelease.Load() {
+		http.Error(writer, "the catalog does not wait for a faulty replica of this node", http.StatusConflict)
+		return
+	}
+	s.isReplicaReleased.Store(true)
 }

@@ -31,6 +31,7 @@ const (
 	heartbeatsPath      = "/varve/v1/heartbeats"
 	digestPath          = "/varve/v1/digest"
 	leadershipPath      = "/varve/v1/leadership"
+	releasePath         = "/varve/v1/release"
 	destroyedPath       = "/varve/v1/destroyed"
 
 	credentialFileName = "credential.pem"
@@ -87,6 +88,7 @@ func (s *Service) newPeerHandler() http.Handler {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 		}
 	})
+	mux.HandleFunc("POST "+releasePath, s.serveRelease)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch running := s.running.Load(); {
 		case running == nil:
@@ -189,7 +191,7 @@ func (s *Service) buildReport() report {
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
-		MovedNodeHints: movedNodeHints,
+		MovedNodeHints: movedNodeHints, AwaitsRelease: s.awaitsRelease.Load(),
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

@@ -28,6 +28,8 @@ type Status struct {
 	WaitingFor []string
 	// Answering names the nodes that have answered while the catalog is unavailable, at any address.
 	Answering []id.Node
+	// Faulty names the running nodes whose faulty replicas block a cold start until DeclareDestroyed gives them up.
+	Faulty []id.Node
 	// Message explains why the catalog is unavailable, and what to do.
 	Message string
 	// Problems is empty if an available catalog keeps its quorum after the loss of any two machines.
@@ -52,6 +54,11 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	}
 	plan := result.planColdStart(s.config.InitialVoters)
 	status.WaitingFor, status.Message = plan.waitingFor, plan.message
+	for _, r := range result.reports {
+		if r.AwaitsRelease {
+			status.Faulty = append(status.Faulty, r.Process.Node)
+		}
+	}
 	status.Answering = s.listAnsweringNodes(ctx, result, nil, pollTimeout)
 	return status
 }
@@ -131,11 +138,16 @@ var ErrRunning = errors.New("is running; stop it first, or drain it by leaving o
 // DeclareDestroyed records on all reachable voters that the disk of a node is lost, so
 // that a cold start no longer waits for it. It needs no quorum. The leader, once there
 // is one, sets the node's state to Destroyed. The declaration does not apply to a later
-// process of that name. An unknown name returns catalog.ErrNotFound.
+// process of that name. An unknown name returns catalog.ErrNotFound. Of a node in Status.Faulty, it gives up only the replica.
 func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *membership.Snapshot) error {
 	result := s.pollVoters(ctx, false)
 	for retryCount := 0; len(result.reports) == 1 && retryCount < maxPollRetryCount; retryCount++ {
 		result = s.pollVoters(ctx, false)
+	}
+	for _, r := range result.reports {
+		if r.Process.Node == name && r.AwaitsRelease {
+			return s.callPeer(ctx, http.MethodPost, r.endpoint, releasePath, nil, func(io.Reader) error { return nil })
+		}
 	}
 	var processes []catalog.Member
 	var addresses, recipients []string

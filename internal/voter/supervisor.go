@@ -252,6 +252,7 @@ func (s *Service) idleAsNonVoter(ctx context.Context) {
 	s.setWaiting(replicaSummary{})
 	s.recordFailure(nil)
 	s.supervisorState = supervisorState{}
+	s.clearFault()
 	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName, seedFileName)
 	var discoveryRequests <-chan struct{}
 	for minimumIdle := time.After(minRediscoveryInterval); ; {
@@ -413,7 +414,7 @@ func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.
 	if err == nil {
 		running, err = s.startServer(etcdConfig, incarnation, bounds)
 		if s.hasLeakedFiles = err != nil; err == nil {
-			s.fault = replicaFault{}
+			s.clearFault()
 		} else if suggestsDamage(err) {
 			s.fault.isLoadFailure = true
 			s.fault.recordOccurrence()

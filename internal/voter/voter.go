@@ -19,7 +19,7 @@
 //     every registration that its sender knew. A process is registered before the barrier or the survey
 //     that lets it start, so no later quorum counts an earlier process. See models/voter.pml.
 //   - A replica or state file is replaced only by one of the same catalog. A replica counts as
-//     lost only if it is absent, its content was read and is damaged, or it stays unusable while the intact ones are a quorum.
+//     lost only if it is absent, its content was read and is damaged, or it stays unusable and another is as complete, or an administrator says so.
 package voter
 
 import (
@@ -97,6 +97,8 @@ type Service struct {
 	// isSearching means that the last poll found no leader and missed members.
 	isSearching      atomic.Bool
 	earliestCreation atomic.Pointer[time.Time]
+	// awaitsRelease means that a cold start waits for this node's faulty replica, and isReplicaReleased that an administrator has given that up.
+	awaitsRelease, isReplicaReleased atomic.Bool
 	supervisorState
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
