@@ -20,6 +20,8 @@ const (
 	maxLateOwnerCount   = placement.OwnerCount - 1
 	lateOwnerFactor     = 4
 	minLateOwnerTimeout = time.Second
+	// minLateMajorityTimeout replaces that minimum unless most owners have replied. It exceeds the time in which a store reports a stalled disk.
+	minLateMajorityTimeout = 30 * time.Second
 )
 
 type raiseStampsRequest struct {
@@ -65,7 +67,7 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 	start, startTime, pendingCount := readMonotonic(), time.Now(), len(indexesByOwner)
 	callContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var lateTimer *time.Timer
+	var lateTimers []*time.Timer
 	for owner, indexes := range indexesByOwner {
 		request := raiseStampsRequest{Version: routing.table.Version, Generation: generation}
 		for _, index := range indexes {
@@ -79,13 +81,18 @@ func (c *Client) attemptRaiseStamps(ctx context.Context, hashes []block.Hash, ge
 				owner.recordConfirmation()
 				replies[owner] = reply
 			}
-			if lateTimer == nil && len(replies) > 0 && pendingCount <= maxLateOwnerCount {
-				lateTimer = time.AfterFunc(max(lateOwnerFactor*time.Since(startTime), minLateOwnerTimeout), cancel)
+			if len(replies) > 0 && pendingCount <= maxLateOwnerCount {
+				minTimeout := minLateOwnerTimeout
+				if len(replies) <= pendingCount {
+					minTimeout = minLateMajorityTimeout
+				}
+				lateTimers = append(lateTimers, time.AfterFunc(max(lateOwnerFactor*time.Since(startTime), minTimeout), cancel))
 			}
 		})
 	}
-	if calls.Wait(); lateTimer != nil {
-		lateTimer.Stop()
+	calls.Wait()
+	for _, timer := range lateTimers {
+		timer.Stop()
 	}
 	copyCounts = make([]int, len(hashes))
 	members := c.config.Members.GetSnapshot()
