@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 )
 
@@ -77,9 +80,18 @@ func (d *volumeDriver) growVolume(ctx context.Context) error {
 	if sectorCount > maxSectorCount {
 		return nil
 	}
-	_, err := callUntilSuccess(ctx, d, Request{Kind: KindResize, SectorCount: sectorCount}, d.cluster.Client.ResizeVolume,
-		&varvev1.ResizeVolumeRequest{Name: d.name, SizeBytes: uint64(sectorCount) * sectorSize})
-	return err
+	return d.repeatStep(ctx, KindResize, func(ctx context.Context) error {
+		_, err := callOnce(ctx, d, Request{Kind: KindResize, SectorCount: sectorCount}, d.cluster.Client.ResizeVolume,
+			&varvev1.ResizeVolumeRequest{Name: d.name, SizeBytes: uint64(sectorCount) * sectorSize})
+		select {
+		case <-d.session.ended: // A resize needs the writer, whose node may never return. driveVolume replaces it.
+			if slices.Contains([]codes.Code{codes.Unavailable, codes.FailedPrecondition, codes.DeadlineExceeded}, status.Code(err)) {
+				return nil
+			}
+		default:
+		}
+		return err
+	})
 }
 
 func (d *volumeDriver) deleteAndUndelete(ctx context.Context) error {
