@@ -108,7 +108,11 @@ func TestStoredBackupRestoresItsVolumes(t *testing.T) {
 		f.main.WaitUntilHealthy(t)
 		for name, state := range expected.BackupStates {
 			harness.WaitUntil(t, "the restore has released volume "+name, func() bool {
-				return f.main.NewCommand(t.Context(), t, "volume", "attach", name, "--node", getNodeName(1), "--force").Run() == nil
+				result := f.main.Execute(t, "volume", "attach", name, "--node", getNodeName(1), "--force")
+				if result.ExitStatus != 0 {
+					require.Contains(t, result.Stderr, "usable once every paired cluster has answered")
+				}
+				return result.ExitStatus == 0
 			})
 			f.main.requireState(t, name, state)
 		}
