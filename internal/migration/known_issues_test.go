@@ -1,0 +1,62 @@
+package migration
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/testenv"
+)
+
+func (m *volumeModel) checkOneOwner() error {
+	if owners, _ := m.listCopies(); len(owners) > 1 {
+		return fmt.Errorf("volume %q has %d owners", volumeName, len(owners))
+	}
+	return nil
+}
+
+func TestKnownIssueRestoreWithoutAnyRecordOfAPeerGivesTwoOwners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
+		model := f.createVolume(a)
+		backup := a.createBackup()
+		f.pairClusters(a, b)
+		model.moveAndSettle(a, "b")
+		a.crashNodes()
+		for _, disk := range a.disks {
+			require.NoError(t, disk.RemoveAll("/membership")) // Release 0.1.0 writes no such records.
+		}
+		a.restoreCatalog(backup)
+		a.startNodes()
+		f.waitUntilSettled()
+		testenv.ExpectFailure(t, model.checkOneOwner())
+	})
+}
+
+func TestKnownIssueDepartureWithoutPeerIdentityIsAttributedToAReplacement(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := a.createBackup()
+		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
+		require.NoError(m.t, err)
+		_, err = a.Registry.UpdateMove(m.ctx, moves[0].ID, func(move *registry.Move) error {
+			move.PeerIdentity = nil // An earlier release writes none.
+			return nil
+		})
+		require.NoError(m.t, err)
+		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		require.NoError(m.t, err)
+		m.waitUntilSettled()
+		time.Sleep(time.Second) // The nodes record the move in the background.
+		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		a.crashAndRestore(backup)
+		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
+		m.waitUntilSettled()
+		testenv.ExpectFailure(m.t, m.checkOneOwner())
+	})
+}
