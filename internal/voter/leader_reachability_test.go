@@ -3,6 +3,7 @@ package voter
 import (
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -38,4 +39,21 @@ func TestMajorityOfFollowersIsAQuorum(t *testing.T) {
 		reports = append(reports, report{Phase: PhaseRunning, State: state, MemberID: newMember(index).ID, IsFollowing: true})
 		require.Equal(t, len(reports) >= 3, newSurvey(reports...).hasQuorum())
 	}
+}
+
+func TestRequestsForAnotherLeaderBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := storedState{Configuration: configuration{Index: 1, Members: []member{newMember(0), newMember(1), newMember(2)}}}
+		result := newSurvey(report{Phase: PhaseRunning, State: state, MemberID: newMember(0).ID, IsFollowing: true})
+		var watchdog leaderWatchdog
+		var requestSeconds []int
+		for second := range 120 {
+			if _, isDue := watchdog.findSuccessor(result, ""); isDue {
+				watchdog.recordRequest()
+				requestSeconds = append(requestSeconds, second)
+			}
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, []int{3, 33, 93}, requestSeconds)
+	})
 }
