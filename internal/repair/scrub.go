@@ -95,7 +95,11 @@ func (s *Service) ScrubCluster(ctx context.Context) (ScrubReport, error) {
 
 // finishScrub walks all roots and records the result in the catalog.
 func (s *Service) finishScrub(ctx context.Context, scrub *clusterScrub) (ScrubReport, error) {
-	if err := scrub.scrubRoots(ctx, rootsPerNode*len(s.config.Tables.GetTable().GetNodes())); err != nil {
+	table, err := s.config.Tables.WaitForVersion(ctx, 1)
+	if err != nil {
+		return ScrubReport{}, err
+	}
+	if err := scrub.scrubRoots(ctx, rootsPerNode*len(table.GetNodes())); err != nil {
 		return ScrubReport{}, fmt.Errorf("scrub: %w", err)
 	}
 	scrub.report.LostBlockCount = uint64(len(scrub.lost))

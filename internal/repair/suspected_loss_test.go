@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
@@ -57,5 +59,14 @@ func TestPoolIsHealthyAfterAPowerLossBeforeItHasPulledTheRemoteBlocks(t *testing
 		time.Sleep(2 * sourceRetryDelay)
 		f.requireThreeCopies(blocks[:1])
 		require.Empty(t, f.getStatus().Warnings)
+	})
+}
+
+func TestPostponedWalkWaitsForTheFirstPlacementTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		starting := &Service{config: Config{Tables: placement.NewCache(placement.CacheConfig{})}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorIs(t, starting.repeatPostponedWalk(ctx), context.DeadlineExceeded)
 	})
 }
