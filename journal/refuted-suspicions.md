@@ -1,0 +1,25 @@
+# Suspicions that led to no fix
+
+Models raised these from the code, the manual or a single run, and other models examined them. A suspicion that proved real has a `bug-*.md` file instead.
+Most of the evidence below is reading, which is weaker than a run.
+
+## Refuted
+
+| Suspicion | Evidence |
+| --- | --- |
+| The `csi` role destroys history by deleting a snapshot that is older than the retention. | It can delete only a snapshot named `csi-...`, which Kubernetes requires. That stays recoverable for the retention, counted from the deletion, and a hold keeps it. `TestSnapshotDeletedByCSIIsRecoverableForTheRetention` shows both. |
+| A forced attach renews its precondition and fences a successor. | By reading. It has not returned a writer yet, so it is concurrent with the attach that it fences. The same suspicion was [real for a detach and a delete](bug-detach-renews-precondition-against-successor.md). |
+| An attach checks for an unfinished restore outside its transaction. | By reading. The result equals an attach just before the first volume was restored. A restore of the same volume in between raises the epoch, and the attach is checked again. |
+| A flipped bit in the last group of a log file gives a false `healthy`. | By reading. The scrub of a running node compares the count of synced entries (`verifyFile`), and after a restart `ListDegradedMembers` reports the segment until it is published. The same flip on all three copies, followed by a restart, looks like a torn write and is a silent loss. That takes three losses. |
+
+## Examined, and neither refuted nor fixed
+
+| Suspicion | Finding |
+| --- | --- |
+| A fenced writer whose monotonic clock missed a suspension answers stale reads. | True by reasoning, and not run. Such a machine misses the pause on its wall clock too, so only a quorum round trip for each read would prevent it. It remains an [assumption](../docs/guarantees.md#assumptions). |
+| A peer can read any hash during a move. | True: `servePull` checks only the move. No fix was attempted. It needs a proof of reachability with each pull, which destinations of earlier releases cannot send. |
+| A node whose clock never synchronizes becomes placement controller. | By reading, and not run. A node that cannot reach the voters is [no longer selected](bug-partly-connected-node-blocks-commands.md). One whose probes only exceed 500 ms still is. |
+| A cold start just after a voter change never forms a quorum. | Not reproduced, and [narrowed](bug-cold-start-after-voter-change-forms-no-quorum.md). It remains for a configuration that is known only from a replica or from an earlier release. |
+| After `ENOSPC`, a later change succeeds and leaves a gap. | [Fixed for loop devices](bug-loop-device-change-follows-refused-write.md). A request that is still inside the client at the reply cannot be told from a later one, on NBD too. |
+| A request has no reply for 120 s after two nodes crash without file descriptors. | Not seen again in the runs for [that crash](bug-descriptor-exhaustion-crashes-voters.md). |
+| `TestColdStartWithVotersAtNewAndSwappedAddresses` fails now and then. | It passed twice, and no cause was found. |
