@@ -85,8 +85,8 @@ type testCluster struct {
 	availableBytes uint64
 	// These apply from the next start.
 	hasOnlyBaseMethods, isHydrationDisabled bool
-	// hasStrays replaces the report of repair, which the fixture does not run.
-	hasStrays atomic.Bool
+	// hasStrays and hasUncheckedLosses replace the report of repair, which the fixture does not run.
+	hasStrays, hasUncheckedLosses atomic.Bool
 }
 
 func (c *testCluster) checkNoStrays(context.Context) error {
@@ -194,6 +194,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
+		WaitUntilLossesAreChecked: c.waitUntilLossesAreChecked,
 	})
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))

@@ -71,6 +71,11 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	if err := hydration.Hydrate(ctx, s.hydration, current, roots); err != nil {
 		return err
 	}
+	if s.WaitUntilLossesAreChecked != nil {
+		if err := s.WaitUntilLossesAreChecked(ctx); err != nil {
+			return err
+		}
+	}
 	defect.PauseAt(ctx, defect.PointMoveHydrated)
 	_, err = s.Registry.UpdateMove(ctx, move.ID, newTransition(registry.Releasing, registry.Hydrating))
 	return err

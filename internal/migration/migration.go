@@ -63,8 +63,10 @@ type Config struct {
 	MeasurePool func(context.Context) PoolUsage
 	// CheckNoStrays fails while Pool may report a stored block as absent.
 	CheckNoStrays func(context.Context) error
-	Disabled      gateway.Optimizations
-	Logger        *slog.Logger
+	// WaitUntilLossesAreChecked, if set, waits while Pool may have lost blocks that a hydration has pulled.
+	WaitUntilLossesAreChecked func(context.Context) error
+	Disabled                  gateway.Optimizations
+	Logger                    *slog.Logger
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.

@@ -11,19 +11,13 @@ import (
 )
 
 // estimateRequiredCapacity returns the placement capacity that three copies of the pool's data take, or zero if that is unknown.
-// It assumes that all nodes lose the same share of their capacity to the reserve and to other files as this one.
 func (p *process) estimateRequiredCapacity() uint64 {
-	level, usage := p.spaceAccount.GetLevel(), p.blocks.GetUsage()
-	usableBytes := usage.FileBytes + usage.AvailableBytes
-	if !level.IsKnown || usableBytes == 0 {
+	level := p.spaceAccount.GetLevel()
+	if !level.IsKnown || level.UsableShare == 0 {
 		return 0
 	}
-	usableShare := min(max(float64(usableBytes)/float64(p.self.CapacityBytes), minUsableShare), 1)
-	return uint64(float64(placement.OwnerCount*max(level.CapacityBytes-level.FreeBytes, 0)) / usableShare)
+	return uint64(float64(placement.OwnerCount*max(level.CapacityBytes-level.FreeBytes, 0)) / level.UsableShare)
 }
-
-// minUsableShare keeps one node whose disk another program has filled from misrepresenting the others.
-const minUsableShare = 0.5
 
 // checkDrainFits refuses a drain that would fill the other nodes and never end.
 func checkDrainFits(members *membership.Snapshot, name id.Node, requiredBytes uint64) error {

@@ -28,7 +28,9 @@ func (p *process) openMoves() error {
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
 		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Link: peerLink, Gateway: pulls,
 		CheckNoStrays: func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
-		MeasurePool:   p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
+
+		WaitUntilLossesAreChecked: func(ctx context.Context) error { return p.repair.Load().WaitUntilLossesAreChecked(ctx) },
+		MeasurePool:               p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
 	})
 	return nil
 }

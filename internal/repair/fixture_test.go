@@ -40,6 +40,8 @@ type fixture struct {
 	source                       *pooltest.Memory
 	isLinkDown, isPublishFailing atomic.Bool
 	sourceTimeoutCount           atomic.Int64
+	// pullDelay is the time that each pull from source takes.
+	pullDelay atomic.Int64
 	// unpublished is the volume record that publishDirectWrites restores the root of.
 	unpublished atomic.Pointer[catalog.Volume]
 }
@@ -55,7 +57,7 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 		service := NewService(Config{
 			Boot: node.Boot, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables,
 			Store: node.Store, Server: node.Server, Client: node.Client, Index: timeindex.NewStore(timeindex.Config{}),
-			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.source }, ListAbsentAtSources: f.listAbsentAtSource,
+			ScrubInterval: f.scrubInterval, OpenReader: func([]id.Move) pool.Reader { return f.openSource() }, ListAbsentAtSources: f.listAbsentAtSource,
 			PublishDirectWrites: f.publishDirectWrites, Scheduler: scheduling.NewScheduler(nil),
 		})
 		f.services.Store(node.Name, service)
@@ -71,6 +73,11 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 func newSinglePartitionFixture(t *testing.T) (*fixture, []id.Node) {
 	f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1})
 	return f, f.GetNode("n0").ListHolders(block.Hash{})
+}
+
+func (f *fixture) openSource() pool.Reader {
+	time.Sleep(time.Duration(f.pullDelay.Load()))
+	return f.source
 }
 
 func (f *fixture) listAbsentAtSource(ctx context.Context, _ []id.Move, hashes []block.Hash) ([]block.Hash, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // A crash or a catalog restore is only a reason to check: the node's disks are most likely complete. If that check
@@ -16,6 +17,8 @@ import (
 
 // suspectedLossKey has those nodes of diskLossKey that have recorded nothing but such a suspicion.
 const suspectedLossKey = "suspected"
+
+const lossPollInterval = time.Second
 
 // recordSuspicion is recordNodes for this node, without evidence of a loss.
 func (d *diskLosses) recordSuspicion(ctx context.Context) error {
@@ -56,7 +59,7 @@ func (s *Service) checkSuspectedLosses(ctx context.Context, record catalog.Recor
 	isSourceAway := report.UnavailableBlockCount > 0 && len(s.backlog.getView().listAwaitedNodes(record.Value)) == 0 && s.GetClusterStatus(ctx).isRepaired
 	// A hydration does not pull a block twice, so the later walk must pull the remote ones.
 	if isSourceAway || err == nil && report.RemoteBlockCount > 0 {
-		s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
+		s.nextSourceWalk = time.Now()
 		_, err = s.openDamageCollection().Update(ctx, damageKey, func(damage *damageRecord, _ bool) error {
 			damage.AwaitsSource = true
 			return nil
@@ -75,7 +78,27 @@ func (s *Service) repeatPostponedWalk(ctx context.Context) error {
 	if time.Now().Before(s.nextSourceWalk) {
 		return nil
 	}
+	start := time.Now()
 	_, err := s.checkRetainedBlocks(ctx, walkOptions{PullsData: true})
-	s.nextSourceWalk = time.Now().Add(sourceRetryDelay)
+	// Hydrations wait for this walk, so a cheap one is repeated soon.
+	s.nextSourceWalk = time.Now().Add(min(max(time.Since(start), firstSourceTimeout), sourceRetryDelay))
 	return err
+}
+
+// WaitUntilLossesAreChecked returns once no walk is due that may have to pull lost blocks from the source of a move.
+func (s *Service) WaitUntilLossesAreChecked(ctx context.Context) error {
+	for {
+		// A resolution sets AwaitsSource before it clears the losses, so they are read in the opposite order.
+		losses, lossesErr := s.diskLosses.fetchNodes(ctx)
+		damage, damageErr := s.openDamageCollection().Get(ctx, damageKey)
+		if errors.Is(damageErr, catalog.ErrNotFound) {
+			damageErr = nil
+		}
+		if err := errors.Join(lossesErr, damageErr); err != nil || len(losses) < placement.OwnerCount && !damage.Value.AwaitsSource {
+			return err
+		}
+		if err := retry.Sleep(ctx, lossPollInterval); err != nil {
+			return err
+		}
+	}
 }

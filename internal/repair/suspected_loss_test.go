@@ -49,6 +49,7 @@ func TestPoolIsHealthyAfterAPowerLossBeforeItHasPulledTheRemoteBlocks(t *testing
 		_, blocks := f.createVolume(1)
 		f.copyToSource(blocks[0].Hash)
 		f.deleteAllCopies(blocks[0].Hash)
+		f.pullDelay.Store(int64(20 * time.Second))
 		for _, node := range f.ListNodes() {
 			require.NoError(t, node.Store.EraseGarbage(f.ctx)) // The crash would undo the deletion.
 			f.StartNode(node.Name, f.CrashNode(node.Name))
@@ -56,8 +57,9 @@ func TestPoolIsHealthyAfterAPowerLossBeforeItHasPulledTheRemoteBlocks(t *testing
 		f.waitUntilHealthy()
 		require.Empty(t, f.ListCopies(blocks[0].Hash))
 
-		time.Sleep(2 * sourceRetryDelay)
+		require.NoError(t, f.getService("n0").WaitUntilLossesAreChecked(f.ctx))
 		f.requireThreeCopies(blocks[:1])
+		time.Sleep(time.Second)
 		require.Empty(t, f.getStatus().Warnings)
 	})
 }

@@ -83,6 +83,7 @@ type capacity struct {
 	expiry                     time.Time
 	upCount                    int64
 	headroomBytes, storedBytes int64
+	usableShare                float64
 	// memberLogBytes is what the members of a typical segment can hold.
 	memberLogBytes int64
 	// storedTotal is that of the ledger at the oldest measurement.
@@ -165,14 +166,29 @@ func (l *ledger) updateCapacity(now time.Time, members *membership.Snapshot, tab
 	if l.model.table != table {
 		l.model = newFillModel(table)
 	}
+	updated.usableShare = l.computeUsableShare(members)
 	updated.headroomBytes = l.model.computeHeadroom(freeBytes)
 	l.capacity = updated
 	return nil
 }
 
+func (l *ledger) computeUsableShare(members *membership.Snapshot) float64 {
+	var shares []float64
+	for name, entry := range l.entries {
+		if node, _ := members.GetNode(name); entry.Measurement != nil && node.CapacityBytes > 0 {
+			shares = append(shares, float64(entry.Measurement.StoredBytes+entry.Measurement.Free.PoolBytes)/float64(node.CapacityBytes))
+		}
+	}
+	if len(shares) == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return min(shares[len(shares)/2], 1)
+}
+
 func (l *ledger) computeLevel() Level {
 	c := l.capacity
-	level := Level{IsKnown: true, CapacityBytes: c.storedBytes + c.headroomBytes, FreeBytes: c.headroomBytes}
+	level := Level{IsKnown: true, CapacityBytes: c.storedBytes + c.headroomBytes, FreeBytes: c.headroomBytes, UsableShare: c.usableShare}
 	if c.headroomBytes >= minFreeBytes {
 		level.MaxWriteBytes = min(c.headroomBytes/poolSlackDivisor, c.memberLogBytes)
 		level.NodeShareBytes = min(c.headroomBytes/poolSlackDivisor, c.getTotalLogBytes()) / c.upCount

@@ -54,6 +54,8 @@ type Level struct {
 	MaxWriteBytes int64
 	// NodeShareBytes is what each node can reserve while all do.
 	NodeShareBytes int64
+	// UsableShare is the median share of a node's capacity that the pool can fill. It is zero from the ledger of an earlier release.
+	UsableShare float64 `cbor:",omitempty"`
 }
 
 // IsFull reports whether all writes are refused.

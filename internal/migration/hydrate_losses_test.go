@@ -1,0 +1,33 @@
+package migration
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/retry"
+)
+
+func (c *testCluster) waitUntilLossesAreChecked(ctx context.Context) (err error) {
+	for err == nil && c.hasUncheckedLosses.Load() {
+		err = retry.Sleep(ctx, time.Second)
+	}
+	return err
+}
+
+func TestSourceIsKeptUntilTheDestinationHasCheckedItsLosses(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		b.hasUncheckedLosses.Store(true)
+		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
+		time.Sleep(time.Minute)
+		moves, err := a.Registry.ListMoves(m.ctx, true)
+		require.NoError(m.t, err)
+		require.Equal(m.t, registry.Hydrating, moves[0].State)
+
+		b.hasUncheckedLosses.Store(false)
+		m.waitUntilSettled()
+	})
+}
