@@ -18,7 +18,7 @@ published. Only corruption and truncation, which are final, discard a batch.
 
 ## Cost
 
-A record that stays unreadable on all its holders makes its reads wait. It is reported as lost only after those nodes have restarted.
+A record that stays unreadable on all its holders makes its reads wait. `volume salvage` gives it up after 30 s.
 
 ## Test
 

@@ -3,6 +3,7 @@ package logstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -25,10 +26,21 @@ func (s *Store) markFileLost(file *logFile, cause error) {
 		s.mutex.Unlock()
 		return
 	}
-	file.lossError, file.isDamaged = cause, true
+	file.lossError, file.lossTime, file.isDamaged = cause, time.Now(), true
 	hasLiveBatch := file.liveBytes > 0
 	s.mutex.Unlock()
 	s.config.Logger.Error("replacing a lost log file", "file", file.path, "has_unpublished_records", hasLiveBatch, "error", cause)
+}
+
+// recordReadError returns the error to report for an I/O error in file.
+func (s *Store) recordReadError(file *logFile, err error) error {
+	s.markFileLost(file, err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file.lossError != nil && time.Since(file.lossTime) >= mediaErrorTimeout {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
 }
 
 // HasDamagedFile reports whether a file remains whose batches are no copies, and that the next start would take for a loss of all earlier segments.

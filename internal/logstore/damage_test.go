@@ -258,3 +258,23 @@ func TestFailingCommitsAreReportedUntilTheDiskRecovers(t *testing.T) {
 		store.requireRunAfterRestart(Run{1, 3, 3})
 	})
 }
+
+func TestScrubAndErasureReportHungReadsInsteadOfWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		endTime := time.Now().Add(time.Hour)
+		store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && isStalled.Load() {
+				time.Sleep(time.Until(endTime))
+			}
+			return nil
+		})), firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		isStalled.Store(true)
+		require.ErrorContains(t, store.Scrub(t.Context()), "has not completed")
+		require.ErrorContains(t, store.EraseDiscarded(t.Context()), "has not completed")
+		time.Sleep(time.Hour)
+		require.NoError(t, errors.Join(store.Scrub(t.Context()), store.EraseDiscarded(t.Context())))
+		store.requireRunAfterRestart(Run{1, 3, 3})
+	})
+}

@@ -23,6 +23,10 @@ const (
 // EraseDiscarded overwrites with zeros every batch that was trimmed or dropped before the call,
 // also by an earlier process. It first copies the live batches of such a file to another one.
 func (s *Store) EraseDiscarded(ctx context.Context) error {
+	return s.runUnlessStalled(ctx, s.eraseAllFiles)
+}
+
+func (s *Store) eraseAllFiles(ctx context.Context) error {
 	if err := s.eraseFiles(ctx, func(*logFile) bool { return true }); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package logstore
 import (
 	"crypto/rand"
 	"io/fs"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,6 +42,7 @@ type logFile struct {
 	// A file with isDamaged is deleted instead of reused. With lossError too, none of its batches counts as a copy.
 	isDamaged bool
 	lossError error
+	lossTime  time.Time
 	// isDeleted is true once the store itself has begun to delete the file.
 	isDeleted bool
 }

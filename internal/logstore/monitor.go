@@ -2,7 +2,9 @@ package logstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,6 +15,33 @@ func (s *Store) GetFailure() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return cmp.Or(s.stalls.GetError(), s.probeError)
+}
+
+// runUnlessStalled is operation, but returns the error of a stalled disk instead of waiting for it. operation is then canceled.
+func (s *Store) runUnlessStalled(ctx context.Context, operation func(context.Context) error) error {
+	if err := s.stalls.GetError(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	s.mutex.Lock()
+	if s.isClosed {
+		result <- ErrClosed
+	} else {
+		s.workers.Go(func() { result <- operation(ctx) })
+	}
+	s.mutex.Unlock()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(fileCheckInterval):
+			if err := s.stalls.GetError(); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // runDiskMonitor finds the faults that no request reports. It is separate from runFileReplacer, which can wait for a scrub.

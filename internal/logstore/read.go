@@ -78,7 +78,7 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 			err = ErrCorrupt
 			s.discardCorruptEntry(source, stored)
 		} else if isMediaError(err) {
-			s.markFileLost(stored.file, err)
+			err = s.recordReadError(stored.file, err)
 		}
 		if index == 0 {
 			return nil, fmt.Errorf("read %s at offset %d: %w", stored.file.path, stored.offset, err)

@@ -11,7 +11,9 @@ import (
 // Scrub removes the damage that the next start would take for a loss of all earlier segments.
 // If an unpublished batch is corrupt, HasDamagedSegment reports true afterwards.
 // If one is unreadable, HasDamagedFile does, until the batch is readable or published.
-func (s *Store) Scrub(ctx context.Context) error {
+func (s *Store) Scrub(ctx context.Context) error { return s.runUnlessStalled(ctx, s.scrubFiles) }
+
+func (s *Store) scrubFiles(ctx context.Context) error {
 	var readFailures error
 	err := s.eraseFiles(ctx, func(file *logFile) bool {
 		_ = s.checkLink(file) // The file is marked as damaged.

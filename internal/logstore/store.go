@@ -38,6 +38,8 @@ var (
 	ErrBusy    = transport.NewError(0x0103, "log commit queue is full")
 	ErrCorrupt = transport.NewError(0x0104, "log entry is corrupt")
 	ErrClosed  = transport.NewError(0x0105, "log store is closed")
+	// ErrUnreadable reports an I/O error in a file whose first one is at least mediaErrorTimeout old.
+	ErrUnreadable = transport.NewError(0x0106, "log entry stays unreadable")
 )
 
 // ErrUnknownFormat reports a file whose format version this release cannot read.

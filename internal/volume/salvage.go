@@ -19,7 +19,7 @@ func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bo
 	if err != nil {
 		return Info{}, err
 	}
-	if err = f.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID}); errors.Is(err, ErrDataLost) {
+	if err = f.publishUnlessLost(ctx, volume); errors.Is(err, ErrDataLost) {
 		err = f.salvageLog(ctx, volume)
 	}
 	if err != nil {
@@ -31,6 +31,18 @@ func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bo
 		}
 		return nil
 	})
+}
+
+// publishUnlessLost also returns ErrDataLost for a record that stays unreadable, for which a publish would wait.
+func (f *Fencer) publishUnlessLost(ctx context.Context, volume catalog.Volume) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(f.config.Log.WaitForUnreadableRecord(ctx, volume.ID)) }()
+	err := f.flusher.flushVolume(ctx, flushRequest{Volume: volume.ID})
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, ErrDataLost) {
+		return cause
+	}
+	return err
 }
 
 func (f *Fencer) salvageLog(ctx context.Context, volume catalog.Volume) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -41,6 +42,8 @@ type Reader struct {
 	client    *Client
 	method    transport.Method
 	latencies *peerlatency.Tracker
+	// skipsUnreadable counts logstore.ErrUnreadable as a miss. Only a salvage may, because the error can still pass.
+	skipsUnreadable bool
 
 	mutex         sync.Mutex
 	outcomes      map[id.Node]readOutcome
@@ -142,9 +145,10 @@ func (r *Reader) callMember(ctx context.Context, node id.Node, request readReque
 // segmentRead fetches a prefix of the records [from, end) from whichever member holds it.
 type segmentRead struct {
 	*Reader
-	from, end id.Sequence
-	segments  []catalog.Segment
-	nodes     []id.Node
+	from, end      id.Sequence
+	segments       []catalog.Segment
+	nodes          []id.Node
+	hasSkippedCopy atomic.Bool
 }
 
 func (r *Reader) newSegmentRead(from, end id.Sequence, segments ...catalog.Segment) *segmentRead {
@@ -226,6 +230,9 @@ func (r *segmentRead) searchHolders(ctx context.Context, volumeID id.Volume, wai
 	if len(unsearched) > 0 {
 		return r.client.reportUnsearchedNodes(wait, unsearched)
 	}
+	if r.hasSkippedCopy.Load() {
+		return retry.Permanent(fmt.Errorf("%w: %w on members %v", ErrDataLost, logstore.ErrUnreadable, r.nodes))
+	}
 	return retry.Permanent(fmt.Errorf("%w: no copy on members %v", ErrDataLost, r.nodes))
 }
 
@@ -239,6 +246,10 @@ func (r *segmentRead) fetchBatches(ctx context.Context, mayHold func(id.Node) bo
 		process := r.client.getRegisteredMember(node)
 		for _, segment := range r.segments {
 			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end})
+			if r.skipsUnreadable && errors.Is(err, logstore.ErrUnreadable) {
+				r.hasSkippedCopy.Store(true)
+				continue
+			}
 			if err != nil {
 				r.recordOutcome(node, readUnanswered)
 				return nil, err

@@ -209,6 +209,9 @@ func (c *Client) replicateTail(ctx context.Context, volume id.Volume, target *se
 	from := target.findUnderReplicated(max(target.First, target.getAcknowledged()+1))
 	for from < target.End {
 		batches, err := c.fetchReportedBatches(ctx, sources, from, target.End)
+		if target.acceptsLoss && errors.Is(err, logstore.ErrUnreadable) {
+			return nil // Salvage cuts the log at this record, unless some member can read it.
+		}
 		if err != nil {
 			return fmt.Errorf("read tail at sequence %d: %w", from, err)
 		}
@@ -222,15 +225,17 @@ func (c *Client) replicateTail(ctx context.Context, volume id.Volume, target *se
 
 func (c *Client) fetchReportedBatches(
 	ctx context.Context, sources []*sealedSegment, from, end id.Sequence,
-) (batches []logstore.Batch, err error) {
+) (_ []logstore.Batch, failures error) {
 	for _, source := range sources {
 		isHolder := func(node id.Node) bool { return source.findMissing(node, from) > from }
 		read := c.newReader(readMethod).newSegmentRead(from, end, source.Segment)
-		if batches, err = read.fetchBatches(ctx, isHolder, func(catalog.Member) {}); err == nil {
-			break
+		batches, err := read.fetchBatches(ctx, isHolder, func(catalog.Member) {})
+		if err == nil {
+			return batches, nil
 		}
+		failures = errors.Join(failures, err)
 	}
-	return batches, err
+	return nil, failures
 }
 
 func (c *Client) copyBatches(ctx context.Context, target *sealedSegment, request copyRequest) error {

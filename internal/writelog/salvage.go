@@ -4,12 +4,41 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/logstore"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
+// unreadableCheckInterval separates the searches of WaitForUnreadableRecord, each of which reads the whole log.
+const unreadableCheckInterval = 5 * time.Second
+
+func (c *Client) newSalvageReader() *Reader {
+	reader := c.newReader(readMethod)
+	reader.skipsUnreadable = true
+	return reader
+}
+
+// WaitForUnreadableRecord returns ErrDataLost once an unpublished record of a volume has given
+// logstore.ErrUnreadable on all its holders, or else the cause of ctx. Any other reader waits for such a record.
+func (c *Client) WaitForUnreadableRecord(ctx context.Context, volumeID id.Volume) error {
+	for retry.Sleep(ctx, unreadableCheckInterval) == nil {
+		volume, err := c.catalog.GetVolume(ctx, volumeID)
+		if err == nil { // The end of an open segment is unknown, so the read continues until a record is absent.
+			err = c.newSalvageReader().ReadRange(ctx, volume, volume.PublishedSequence+1, math.MaxUint64, func(Record) error { return nil })
+		}
+		if errors.Is(err, ErrDataLost) && errors.Is(err, logstore.ErrUnreadable) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
 // Salvage is Recover for a log that fails with ErrDataLost. It waits for every member that is
-// not destroyed, and cuts the log after the last whole request before the first missing record.
+// not destroyed, and cuts the log after the last whole request before the first missing or unreadable record.
 // recordLoss edits the volume record in each transaction that may discard acknowledged requests.
 func (c *Client) Salvage(ctx context.Context, volume catalog.Volume, recordLoss func(*catalog.Volume)) (catalog.Volume, error) {
 	volume, err := c.recoverLog(ctx, volume, recordLoss)
@@ -17,7 +46,7 @@ func (c *Client) Salvage(ctx context.Context, volume catalog.Volume, recordLoss 
 		return volume, err
 	}
 	end := volume.PublishedSequence + 1
-	err = c.ReadRecords(ctx, volume, end, func(record Record) error {
+	err = c.newSalvageReader().ReadRange(ctx, volume, end, GetEnd(volume), func(record Record) error {
 		if !record.Continued {
 			end = record.Sequence + 1
 		}

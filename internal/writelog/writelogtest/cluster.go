@@ -36,6 +36,8 @@ type Config struct {
 	MaxLiveBytes int64
 	// Seed selects the unsynced pages that survive a crash.
 	Seed uint64
+	// WrapDisk, if set, returns the file system on which a node opens its log store.
+	WrapDisk func(id.Node, vfs.FS) vfs.FS
 }
 
 // Cluster is a set of nodes named node0, node1 and so on. One goroutine at a
@@ -101,9 +103,13 @@ func (c *Cluster) GetNode(name id.Node) *Node {
 // StartNode starts a new or crashed node on disk, which must be crashable, and marks it as up.
 func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	node := &Node{Name: name, Boot: id.NewRandom[id.Boot](), Disk: disk, CatalogStore: c.catalogStore.NewClient()}
+	var fileSystem vfs.FS = disk
+	if c.config.WrapDisk != nil {
+		fileSystem = c.config.WrapDisk(name, disk)
+	}
 	var err error
 	node.Store, err = logstore.Open(logstore.Config{
-		FS: disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, MaxLiveBytes: c.config.MaxLiveBytes,
+		FS: fileSystem, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, MaxLiveBytes: c.config.MaxLiveBytes,
 		Summarize: writelog.SummarizeBatch,
 	})
 	require.NoError(c.t, err)
