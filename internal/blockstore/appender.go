@@ -176,7 +176,7 @@ func (a *appender) sealPack() {
 }
 
 func (a *appender) writeGroup(target *disk, group []*appendRequest, size uint64) error {
-	defer a.engine.trackOperation(target)()
+	defer target.trackOperation()()
 	if a.active != nil {
 		return a.writer.writeGroup(group, size)
 	}

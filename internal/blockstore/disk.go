@@ -28,9 +28,11 @@ var (
 
 // disk is one of Config.Directories.
 type disk struct {
-	fs           vfs.FS
-	directory    string
-	lock         io.Closer
+	fs        vfs.FS
+	directory string
+	lock      io.Closer
+	// stalls is that of the store.
+	stalls       *fileio.StallDetector
 	corruptCount atomic.Uint64
 	// reservedBytes is the size of the reserve file, or less after a restart. It is guarded by engine.compactionLock.
 	reservedBytes uint64

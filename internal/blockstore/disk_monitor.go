@@ -14,7 +14,7 @@ const diskCheckInterval = 5 * time.Second
 // which stay readable through their descriptors until the process ends.
 func (s *Store) monitorDisk(d *disk) {
 	for hasFailed := false; retry.Sleep(s.lifetime, diskCheckInterval) == nil; {
-		endOperation := s.trackOperation(d)
+		endOperation := d.trackOperation()
 		hasFailed = s.checkDisk(d, hasFailed) != nil
 		endOperation()
 	}
@@ -48,17 +48,27 @@ func (e *engine) checkPackFiles(d *disk) error {
 		if p.disk != d {
 			continue
 		}
-		if err := fileio.CheckLink(d.fs, p.getPath(), nil, int64(p.size.Load())); err != nil && !p.isObsolete.Load() {
+		if err := p.checkFile(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func (p *pack) checkFile() error {
+	if err := fileio.CheckLink(p.disk.fs, p.getPath(), nil, int64(p.size.Load())); err != nil && !p.isObsolete.Load() {
+		return err
+	}
+	return nil
+}
+
 // trackOperation makes the store unavailable from fileio.StallTimeout after the call until endOperation. A stall
 // discards nothing and stops no engine: the copies are unknown, and an engine could not close before it ends.
-func (s *Store) trackOperation(d *disk) (endOperation func()) {
-	return s.stalls.TrackOperation(d.directory)
+func (d *disk) trackOperation() (endOperation func()) {
+	if d == nil || d.stalls == nil {
+		return func() {}
+	}
+	return d.stalls.TrackOperation(d.directory)
 }
 
 func (s *Store) handleStallChange(directory string, isStalled bool) {

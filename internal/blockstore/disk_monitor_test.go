@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/block"
 )
 
 func TestStalledDiskMakesTheStoreUnavailableAndLosesNothing(t *testing.T) {
@@ -127,4 +129,50 @@ func TestReadOnlyDiskDoesNotStopTheCompactionOfOthers(t *testing.T) {
 	dropBlocks(t, store, blocks, 1)
 	require.ErrorIs(t, store.Compact(t.Context()), unix.EROFS)
 	require.Zero(t, getPackFileBytes(t, fs, "/disk0"))
+}
+
+func TestHungPackReadMakesTheStoreUnavailable(t *testing.T) {
+	for name, read := range map[string]func(*Store, block.Hash){
+		"get": func(store *Store, hash block.Hash) {
+			store.StartGetMany([]block.Hash{hash}, func([]block.Encoded, error) {})
+		},
+		"verify": func(store *Store, hash block.Hash) { _ = store.Verify(hash) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var injector faultInjector
+				store, blocks := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()))), makeBlocks(0, 16)
+				putBlocks(t, store, blocks, 1)
+				endTime := time.Now().Add(2 * time.Minute)
+				injector.setFunction(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".pack") {
+						time.Sleep(time.Until(endTime))
+					}
+					return nil
+				})
+				go read(store, blocks[0].Hash)
+				time.Sleep(time.Minute)
+				wasAvailable, _ := store.GetAvailability()
+				time.Sleep(2 * time.Minute)
+				isAvailable, _ := store.GetAvailability()
+				require.False(t, wasAvailable)
+				require.True(t, isAvailable)
+				require.Zero(t, store.CountLosses())
+			})
+		})
+	}
+}
+
+func TestPutNoticesTheTruncationOfTheActivePack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		store := openStore(t, makeConfig(fs))
+		putBlocks(t, store, makeBlocks(0, 1), 1)
+		file, err := fs.Create(listFiles(t, fs, "/disk0", ".pack")[0], vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		_ = store.Put(t.Context(), makeBlocks(1, 1), 1, PutOptions{}) // It may fail, or use another pack.
+		time.Sleep(diskCheckInterval / 2)
+		require.NotZero(t, store.CountLosses())
+	})
 }

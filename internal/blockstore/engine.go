@@ -44,7 +44,6 @@ type engine struct {
 	unreadable          *unreadableCopies
 	serial              *serialState
 	recordLoss          func()
-	trackOperation      func(*disk) (endOperation func())
 	// isReplayed is set when the index has all records and minimumStamp is final.
 	isReplayed, recoveredWithLoss bool
 	recoveryLossOnce              sync.Once
@@ -95,7 +94,6 @@ func newEngine(s *Store) *engine {
 		unreadable:       &s.unreadable,
 		serial:           &s.serial,
 		recordLoss:       s.recordLoss,
-		trackOperation:   s.trackOperation,
 		compactionLock:   semaphore.NewWeighted(1),
 		hashLocks:        hashLocks{lastHolders: map[uint64]chan struct{}{}},
 		packs:            map[packID]*pack{},

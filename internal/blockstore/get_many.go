@@ -30,7 +30,9 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 		return
 	}
 	e.metrics.gets.Add(float64(len(hashes)))
+	endLookup := e.indexDisk.trackOperation()
 	e.index.StartGetMany(hashes, func(stored []hashindex.Entry, err error) {
+		endLookup()
 		if err != nil {
 			defer e.release()
 			done(nil, e.checkIndexError(err))
@@ -38,7 +40,9 @@ func (s *Store) StartGetMany(hashes []block.Hash, done func([]block.Encoded, err
 		}
 		entries := e.decodeEntries(stored)
 		reads := e.planReads(entries)
+		endReads := reads.trackDisks()
 		fileio.StartReads(reads.ranges, fileio.CacheRepeated, func(buffer fileio.DirectBuffer) {
+			endReads()
 			scratch := reads.allocateScratch()
 			finish := func(payloads []block.Encoded, err error) {
 				e.release()
@@ -95,7 +99,9 @@ func (e *engine) rereadPayloads(entries []indexEntry, indexes []int, payloads []
 // entry is absent or its read failed, and is valid only during that call.
 func (e *engine) visitPayloads(entries []indexEntry, visit func(index int, payload block.Encoded) error) error {
 	reads := e.planReads(entries)
+	endReads := reads.trackDisks()
 	defer fileio.ReadAll(reads.ranges, fileio.CacheRepeated).Release()
+	endReads()
 	scratch := reads.allocateScratch()
 	defer scratch.Release()
 	for index, payload := range reads.extractPayloads(scratch.Bytes) {
@@ -131,6 +137,22 @@ func (e *engine) planReads(entries []indexEntry) recordReads {
 		}
 	}
 	return reads
+}
+
+// trackDisks is disk.trackOperation for each disk that the reads use.
+func (r recordReads) trackDisks() (endReads func()) {
+	var disks []*disk
+	var endOperations []func()
+	for _, source := range r.sources {
+		if d := source.pack.disk; !slices.Contains(disks, d) {
+			disks, endOperations = append(disks, d), append(endOperations, d.trackOperation())
+		}
+	}
+	return func() {
+		for _, endOperation := range endOperations {
+			endOperation()
+		}
+	}
 }
 
 func (r recordReads) allocateScratch() *bufferpool.Buffer {

@@ -71,6 +71,7 @@ func (p *pack) readAt(buffer []byte, offset uint32) error {
 	if p.file == nil {
 		return errPackRemoved
 	}
+	defer p.disk.trackOperation()()
 	_, err := p.file.ReadAt(buffer, int64(offset))
 	return err
 }

@@ -106,7 +106,9 @@ func (s *packScanner) readRange(start, end uint32) ([]byte, error) {
 
 func (s *packScanner) appendBytes(offset uint32, length int) error {
 	reads := []fileio.Read{{Reader: s.pack.reader, Offset: int64(offset), Length: length}}
+	endRead := s.pack.disk.trackOperation()
 	defer fileio.ReadAll(reads, fileio.BypassCache).Release()
+	endRead()
 	if reads[0].Err == nil {
 		s.buffer = append(s.buffer, reads[0].Bytes...)
 		return nil

@@ -131,6 +131,10 @@ func (w *packWriter) appendBytes(file vfs.File, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
+	if err := w.checkFile(); err != nil { // The write would give a truncated pack its size again.
+		w.engine.fail(err)
+		return err
+	}
 	written, err := file.WriteAt(data, int64(w.size.Load()))
 	w.size.Add(uint32(written))
 	w.engine.packBytes.Add(int64(written))
