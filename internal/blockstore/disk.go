@@ -51,6 +51,8 @@ type disk struct {
 	// labelLock serializes the writers of the label. knownLabel is its last written or first read content.
 	labelLock  chan struct{}
 	knownLabel atomic.Pointer[fileHeader]
+	// requestScrub is called when a bad sector of the label was replaced.
+	requestScrub func()
 
 	mutex sync.Mutex
 	// readFailure excludes the disk until it is readmitted, no disk is left, or the next Open.

@@ -14,7 +14,10 @@ func (d *disk) readLabel() (fileHeader, error) {
 		header, err = d.readHeaderFile(labelName)
 	}
 	if fileio.IsMediaError(err) && d.replaceLabel(nil) == nil {
-		header, err = d.readHeaderFile(labelName)
+		if header, err = d.readHeaderFile(labelName); err == nil { // The label's sector is unlikely to be the only bad one.
+			d.corruptCount.Add(1)
+			d.requestScrub()
+		}
 	}
 	if err == nil {
 		d.knownLabel.CompareAndSwap(nil, &header)

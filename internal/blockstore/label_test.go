@@ -29,6 +29,8 @@ func TestBadSectorInTheLabelCostsNoCopy(t *testing.T) {
 		isSectorBad.Store(true)
 		time.Sleep(4 * diskCheckInterval)
 		require.NoError(t, checkBlocks(store, blocks, 7))
+		require.True(t, store.NeedsScrub())
+		require.EqualValues(t, 1, store.GetUsage().Disks[0].CorruptCount)
 		label, err := store.disks[0].readHeaderFile(labelName)
 		require.NoError(t, err)
 		require.EqualValues(t, 7, label.highestStamp)

@@ -108,7 +108,9 @@ func Open(config Config) (*Store, error) {
 	s.hasWriteFailure = make(chan struct{}, 1)
 	s.unreadable.failureTimes = map[block.Hash]time.Time{}
 	for _, directory := range config.Directories {
-		s.disks = append(s.disks, &disk{fs: config.FS, directory: directory, stalls: &s.stalls, probeLock: make(chan struct{}, 1), labelLock: make(chan struct{}, 1)})
+		s.disks = append(s.disks, &disk{
+			fs: config.FS, directory: directory, stalls: &s.stalls, probeLock: make(chan struct{}, 1), labelLock: make(chan struct{}, 1), requestScrub: s.requestScrub,
+		})
 	}
 	s.metrics = newMetrics(config.Registerer, s.GetUsage)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())

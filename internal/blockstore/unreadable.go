@@ -72,7 +72,9 @@ func (s *Store) IsUnreadable(hash block.Hash) bool {
 	return exists
 }
 
-// NeedsScrub reports whether more copies were unreadable than ListUnreadable can hold, and no later scrub has completed.
+func (s *Store) requestScrub() { s.unreadable.overflowCount.Add(1) }
+
+// NeedsScrub reports whether a label, or more copies than ListUnreadable can hold, were unreadable, and no later scrub has completed.
 func (s *Store) NeedsScrub() bool {
 	return s.unreadable.overflowCount.Load() > s.unreadable.scrubbedOverflowCount.Load()
 }
