@@ -39,6 +39,12 @@ A script killed five such nodes, polled `dev status` until none ran, and tried t
 The whole test did not fail: not in 30 runs with the binary of `d6f845c`, and not in 24 with the old wait put back. Those runs shared four cores, where
 the next command starts later than the script's lock.
 
+## The model test under the race detector
+
+`TestVolumeMatchesModel` timed out in a CI run on a loaded machine, after about 60 of its 100 runs, which shared one timeout of two minutes.
+The product had not become slower: without the detector and with one seed, the test took 7.2 s at `d6f845c` and 7.4 s now. Each run now has that timeout.
+A hang still fails the test, but the total time is no longer limited.
+
 ## Logs of failed tests
 
 The process harness kept whole logs only with `VARVE_TEST_LOGS`, and none if the test binary timed out or the cluster's stop failed. Its cleanup process now copies them

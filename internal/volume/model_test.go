@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 
@@ -124,8 +125,11 @@ func TestVolumeMatchesModel(t *testing.T) {
 	shared := newFixture(t, volumetest.Options{Limits: smallLimits})
 	runCount := 0
 	rapid.Check(t, func(t *rapid.T) {
+		// The timeout detects a hang in one run. All runs together can exceed it under the race detector.
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
 		f := *shared
-		f.t = t
+		f.t, f.ctx = t, ctx
 		runCount++
 		name := fmt.Sprintf("model-%d", runCount)
 		f.createVolume(name, modelBytes)
