@@ -1,0 +1,16 @@
+# What the correctness fixes cost
+
+Five nodes of `varve dev up` on one idle machine with 32 AMD EPYC cores, under `varve bench --duration 60s` (1x). Three forced attaches and three restores of an empty
+volume followed each run. The two commits ran alternately, three times each. Nothing was tuned.
+
+| Measure | `d6f845c` | `324bd64` |
+| --- | --- | --- |
+| Commit p99, ms | 2.9, 3.3, 3.0 | 3.3, 5.6, 4.5 |
+| CPU per write, µs | 968, 1,106, 960 | 1,098, 1,417, 1,368 |
+| Forced attach, ms | 78 to 86 | 72 to 92 |
+| Restore, ms | 112 to 133 | 133 to 172 |
+| Time that the machine's CPUs waited for their host, s | 0.3, 0.9, 2.0 | 0.3, 9.7, 5.2 |
+
+The two slower runs of the new code also waited most for the host, so the medians (+51% and +41%) probably overstate the cost. The first pair, which waited equally, differs by
+12% in commit p99 and 13% in CPU. The causes were not profiled. New work on the write path includes a `stat` per log commit and a `statfs` per space check.
+The check of each pack write and the stall timers of reads came after this measurement.
