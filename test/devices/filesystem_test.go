@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +39,12 @@ func testDiscard(t *testing.T, cluster *harness.Cluster) {
 		return total
 	}
 	path := filepath.Join(f.directory, "file")
-	writeSyncedFile(t, path, harness.GenerateBytes(fileSize))
+	func() {
+		// A child that a parallel test forks would keep the file open until its exec, and so keep its blocks allocated.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+		writeSyncedFile(t, path, harness.GenerateBytes(fileSize))
+	}()
 	require.NoError(t, os.Remove(path))
 	harness.RunProgram(t, "sync", "--file-system", f.directory)
 	require.Greater(t, countAllocatedBytes(), fileSize)
