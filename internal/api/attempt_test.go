@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +13,9 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/internal/node/nodetest"
 )
 
@@ -79,4 +83,44 @@ func TestDelayedAttemptRecreatesNothing(t *testing.T) {
 			test.remove()
 		}
 	}
+}
+
+func TestCopyOfThePresentIsReturnedOnlyToItsRequestOrWhileCurrent(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), nodetest.StartCluster(t, 5)
+	_, err := cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: block.Size})
+	require.NoError(t, err)
+	attachment, err := cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: "data"})
+	require.NoError(t, err)
+	disk, err := nbd.Dial(ctx, attachment.NbdUri)
+	require.NoError(t, err)
+	defer func() { _ = disk.Close() }()
+	writeBlock := func(value byte) { require.NoError(t, disk.Write(ctx, 0, bytes.Repeat([]byte{value}, block.Size))) }
+	assertCopyCode := func(expected codes.Code, attempt string) {
+		t.Helper()
+		attemptContext := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, attempt)
+		_, err := cluster.CreateSnapshot(attemptContext, &varvev1.CreateSnapshotRequest{Volume: "data", Name: "copy"})
+		assert.Equal(t, expected, status.Code(err), "snapshot: %v", err)
+		_, err = cluster.CloneVolume(attemptContext, &varvev1.CloneVolumeRequest{Source: "data", Name: "copy"})
+		assert.Equal(t, expected, status.Code(err), "clone: %v", err)
+	}
+
+	requestID := varvev1.NewRequestID()
+	writeBlock(1)
+	assertCopyCode(codes.OK, requestID+"/0")
+	assertCopyCode(codes.OK, varvev1.NewRequestID()+"/0")
+	sharedContext := client.WithRequestID(ctx)
+	for range 2 {
+		_, err = cluster.CreateSnapshot(sharedContext, &varvev1.CreateSnapshotRequest{Volume: "data", Name: "shared"})
+		require.NoError(t, err)
+		writeBlock(2)
+	}
+	assertCopyCode(codes.OK, requestID+"/1")
+	assertCopyCode(codes.AlreadyExists, varvev1.NewRequestID()+"/0")
+	assertCopyCode(codes.AlreadyExists, varvev1.NewRequestID()+"/1")
+	writeBlock(1)
+	assertCopyCode(codes.OK, varvev1.NewRequestID()+"/0")
+	_, err = cluster.ResizeVolume(ctx, &varvev1.ResizeVolumeRequest{Name: "data", SizeBytes: 2 * block.Size})
+	require.NoError(t, err)
+	assertCopyCode(codes.AlreadyExists, varvev1.NewRequestID()+"/0")
 }

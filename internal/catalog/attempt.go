@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/version"
 )
@@ -22,7 +24,34 @@ type Attempt struct {
 	Number  uint64
 }
 
-type attemptCheckKey struct{}
+type (
+	attemptKey      struct{}
+	attemptCheckKey struct{}
+)
+
+// GetAttempt returns the attempt that ctx belongs to, or the zero value.
+func GetAttempt(ctx context.Context) Attempt {
+	attempt, _ := ctx.Value(attemptKey{}).(Attempt)
+	return attempt
+}
+
+// HashRequest returns the value that identifies the request in the records that it creates. It is 0 for the zero Attempt.
+func (a Attempt) HashRequest() uint64 {
+	if a.Request == "" {
+		return 0
+	}
+	return xxhash.Sum64String(a.Request)
+}
+
+// HasCreated reports whether the request of a has created the record with requestHash and createdAt. A node of an earlier
+// release stores no hash, so a repeated attempt accepts such a record unless it is older than the stamp of the request.
+func (a Attempt) HasCreated(requestHash uint64, createdAt clock.Timestamp) bool {
+	if requestHash != 0 {
+		return requestHash == a.HashRequest()
+	}
+	stamp, isStamped := parseRequestStamp(a.Request)
+	return a.Number > 0 && isStamped && createdAt >= stamp
+}
 
 const (
 	attemptHorizonKey = "current"
@@ -38,7 +67,7 @@ const (
 // Only a repeated request leaves a record. A pause has no bound, so the transaction that deletes
 // a record also raises a horizon, which refuses every request with the same or an earlier stamp.
 func (c *Catalog) StartAttempt(ctx context.Context, attempt Attempt) (context.Context, error) {
-	ctx = context.WithValue(ctx, attemptCheckKey{}, c.RequireLatestAttempt(attempt))
+	ctx = context.WithValue(context.WithValue(ctx, attemptKey{}, attempt), attemptCheckKey{}, c.RequireLatestAttempt(attempt))
 	if attempt.Number == 0 {
 		return ctx, nil
 	}

@@ -19,6 +19,8 @@ type Snapshot struct {
 	Imports   []id.Move `cbor:",omitempty"`
 	// RequestedAge is positive if a client computed Time from it.
 	RequestedAge time.Duration `cbor:",omitempty"`
+	// RequestHash is Attempt.HashRequest of the request that created the snapshot.
+	RequestHash uint64 `cbor:",omitempty"`
 	// DeletedAt is set while the snapshot is deleted but recoverable. It remains a GC root.
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
 }

@@ -27,6 +27,8 @@ type Volume struct {
 	OriginAge time.Duration `cbor:",omitempty"`
 	// OriginTime is the instant that a clone has copied. It, Ancestors and FormerIDs are zero after a node of an earlier release has rewritten the record.
 	OriginTime clock.Timestamp `cbor:",omitempty"`
+	// RequestHash is Attempt.HashRequest of the request that created a clone.
+	RequestHash uint64 `cbor:",omitempty"`
 	// Ancestors has an ID of each volume that a clone descends from, oldest first.
 	Ancestors []id.Volume `cbor:",omitempty"`
 	// FormerIDs are the IDs that the volume had before its moves, oldest first.

@@ -31,7 +31,7 @@ func newExistingSnapshot(snapshot *varvev1.Snapshot) existingCopy {
 }
 
 // checkCopiesCurrent fails if at is the present or an age, and a copy has other content than its source has at that
-// instant. The cluster would return that copy, because it cannot tell a new request from one whose reply was lost.
+// instant. The cluster receives an age as the time of that copy, and a node of an earlier release compares nothing.
 func checkCopiesCurrent(ctx context.Context, cluster *client.Client, at units.Instant, copies ...existingCopy) error {
 	copies = slices.DeleteFunc(copies, func(existing existingCopy) bool { return existing.time == nil })
 	if len(copies) == 0 || at != (units.Instant{}) && at.Kind != units.InstantRelative {

@@ -105,12 +105,30 @@ type attemptState struct {
 	lastPing atomic.Pointer[pingResult]
 }
 
+// requestIdentity numbers the attempts of one request.
+type requestIdentity struct {
+	id           string
+	attemptCount int
+}
+
+type requestIdentityKey struct{}
+
+// WithRequestID makes all calls under the returned context attempts of one request. They must be equal and sequential.
+func WithRequestID(ctx context.Context) context.Context {
+	return context.WithValue(ctx, requestIdentityKey{}, &requestIdentity{id: varvev1.NewRequestID()})
+}
+
 // Invoke implements grpc.ClientConnInterface.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var lastFailure error
 	start := time.Now()
-	for requestID, attempt := varvev1.NewRequestID(), 0; ; attempt++ {
-		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", requestID, attempt))
+	identity, isShared := ctx.Value(requestIdentityKey{}).(*requestIdentity)
+	if !isShared {
+		identity = &requestIdentity{id: varvev1.NewRequestID()}
+	}
+	for {
+		attemptCtx := metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, fmt.Sprintf("%s/%d", identity.id, identity.attemptCount))
+		identity.attemptCount++
 		state := &attemptState{requestStart: start}
 		err := c.invokeOnce(attemptCtx, state, method, request, response, options)
 		switch status.Code(err) {

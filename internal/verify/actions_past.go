@@ -14,6 +14,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/client"
 )
 
 // The actions in this file accept a refusal of their instant. The checker decides whether it was justified.
@@ -90,7 +91,7 @@ func (d *volumeDriver) cloneVolume(ctx context.Context) error {
 	request := selectElement(d.random, []Request{{Kind: KindClone}, d.newPastRequest(KindClone), d.newPastRequest(KindClone)})
 	request.Source = d.name
 	other := &volumeDriver{run: d.run, random: d.random, volumeState: volumeState{name: d.newVolumeName(), cluster: d.cluster}}
-	_, err := callUntilSuccess(ctx, other, request, d.cluster.Client.CloneVolume, &varvev1.CloneVolumeRequest{
+	_, err := callUntilSuccess(client.WithRequestID(ctx), other, request, d.cluster.Client.CloneVolume, &varvev1.CloneVolumeRequest{
 		Source: d.name, Name: other.name, At: convertInstant(request), Retention: durationpb.New(d.config.Retention), Labels: map[string]string{runLabel: d.id},
 	})
 	if err != nil {
@@ -114,7 +115,7 @@ func (d *volumeDriver) createSnapshot(ctx context.Context) error {
 	request := Request{
 		Kind: KindSnapshot, Snapshot: fmt.Sprintf("run-%s-%d", d.id, d.snapshotCount), Instant: selectElement(d.random, []Time{0, d.selectInstant()}),
 	}
-	_, err := callUntilSuccess(ctx, d, request, d.cluster.Client.CreateSnapshot,
+	_, err := callUntilSuccess(client.WithRequestID(ctx), d, request, d.cluster.Client.CreateSnapshot,
 		&varvev1.CreateSnapshotRequest{Volume: d.name, Name: request.Snapshot, At: convertInstant(request)})
 	if err != nil {
 		if err := ignoreCode(err, codes.OutOfRange); err != nil {

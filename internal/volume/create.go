@@ -37,7 +37,7 @@ type Lifecycle struct {
 func (l *Lifecycle) Create(ctx context.Context, request CreateRequest) (info Info, err error) {
 	defer translateError(&err)
 	volume := catalog.Volume{
-		Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels, WriteLimits: request.WriteLimits,
+		ID: id.NewRandom[id.Volume](), Name: request.Name, Retention: cmp.Or(request.Retention, DefaultRetention), Labels: request.Labels, WriteLimits: request.WriteLimits,
 	}
 	if volume.SizeBytes, err = roundSize(request.SizeBytes); err != nil {
 		return Info{}, err
@@ -68,7 +68,7 @@ func (l *Lifecycle) selects512ByteSectors(ctx context.Context, requested block.S
 }
 
 // Clone makes a writable copy of a volume at an instant, while the source keeps running.
-// If an identical request has made the clone and it was never attached, Clone returns it.
+// If an identical request has made the clone and it was never attached, Clone returns it. For the present, checkCopyCurrent must accept it too.
 func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info, err error) {
 	err = l.pins.useView(ctx, request.Source, request.At, catalog.PinClone, func(source pinnedState, view *timeindex.View) error {
 		sizeBytes, err := roundSize(cmp.Or(request.SizeBytes, view.SizeBytes()))
@@ -79,14 +79,22 @@ func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info,
 			return fmt.Errorf("%w: size %d is less than the source's size %d", ErrInvalidArgument, sizeBytes, view.SizeBytes())
 		}
 		volume := catalog.Volume{
-			Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
+			ID: id.NewRandom[id.Volume](), Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin: fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot), Has512ByteSectors: source.volume.Has512ByteSectors,
 			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At), WriteRate: space.InheritRate(source.volume.WriteRate),
-			OriginTime: source.time, Ancestors: source.volume.ListCloneAncestors(),
+			OriginTime: source.time, Ancestors: source.volume.ListCloneAncestors(), RequestHash: catalog.GetAttempt(ctx).HashRequest(),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
 		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
-		return err
+		if err != nil || info.ID == volume.ID || request.At.Time != 0 || request.At.Snapshot != "" {
+			return err
+		}
+		record, err := l.config.Catalog.GetVolume(ctx, info.ID)
+		if err != nil {
+			return err
+		}
+		existing := existingCopy{volume: record.Name, time: getSourceInstant(record).Time, requestHash: record.RequestHash}
+		return l.pins.checkCopyCurrent(ctx, existing, source, view, sizeBytes)
 	})
 	return info, err
 }
@@ -113,7 +121,7 @@ func (l *Lifecycle) createVolume(
 		return Info{}, err
 	}
 	now := l.config.Clock.ReadInterval().Earliest
-	volume.ID, volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = id.NewRandom[id.Volume](), now, now, now
+	volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = now, now, now
 	if source == nil && l.config.hasClusterVersion(version.Cluster2) {
 		volume.Usage = &catalog.VolumeUsage{}
 	}

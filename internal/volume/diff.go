@@ -4,14 +4,49 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 // patchLookupCount is the number of blocks whose patches are looked up together.
 const patchLookupCount = 4096
+
+// existingCopy is a snapshot or clone that already has the name of a requested copy of the present.
+type existingCopy struct {
+	volume string
+	// snapshot is empty for a clone.
+	snapshot    string
+	time        clock.Timestamp
+	requestHash uint64
+}
+
+// checkCopyCurrent returns ErrExists unless the request of ctx has created existing, or existing has sizeBytes and the content of view.
+func (p *pinner) checkCopyCurrent(ctx context.Context, existing existingCopy, source pinnedState, view *timeindex.View, sizeBytes uint64) error {
+	if catalog.GetAttempt(ctx).HasCreated(existing.requestHash, existing.time) {
+		return nil
+	}
+	return p.useView(ctx, existing.volume, Instant{Snapshot: existing.snapshot}, catalog.PinRead, func(state pinnedState, existingView *timeindex.View) error {
+		isEqual := existingView.SizeBytes() == sizeBytes
+		err := diffImages(ctx, [2]tail.Image{p.openImage(state, existingView), p.openImage(source, view)}, 0, func(block.Index, uint64) bool {
+			isEqual = false
+			return false
+		})
+		if isEqual {
+			return err
+		}
+		return fmt.Errorf("%w: %q already exists at %s, and volume %q has changed since; delete that copy, or choose another name",
+			ErrExists, cmp.Or(existing.snapshot, existing.volume), existing.time, source.volume.Name)
+	})
+}
+
+func (p *pinner) openImage(state pinnedState, view *timeindex.View) tail.Image {
+	return tail.Image{View: view, Reader: p.destage.OpenReader(state.pin.Imports)}
+}
 
 // diffImages is timeindex.Diff without the patched blocks whose contents are equal, which their hashes do not show.
 func diffImages(ctx context.Context, images [2]tail.Image, start block.Index, visit func(first block.Index, count uint64) bool) error {

@@ -28,9 +28,7 @@ type HistoryReader struct {
 func (h *HistoryReader) Diff(ctx context.Context, name string, from, to Instant, start block.Offset, visit func(Range) bool) error {
 	return h.pins.useView(ctx, name, from, catalog.PinRead, func(fromState pinnedState, fromView *timeindex.View) error {
 		return h.pins.useView(ctx, name, to, catalog.PinRead, func(toState pinnedState, toView *timeindex.View) error {
-			images := [2]tail.Image{
-				{View: fromView, Reader: h.destage.OpenReader(fromState.pin.Imports)}, {View: toView, Reader: h.destage.OpenReader(toState.pin.Imports)},
-			}
+			images := [2]tail.Image{h.pins.openImage(fromState, fromView), h.pins.openImage(toState, toView)}
 			return diffImages(ctx, images, start.Index(), func(first block.Index, count uint64) bool {
 				offset, end := max(first.Offset(), start), (first + block.Index(count)).Offset()
 				return end <= offset || visit(Range{Offset: offset, Length: uint64(end - offset)})

@@ -28,14 +28,14 @@ type Snapshots struct {
 
 // CreateSnapshot names an instant and keeps it beyond the retention. A snapshot has its
 // own root and record, so their number does not affect the volume. If the snapshot exists
-// and at is its instant or the present, CreateSnapshot returns the existing one.
+// and at is its instant, CreateSnapshot returns the existing one. For the present, checkCopyCurrent decides.
 func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return Snapshot{}, err
 	}
 	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
-		snapshot.RequestedAge = s.config.getStoredAge(at)
+		snapshot.RequestedAge, snapshot.RequestHash = s.config.getStoredAge(at), catalog.GetAttempt(ctx).HashRequest()
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
@@ -49,6 +49,10 @@ func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string,
 			}
 			if err == nil && at != (Instant{}) && snapshot.Time != source.time {
 				return fmt.Errorf("%w: snapshot %q of volume %q already exists at %s; delete it, or choose another name", ErrExists, name, volumeName, snapshot.Time)
+			}
+			if err == nil && at == (Instant{}) {
+				existing := existingCopy{volume: volumeName, snapshot: name, time: snapshot.Time, requestHash: snapshot.RequestHash}
+				err = s.pins.checkCopyCurrent(ctx, existing, source, view, view.SizeBytes())
 			}
 		}
 		result = newSnapshot(volumeName, snapshot)
