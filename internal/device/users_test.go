@@ -135,3 +135,25 @@ func TestFindUserIgnoresOnlyUdevItself(t *testing.T) {
 		})
 	}
 }
+
+func TestFindUserSeesLoopDeviceWhoseBackingPathIsNotVisible(t *testing.T) {
+	s := newTestSet(t)
+	path, err := s.Attach(t.Context(), testKey, newTestBackend(), block.SectorSize512)
+	require.NoError(t, err)
+	// Once it is deleted, this path resolves no more than that of another container.
+	otherPath := filepath.Join("/dev", "varve-test-"+s.ownerID)
+	stacked, err := kernel.AllocateDevice(filepath.Join(stateDirectory, "counter"), kernel.DriverLoop, otherPath[1:]+" (deleted)")
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "losetup"), stacked.GetPath(), otherPath)
+	var attributes unix.Stat_t
+	require.NoError(t, unix.Stat(path, &attributes))
+	require.NoError(t, unix.Mknod(otherPath, unix.S_IFBLK|0o600, int(attributes.Rdev)))
+	require.NoError(t, errors.Join(command.Run(), os.Remove(otherPath)))
+	defer func() { require.NoError(t, stacked.Remove(t.Context())) }()
+	waitUntilUnused(t, s)
+
+	file, err := os.Open(stacked.GetPath())
+	require.NoError(t, err)
+	defer func() { _ = file.Close() }()
+	requireUser(t, s)
+}

@@ -30,6 +30,8 @@ const (
 	operationDeleteWhenClosed operation = "delete-when-closed"
 	// operationSetResendInterval is for an NBD device.
 	operationSetResendInterval operation = "set-resend-interval"
+	// operationQueryBacking is for controlRequest.LoopPaths, and has no Device.
+	operationQueryBacking operation = "query-backing"
 )
 
 // controlRequest is the input of the child process, which is always the same binary as its parent.
@@ -39,6 +41,7 @@ type controlRequest struct {
 	SizeBytes  uint64
 	ReadOnly   bool
 	FileSystem FileSystem
+	LoopPaths  []string `json:",omitempty"`
 }
 
 func (r controlRequest) formatArguments() []string {
@@ -156,12 +159,14 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 	switch {
 	case request.Operation == operationDeleteWhenClosed:
 		return request.deleteLoopNodeWhenClosed(ctx)
+	case request.Operation == operationQueryBacking:
+		return queryBackingNumbers(request.LoopPaths, stdout)
 	case isMissing && (request.Operation == operationRemove || request.Operation == operationFindUser):
 		return nil
 	case isMissing:
 		return fmt.Errorf("device has label %q, expected %q", request.readLabel(), request.Label)
 	case request.Operation == operationFindUser:
-		user, err := request.findUser()
+		user, err := request.findUser(ctx)
 		fmt.Fprint(stdout, user)
 		return err
 	case request.Operation == operationReplay:

@@ -1,18 +1,31 @@
 package kernel
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // cachedLookupAttemptCount allows for the concurrent mounts and renames that also fail a cached lookup.
 const cachedLookupAttemptCount = 16
+
+// backingQueryTimeout is how long the file server of an unrelated loop device can delay each step of the search for users.
+const backingQueryTimeout = time.Second
+
+// ownBackingPathPattern matches the files of the loop devices that any node serves.
+var ownBackingPathPattern = regexp.MustCompile(`^/varve\d+-[0-9a-f]{16}-`)
 
 // deviceStack is a device and the loop devices that are backed by it, directly or through each other.
 // A loop device holds its backing file in no process, and not exclusively.
@@ -22,15 +35,82 @@ type deviceStack struct {
 	numbers []uint64
 }
 
-func readDeviceStack(path string) (stack deviceStack) {
+// readBackingNumbers maps the path of each loop device to the number of its backing file, or to 0 if that is no block device.
+func readBackingNumbers(ctx context.Context) (map[string]uint64, error) {
 	backingNumbers := map[string]uint64{}
+	var uncertainPaths []string
 	entries, _ := os.ReadDir(sysfsDirectory) // The device was found through this directory.
 	for _, entry := range entries {
-		if content, err := os.ReadFile(filepath.Join(sysfsDirectory, entry.Name(), labelAttributes[DriverLoop])); err == nil {
-			backingNumbers["/dev/"+entry.Name()] = readCachedDeviceNumber(strings.TrimSuffix(string(content), "\n"))
+		content, err := os.ReadFile(filepath.Join(sysfsDirectory, entry.Name(), labelAttributes[DriverLoop]))
+		if err != nil || ownBackingPathPattern.Match(content) {
+			continue
+		}
+		// The path may be one of another mount namespace, where it names another device or no file.
+		attributes := readCachedAttributes(strings.TrimSuffix(string(content), "\n"))
+		if loopPath := "/dev/" + entry.Name(); attributes.Mode&unix.S_IFMT != unix.S_IFREG {
+			backingNumbers[loopPath], uncertainPaths = getDeviceNumber(attributes), append(uncertainPaths, loopPath)
 		}
 	}
-	stack.paths = []string{path}
+	if len(uncertainPaths) == 0 {
+		return backingNumbers, nil
+	}
+	// The child cannot exit while a file server holds one of its queries, so only its output is awaited.
+	command := newSelfCommand(ctx, controlRequest{Operation: operationQueryBacking, LoopPaths: uncertainPaths}.formatArguments()...)
+	output, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err == nil {
+		err = json.NewDecoder(output).Decode(&backingNumbers)
+		waitWithTimeout(func() { _ = command.Wait() }) // This only reaps the process.
+	}
+	if err != nil {
+		return nil, fmt.Errorf("query the backing files of %d loop devices: %w", len(uncertainPaths), err)
+	}
+	return backingNumbers, nil
+}
+
+// queryBackingNumbers writes the result of readBackingNumbers for loopPaths as JSON. LOOP_GET_STATUS64 reads the attributes
+// of the backing file, and so waits if a server has that file. Such a device is omitted after backingQueryTimeout.
+func queryBackingNumbers(loopPaths []string, stdout io.Writer) error {
+	var (
+		queries sync.WaitGroup
+		mutex   sync.Mutex
+	)
+	backingNumbers := map[string]uint64{}
+	for _, path := range loopPaths {
+		queries.Go(func() {
+			var status *unix.LoopInfo64
+			err := useDescriptor(path, os.O_RDONLY, func(loop int) (err error) {
+				status, err = unix.IoctlLoopGetStatus64(loop)
+				return err
+			})
+			if err == nil { // The device may have been removed meanwhile.
+				mutex.Lock()
+				defer mutex.Unlock()
+				backingNumbers[path] = status.Rdevice
+			}
+		})
+	}
+	waitWithTimeout(queries.Wait)
+	mutex.Lock()
+	defer mutex.Unlock()
+	return json.NewEncoder(stdout).Encode(backingNumbers)
+}
+
+// waitWithTimeout leaves wait running after backingQueryTimeout.
+func waitWithTimeout(wait func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), backingQueryTimeout)
+	go func() {
+		defer cancel()
+		wait()
+	}()
+	<-ctx.Done()
+}
+
+func (d Device) readStack(ctx context.Context) (stack deviceStack, _ error) {
+	backingNumbers, err := readBackingNumbers(ctx)
+	stack.paths = []string{d.GetPath()}
 	for index := 0; index < len(stack.paths); index++ {
 		partitionPaths, _ := filepath.Glob(stack.paths[index] + "p*") // The pattern is valid.
 		for _, path := range append(partitionPaths, stack.paths[index]) {
@@ -45,27 +125,27 @@ func readDeviceStack(path string) (stack deviceStack) {
 			}
 		}
 	}
-	return stack
+	return stack, err
 }
 
-// readCachedDeviceNumber is readDeviceNumber for an open file's path, whose lookup must not wait for a file server.
-func readCachedDeviceNumber(path string) uint64 {
+// readCachedAttributes is readAttributes for an open file's path, whose lookup must not wait for a file server.
+func readCachedAttributes(path string) unix.Statx_t {
 	const resolveCached = 0x20 // RESOLVE_CACHED in include/uapi/linux/openat2.h
 	for range cachedLookupAttemptCount {
 		descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached})
 		if err == nil {
-			number := readDeviceNumber("/proc/self/fd/" + strconv.Itoa(descriptor))
+			attributes := readAttributes("/proc/self/fd/" + strconv.Itoa(descriptor))
 			_ = unix.Close(descriptor) // Linux releases the descriptor even if close fails.
-			return number
+			return attributes
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			break
 		}
 	}
 	if strings.HasPrefix(path, "/dev/") { // This file system has no server.
-		return readDeviceNumber(path)
+		return readAttributes(path)
 	}
-	return 0
+	return unix.Statx_t{}
 }
 
 // isClaimed reports whether a device of the stack is mounted in any namespace, or open exclusively.

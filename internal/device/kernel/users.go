@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,14 +16,18 @@ var udevProcessNames = []string{"systemd-udevd", "(udev-worker)", "udevd"}
 
 // findUser sees mounts in all namespaces, but open files only in this PID namespace. A loop device
 // on the device counts only if it has a user, because the kubelet keeps one on each raw block volume.
-func (d Device) findUser() (user string, err error) {
+func (d Device) findUser(ctx context.Context) (user string, err error) {
+	stack, err := d.readStack(ctx)
+	if err != nil {
+		return "", err
+	}
 	// This precedes the open, which waits while the resize of a loop device does.
-	if user, err = d.findVisibleUser(); user != "" || err != nil {
+	if user, err = d.findVisibleUser(stack); user != "" || err != nil {
 		return user, err
 	}
 	// This descriptor keeps the close of an exclusive one from being the last, which would wait for the write-back.
 	err = useDescriptor(d.GetPath(), os.O_RDONLY, func(descriptor int) (err error) {
-		if isClaimed, err := readDeviceStack(d.GetPath()).isClaimed(); isClaimed {
+		if isClaimed, err := stack.isClaimed(); isClaimed {
 			user = "mounted or opened exclusively"
 			return nil
 		} else if err != nil {
@@ -32,16 +37,18 @@ func (d Device) findUser() (user string, err error) {
 		if err := unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
 			return fmt.Errorf("write back the page cache: %w", err)
 		}
-		user, err = d.findVisibleUser()
+		if stack, err = d.readStack(ctx); err == nil {
+			user, err = d.findVisibleUser(stack)
+		}
 		return err
 	})
 	return user, err
 }
 
 // findVisibleUser searches the mounts and processes of this process's namespaces. It does not open the device.
-func (d Device) findVisibleUser() (string, error) {
+func (d Device) findVisibleUser(stack deviceStack) (string, error) {
 	// A program can reach the device under any path, such as a bind mount or a container's own device file.
-	deviceNumbers := readDeviceStack(d.GetPath()).numbers
+	deviceNumbers := stack.numbers
 	mounts, _ := procfs.GetMounts() // The exclusive open finds a mount too.
 	for _, mount := range mounts {
 		if slices.ContainsFunc(deviceNumbers, func(number uint64) bool {
@@ -61,10 +68,19 @@ func (d Device) findVisibleUser() (string, error) {
 	return "", err
 }
 
-// readDeviceNumber returns 0 unless path is a block device. It uses cached attributes, because the file's server may hang.
-func readDeviceNumber(path string) uint64 {
-	var attributes unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &attributes) != nil || attributes.Mode&unix.S_IFMT != unix.S_IFBLK {
+// readDeviceNumber returns 0 unless path is a block device.
+func readDeviceNumber(path string) uint64 { return getDeviceNumber(readAttributes(path)) }
+
+// readAttributes returns the zero value after an error. It uses cached attributes, because the file's server may hang.
+func readAttributes(path string) (attributes unix.Statx_t) {
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &attributes) != nil {
+		return unix.Statx_t{}
+	}
+	return attributes
+}
+
+func getDeviceNumber(attributes unix.Statx_t) uint64 {
+	if attributes.Mode&unix.S_IFMT != unix.S_IFBLK {
 		return 0
 	}
 	return unix.Mkdev(attributes.Rdev_major, attributes.Rdev_minor)
