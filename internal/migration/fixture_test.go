@@ -79,6 +79,8 @@ type testCluster struct {
 	exporter  *volumetest.Exporter
 	collector *gc.Collector
 	disks     map[id.Node]*vfs.MemFS
+	// services maps the name of each node to its newest *Service.
+	services sync.Map
 
 	// clusterVersion defaults to the newest.
 	clusterVersion version.Cluster
@@ -180,6 +182,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint,
 		Log:  writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}}),
 		Pool: node.Client, Index: index, Clock: virtualClock{}, Local: virtualClock{}, Exporter: exporter, OpenReader: openReader, Logger: logger,
+		ListFormerIDs: moves.ListFormerIDs,
 	})
 	collector, err := gc.NewCollector(gc.Config{
 		Self: node.Name, Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Tables: node.Tables, Store: node.Store,
@@ -200,6 +203,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))
 	listener := bufconn.Listen(64 << 10)
 	mux := c.openMux(listener)
+	c.services.Store(node.Name, service)
 	if node.Name == "n0" {
 		c.Service, c.database, c.exporter, c.collector = service, node.CatalogStore, exporter, collector
 		c.fleet.listeners.Store(c.name, listener)

@@ -78,3 +78,7 @@ func (p *process) measurePool(ctx context.Context) (usage migration.PoolUsage) {
 	}
 	return usage
 }
+
+func (p *process) listFormerIDs(ctx context.Context, volumes []catalog.Volume) (map[id.Volume][]id.Volume, error) {
+	return p.moves.Registry.ListFormerIDs(ctx, volumes)
+}

@@ -62,6 +62,7 @@ func (p *process) openVolumes() error {
 		Self: p.self.Name, Boot: p.self.Boot, Catalog: p.catalog, Members: p.members, Endpoint: p.endpoint, Limits: limits, Memory: p.memory,
 		Log: p.log, Pool: volumePool, Index: p.index, Clock: p.clock, Exporter: p.exporter, OpenReader: p.openImportReader,
 		Space: p.spaceAccount, Scheduler: p.scheduler, Local: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
+		ListFormerIDs:     p.listFormerIDs,
 		RequireActiveNode: p.members.RequireActive(p.self.Name),
 		OnScan:            func(volumes []catalog.Volume) { p.findings.ObserveScan(volumes) },
 	})

@@ -1,11 +1,13 @@
 package volume_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -67,4 +69,25 @@ func TestPurgeListsTheClonesOfPurgedClones(t *testing.T) {
 		require.Equal(t, []volume.Retainer{third}, listRetainers("first"))
 		require.Equal(t, []volume.Retainer{{Kind: volume.RetainerClone, Name: "sibling"}, third}, listRetainers("source"))
 	})
+}
+
+func TestKnownIssuePurgeOmitsACloneWhoseSourceAnEarlierReleasePurged(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("source", volumeBytes)
+	require.NoError(t, getError(f.manager.Clone(f.ctx, volume.CloneRequest{Source: "source", Name: "first"})))
+	require.NoError(t, getError(f.manager.Clone(f.ctx, volume.CloneRequest{Source: "first", Name: "second"})))
+	// An earlier release stores no Ancestors, and its purge transfers none.
+	require.NoError(t, getError(f.Catalog.UpdateVolume(f.ctx, f.getRecord("second"), func(record *catalog.Volume) error {
+		record.OriginTime, record.Ancestors = 0, nil
+		return nil
+	})))
+	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, f.getRecord("first")))
+
+	require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "source"}))
+	retainers, err := f.manager.Purge(f.ctx, "source")
+	require.NoError(t, err)
+	if len(retainers) == 0 {
+		err = errors.New(`the purge of "source" omits the clone "second"`)
+	}
+	testenv.ExpectFailure(t, err)
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -40,6 +41,8 @@ type Config struct {
 	// OpenReader returns the reader of a volume with imports. It defaults to Pool.
 	// A pool.Prefetcher gets sequential readahead.
 	OpenReader func(imports []id.Move) pool.Reader
+	// ListFormerIDs, if set, returns the IDs from before their moves that an earlier release has omitted from the records of volumes.
+	ListFormerIDs func(ctx context.Context, volumes []catalog.Volume) (map[id.Volume][]id.Volume, error)
 	// Limits defaults to datapath.DefaultLimits.
 	Limits datapath.Limits
 	// Memory defaults to a budget of scheduling.DefaultMemoryBytes.

@@ -35,7 +35,12 @@ func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([
 	if err := cmp.Or(rootsErr, pinErr); err != nil {
 		return nil, err
 	}
-	retainers, moves, volumeIDs := listClones(volume, roots.Volumes), slices.Clone(volume.Imports), volume.ListIDs()
+	volumes := append([]catalog.Volume{volume}, roots.Volumes...)
+	if err := l.addFormerIDs(ctx, volumes); err != nil {
+		return nil, err
+	}
+	volume = volumes[0]
+	retainers, moves, volumeIDs := listClones(volume, volumes[1:]), slices.Clone(volume.Imports), volume.ListIDs()
 	for _, snapshot := range roots.Snapshots {
 		if snapshot.Volume == volume.ID {
 			retainers, moves = append(retainers, Retainer{RetainerSnapshot, snapshot.Name}), append(moves, snapshot.Imports...)
@@ -59,6 +64,20 @@ func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([
 	return slices.Compact(retainers), nil
 }
 
+// addFormerIDs applies Config.ListFormerIDs to volumes, which must not be stored afterwards. The first of ListIDs stays the same.
+func (l *Lifecycle) addFormerIDs(ctx context.Context, volumes []catalog.Volume) error {
+	if l.config.ListFormerIDs == nil {
+		return nil
+	}
+	formerIDs, err := l.config.ListFormerIDs(ctx, volumes)
+	for index, volume := range volumes {
+		if missingIDs := formerIDs[volume.ID]; len(missingIDs) > 0 {
+			volumes[index].FormerIDs = append(volume.ListIDs(), missingIDs...)
+		}
+	}
+	return err
+}
+
 // listClones returns the clones of source, and their clones. That includes deleted ones, and purged ones that have snapshots.
 func listClones(source catalog.Volume, volumes []catalog.Volume) (clones []Retainer) {
 	// A record of an earlier release names only its own source, so the search also follows each clone.
@@ -80,10 +99,12 @@ func (l *Lifecycle) transferAncestors(ctx context.Context, source catalog.Volume
 	if source.Origin == "" {
 		return nil
 	}
+	sources := []catalog.Volume{source}
 	volumes, err := l.config.Catalog.ListVolumes(ctx)
-	if err != nil {
+	if err := cmp.Or(err, l.addFormerIDs(ctx, sources)); err != nil {
 		return err
 	}
+	source = sources[0]
 	volumes = slices.DeleteFunc(volumes, func(volume catalog.Volume) bool { return !volume.InheritAncestors(source) })
 	return runForEach(volumes, func(volume catalog.Volume) error {
 		_, err := l.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volume.ID}, func(volume *catalog.Volume) error {
