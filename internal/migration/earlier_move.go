@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -17,6 +18,8 @@ type reopenRequest struct {
 	Lost        id.Move
 	Lineage     lineage
 	Replacement registry.Move
+	// Imports are the moves through which the peer read the volume at the cut-over of Lost.
+	Imports []id.Move `cbor:",omitempty"`
 }
 
 // rebuildEarlierMove stores the incoming move through which later reads, if no peer has listed it.
@@ -122,6 +125,13 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 	}
 	remote, m := request.Replacement, &merger{Service: s, restore: restore}
 	remote.Peer, remote.PeerIdentity = peer, nil // The request has the identity of this cluster.
+	for _, earlierID := range request.Imports {
+		earlier, err := m.findRepeatedImport(ctx, earlierID)
+		if err != nil || earlier.ID == 0 {
+			return 0, err
+		}
+		remote.ImportedAt = max(remote.ImportedAt, earlier.ImportedAt+1) // reopenHydration selects the imports by these times.
+	}
 	volumes, err := s.Catalog.ListVolumesByPrefix(ctx, request.Lineage.Name)
 	for _, record := range volumes {
 		if record.Leaving == catalog.UnconfirmedMove && getLineage(record) == request.Lineage {
@@ -139,11 +149,44 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 	return 0, errors.Join(err, listErr)
 }
 
-// listLostHydrations returns the outgoing moves that the nodes have recorded as hydrating, and whose import the catalog lacks.
-func (s *Service) listLostHydrations(ctx context.Context) (lostMoves []registry.Move, _ error) {
+// findRepeatedImport returns the move that gives this cluster all blocks of its incoming move moveID, or the zero Move if there is none.
+// It fails while the merge has yet to repeat that import. An import waits only for earlier ones, so the clusters cannot deadlock.
+func (m *merger) findRepeatedImport(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	recorded, err := m.Registry.GetRecordedMove(ctx, moveID)
+	if err != nil {
+		return registry.Move{}, err
+	}
+	for _, candidateID := range []id.Move{moveID, m.deriveMoveID(moveID), deriveAbortedMoveID(recorded.Move)} {
+		// A transaction that stores an import also stores its loss, so the move is read first.
+		move, moveErr := m.Registry.GetMove(ctx, candidateID)
+		if errors.Is(moveErr, registry.ErrUnknownMove) {
+			moveErr = nil
+		}
+		isLost, lostErr := m.Registry.IsImportLost(ctx, m.restore, candidateID)
+		if err := errors.Join(moveErr, lostErr); err != nil || isLost || move.IsIncomplete {
+			return registry.Move{}, err
+		}
+		if move.State.IsImported() {
+			return move, nil
+		}
+	}
+	if m.restore.IsMerging() && recorded.Move.State.IsImported() && recorded.Manifest != nil {
+		return registry.Move{}, fmt.Errorf("%w: the restored cluster %q has yet to repeat the import of move %s", ErrWrongState, m.Cluster, moveID)
+	}
+	return registry.Move{}, nil
+}
+
+// listLostHydrations returns the lost departures that the nodes have recorded as hydrating.
+func (s *Service) listLostHydrations(ctx context.Context) ([]registry.Move, error) {
+	lostMoves, err := s.listLostDepartures(ctx)
+	return slices.DeleteFunc(lostMoves, func(move registry.Move) bool { return move.State != registry.Hydrating }), err
+}
+
+// listLostDepartures returns the outgoing moves that the nodes have recorded as imported, and whose import the catalog lacks.
+func (s *Service) listLostDepartures(ctx context.Context) (lostMoves []registry.Move, _ error) {
 	recordedMoves, err := s.Registry.ListRecordedMoves(ctx)
 	for _, recorded := range recordedMoves {
-		if recorded.Move.Direction != registry.Outgoing || recorded.Move.State != registry.Hydrating {
+		if recorded.Move.Direction != registry.Outgoing || !recorded.Move.State.IsImported() {
 			continue
 		}
 		known, err := s.Registry.GetMove(ctx, recorded.Move.ID)

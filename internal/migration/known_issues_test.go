@@ -4,12 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
@@ -39,22 +36,17 @@ func TestKnownIssueRestoreWithoutAnyRecordOfAPeerGivesTwoOwners(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDepartureWithoutPeerIdentityIsAttributedToAReplacement(t *testing.T) {
+func TestKnownIssueUnrecordedDepartureToAReplacedPeerGivesTwoOwners(t *testing.T) {
 	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
 		backup := a.createBackup()
-		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
-		require.NoError(m.t, err)
-		_, err = a.Registry.UpdateMove(m.ctx, moves[0].ID, func(move *registry.Move) error {
-			move.PeerIdentity = nil // An earlier release writes none.
-			return nil
-		})
-		require.NoError(m.t, err)
-		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
-		require.NoError(m.t, err)
-		m.waitUntilSettled()
-		time.Sleep(time.Second) // The nodes record the move in the background.
+		m.moveAndSettle(a, "b")
 		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-		a.crashAndRestore(backup)
+		a.crashNodes()
+		for _, disk := range a.disks {
+			require.NoError(m.t, disk.RemoveAll("/membership/moves")) // Release 0.2.0 writes no such records.
+		}
+		a.restoreCatalog(backup)
+		a.startNodes()
 		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
 		m.waitUntilSettled()
 		testenv.ExpectFailure(m.t, m.checkOneOwner())

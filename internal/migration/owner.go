@@ -83,6 +83,10 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 }
 
 func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err error) {
+	unattributed, err := s.findUnattributedDepartures(ctx)
+	if err != nil {
+		return nil, err
+	}
 	volumes, err := s.Catalog.ListVolumes(ctx)
 	volumes = slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove })
 	for batch := range slices.Chunk(volumes, lineagesPerRequest) {
@@ -99,10 +103,28 @@ func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err 
 			claimsByLineage[collected.Lineage] = append(claimsByLineage[collected.Lineage], collected)
 		}
 		for _, record := range batch {
-			decisions = append(decisions, decideOwner(s.Cluster, record, claimsByLineage[getLineage(record)]))
+			volume := getLineage(record)
+			claims := claimsByLineage[volume]
+			if move, hasLeft := unattributed[volume.Name]; hasLeft {
+				claims = append(slices.Clip(claims), claim{Lineage: volume, Kind: claimUntraceable, Cluster: move.Peer, Move: move.ID, Time: move.ImportedAt})
+			}
+			decisions = append(decisions, decideOwner(s.Cluster, record, claims))
 		}
 	}
 	return decisions, err
+}
+
+// findUnattributedDepartures returns, by volume name, the newest outgoing move without a PeerIdentity that the nodes have recorded and no peer has
+// listed. Its destination may be another cluster than the present peer of that name. Peers get no claim of it, because one of them may be that destination.
+func (s *Service) findUnattributedDepartures(ctx context.Context) (map[string]registry.Move, error) {
+	lostMoves, err := s.listLostDepartures(ctx)
+	newest := map[string]registry.Move{}
+	for _, move := range lostMoves {
+		if move.PeerIdentity == nil && move.ImportedAt > newest[move.Name].ImportedAt {
+			newest[move.Name] = move
+		}
+	}
+	return newest, err
 }
 
 // decideOwner gives the volume to a confirmed copy, or else to the restored one with precedence. All clusters

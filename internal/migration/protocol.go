@@ -46,6 +46,8 @@ var (
 	manifestPageMethod = transport.Method{Code: 0x08e0, Lane: transport.LaneLog, Name: "move.manifest-page"}
 	claimsMethod       = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
 	reopenMethod       = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
+	// reopenChainedMethod is reopenMethod for a request with Imports, which an earlier release would ignore.
+	reopenChainedMethod = transport.Method{Code: 0x08e1, Lane: transport.LaneLog, Name: "move.reopen-chained"}
 )
 
 // Either cluster calls this method before it deletes the records of closed moves.
@@ -107,6 +109,7 @@ func (s *Service) registerHistoryHandlers() {
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
 	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
 	link.Handle(s.Link, reopenMethod, s.handleReopen)
+	link.Handle(s.Link, reopenChainedMethod, s.handleReopen)
 	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
 }

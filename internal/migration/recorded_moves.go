@@ -23,6 +23,7 @@ func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, m
 		return remote, err
 	}
 	m.recorded, m.unknownToPeer = map[id.Move]registry.RecordedMove{}, map[id.Move]bool{}
+	var deriveErr error
 	for _, recorded := range recordedMoves {
 		move := recorded.Move
 		m.recorded[move.ID] = recorded
@@ -30,6 +31,10 @@ func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, m
 			continue
 		}
 		derived, isKnown, err := m.derivePeerRecord(ctx, recorded, m.isPaired(move.Peer) && !move.IsPeerReplaced(peers))
+		if errors.Is(err, ErrWrongState) { // The peer may wait for another of these moves.
+			deriveErr = errors.Join(deriveErr, err)
+			continue
+		}
 		if err != nil {
 			return remote, err
 		}
@@ -38,7 +43,7 @@ func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, m
 			m.recorded[derived.ID], m.unknownToPeer[derived.ID] = recorded, !isKnown
 		}
 	}
-	return remote, nil
+	return remote, deriveErr
 }
 
 // derivePeerRecord returns the peer's side of a move, and whether the peer has that record. Its State is not imported if there is nothing to merge.
@@ -67,22 +72,29 @@ func (m *merger) derivePeerRecord(ctx context.Context, recorded registry.Recorde
 	}
 	derived.State = registry.Completed
 	if m.local[move.ID].State == registry.Aborted { // The backup had the move open, and an unpair or an earlier merge has closed it.
-		derived.ID = id.Move(derivePinID(move.ID, move.Peer))
+		derived.ID = deriveAbortedMoveID(move)
 	}
 	return derived, false, nil
 }
 
+// deriveAbortedMoveID returns the ID under which a merge repeats a move that its catalog has aborted.
+func deriveAbortedMoveID(move registry.Move) id.Move { return id.Move(derivePinID(move.ID, move.Peer)) }
+
 // reopenRecordedMove returns the move under which a restored source continues the hydration of lost, or the zero Move.
-// A source that was hydrating the volume itself is not asked, because it may have lost its own source.
+// A source that was hydrating the volume itself continues only if it has recovered its own import.
 func (m *merger) reopenRecordedMove(ctx context.Context, recorded registry.RecordedMove, lost registry.Move) (registry.Move, error) {
-	if !recorded.Move.State.NeedsSource() || recorded.Manifest == nil || len(recorded.Manifest.Volume.Imports) > 0 {
+	if !recorded.Move.State.NeedsSource() || recorded.Manifest == nil {
 		return registry.Move{}, nil
 	}
 	replacement := lost
 	replacement.ID, replacement.State = m.deriveMoveID(lost.ID), registry.Hydrating
-	request := reopenRequest{Lost: lost.ID, Lineage: getLineage(recorded.Manifest.Volume), Replacement: replacement}
+	request := reopenRequest{Lost: lost.ID, Lineage: getLineage(recorded.Manifest.Volume), Replacement: replacement, Imports: recorded.Manifest.Volume.Imports}
+	method := reopenMethod
+	if len(request.Imports) > 0 {
+		method = reopenChainedMethod
+	}
 	var err error
-	if replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, lost.Peer, reopenMethod, request); errors.Is(err, transport.ErrUnknownMethod) {
+	if replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, lost.Peer, method, request); errors.Is(err, transport.ErrUnknownMethod) {
 		err = nil
 	}
 	return replacement, err

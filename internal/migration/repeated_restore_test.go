@@ -1,12 +1,16 @@
 package migration
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
 func (m *volumeModel) restoreWithoutPeer(c *testCluster, backup catalog.Backup, peer string) {
@@ -81,4 +85,91 @@ func TestRestoreDistinguishesAFormerPeerFromItsReplacement(t *testing.T) {
 		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
 		require.Same(m.t, b, owners[0].cluster)
 	})
+}
+
+func TestSimultaneousRestoresKeepAChainOfUnhydratedMoves(t *testing.T) {
+	for _, test := range []struct {
+		route, restoredNames string
+		isVolumeInBackup     bool
+	}{
+		{"bc", "abc", true}, {"bc", "abc", false}, {"bc", "bc", true}, {"ba", "ab", true}, {"bab", "ab", false}, {"bcba", "abc", true},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				r := &scenarioRun{backups: map[*testCluster]catalog.Backup{}}
+				for _, name := range []string{"a", "b", "c"} {
+					f.startCluster(&testCluster{name: name, isHydrationDisabled: true})
+				}
+				f.pairClusters(f.clusters[0], f.clusters[1])
+				f.pairClusters(f.clusters[1], f.clusters[2])
+				for _, c := range f.clusters {
+					r.backups[c] = c.createBackup()
+				}
+				r.owner, r.volumeModel = f.clusters[0], f.createVolume(f.clusters[0])
+				if r.writeAndSnapshot(r.owner); test.isVolumeInBackup {
+					r.backups[r.owner] = r.owner.createBackup()
+				}
+				for _, name := range test.route {
+					r.writeAndSnapshot(r.owner)
+					require.NoError(t, moveVolume(f.ctx, r.owner.Service, string(name)))
+					r.owner = r.getCluster(name)
+				}
+				time.Sleep(time.Second) // The nodes record the moves in the background.
+				for _, c := range f.clusters {
+					c.isHydrationDisabled = false
+				}
+				r.restartClusters(test.restoredNames)
+				f.waitUntilSettled()
+				for _, c := range f.clusters {
+					warning, err := c.DescribeRestoreWait(f.ctx)
+					require.NoError(t, err)
+					require.Empty(t, warning, "cluster %s", c.name)
+				}
+				r.requireNoLeftovers()
+				require.Equal(t, []string{r.owner.name, volumeName}, []string{r.getOnlyCopy().cluster.name, r.getOnlyCopy().record.Name})
+				r.requireExactHistory(r.getOnlyCopy(), r.getLastWriteNumber())
+			})
+		})
+	}
+}
+
+func TestRestoreRenamesAVolumeThatLeftWithoutAPeerIdentity(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := a.createBackup()
+		m.moveWithoutPeerIdentity(a, "b")
+		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		a.crashAndRestore(backup)
+		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
+		m.waitUntilSettled()
+		owners, renamed := m.listCopies()
+		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		require.Same(m.t, b, owners[0].cluster)
+		m.requireExactHistory(renamed[0], 1)
+	})
+}
+
+func TestSimultaneousRestoresKeepTheNameOfAVolumeThatLeftWithoutAPeerIdentity(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}}
+		m.moveWithoutPeerIdentity(a, "b")
+		r.restartClusters("ab")
+		m.waitUntilSettled()
+		require.Equal(m.t, []string{"b", volumeName}, []string{m.getOnlyCopy().cluster.name, m.getOnlyCopy().record.Name})
+	})
+}
+
+func (m *volumeModel) moveWithoutPeerIdentity(source *testCluster, destination string) {
+	moves, err := source.Prepare(m.ctx, PrepareRequest{Names: []string{volumeName}, Peer: destination})
+	require.NoError(m.t, err)
+	_, err = source.Registry.UpdateMove(m.ctx, moves[0].ID, func(move *registry.Move) error {
+		move.PeerIdentity = nil // An earlier release writes none.
+		return nil
+	})
+	require.NoError(m.t, err)
+	_, err = source.Commit(m.ctx, []id.Move{moves[0].ID})
+	require.NoError(m.t, err)
+	m.waitUntilSettled()
+	time.Sleep(time.Second) // The nodes record the move in the background.
 }

@@ -221,3 +221,12 @@ func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove,
 	}
 	return moves, err
 }
+
+// GetRecordedMove returns the zero value unless a node has reported the move. The manifest may lack snapshots.
+func (r *Registry) GetRecordedMove(ctx context.Context, moveID id.Move) (RecordedMove, error) {
+	record, err := r.recordedMoves.Get(ctx, moveID.String())
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
+	}
+	return record.Value, err
+}
