@@ -43,12 +43,14 @@ func (s *Service) driveMoves(ctx context.Context) error {
 			if assigned[key] = running[key]; assigned[key] == nil {
 				var stepContext context.Context
 				stepContext, assigned[key] = context.WithCancel(ctx)
+				s.steps.addStep(key, move)
 				steps.Go(func() { s.repeatStep(stepContext, key) })
 			}
 			delete(running, key)
 		}
-		for _, cancel := range running {
+		for key, cancel := range running {
 			cancel()
+			s.steps.removeStep(key)
 		}
 		running = assigned
 		select {
@@ -71,6 +73,7 @@ func (s *Service) repeatStep(ctx context.Context, key stepKey) {
 		if err == nil {
 			err = s.runStep(ctx, move)
 		}
+		s.steps.recordResult(key, err)
 		if err != nil && retry.Sleep(ctx, delay) == nil {
 			delay = min(2*delay, maxRetryDelay)
 			failureLog.Do(func() {

@@ -66,7 +66,7 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveHydrating)
 	current, roots, err := s.listHydrationRoots(ctx, move)
 	if err != nil {
-		return err
+		return errors.Join(err, s.saveHydrationFailure(ctx, move, err))
 	}
 	if err := hydration.Hydrate(ctx, s.hydration, current, roots); err != nil {
 		return err
@@ -79,6 +79,16 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveHydrated)
 	_, err = s.Registry.UpdateMove(ctx, move.ID, newTransition(registry.Releasing, registry.Hydrating))
 	return err
+}
+
+// saveHydrationFailure records why a hydration could not start. Its next progress clears that.
+func (s *Service) saveHydrationFailure(ctx context.Context, move registry.Move, cause error) error {
+	progress, err := s.Registry.GetProgress(ctx, move.ID)
+	if err != nil || progress.Failure != "" {
+		return err
+	}
+	progress.Failure, progress.BlocksPerSecond, progress.BytesPerSecond = cause.Error(), 0, 0
+	return s.Registry.SaveProgress(ctx, move, progress)
 }
 
 // releaseSource tells the source first, so that its space is collectable when a volume shows as hydrated.

@@ -73,6 +73,7 @@ type Config struct {
 type Service struct {
 	Config
 	hydration hydration.Config
+	steps     stepTracker
 }
 
 // NewService registers the service's methods on config.Link.
@@ -88,6 +89,7 @@ func newBaseService(config Config) *Service {
 	s := &Service{Config: config, hydration: hydration.Config{
 		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
 	}}
+	s.steps.steps, s.hydration.OnProgress = map[stepKey]stepProgress{}, s.steps.recordStoredBatch
 	s.registerHandlers()
 	return s
 }

@@ -48,6 +48,7 @@ func (s *Service) handleGateways(_ context.Context, _ string, addresses []string
 // followGateways keeps the addresses of all peers current. It returns nil when ctx ends.
 func (s *Service) followGateways(ctx context.Context) error {
 	for retry.Sleep(ctx, gatewayPollInterval) == nil {
+		s.Link.RefreshRelays()
 		if s.Members.GetSnapshot().SelectOwner(gatewayPollerKey) != s.Self {
 			continue
 		}

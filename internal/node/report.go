@@ -77,6 +77,7 @@ func (p *process) buildReport() report {
 	result.Warnings = append(result.Warnings, p.expiringCredentials.ListWarnings(time.Now())...)
 	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)
 	result.Warnings = append(result.Warnings, p.findings.ListWarnings()...)
+	result.Warnings = append(result.Warnings, p.moves.ListWarnings()...)
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes, IsShort: time.Since(wait.Since) < datapath.RequestStallTimeout})
 	}

@@ -37,6 +37,8 @@ type Config struct {
 	Registry *registry.Registry
 	Gateway  *gateway.Gateway
 	Index    *timeindex.Store
+	// OnProgress, if set, is called after each stored batch.
+	OnProgress func(id.Move)
 }
 
 // job is one attempt to warm or hydrate one move.
@@ -48,6 +50,8 @@ type job struct {
 
 	mutex    sync.Mutex
 	progress registry.Progress
+	// storedAt is the end of the last batch, or the start of the job.
+	storedAt time.Time
 }
 
 // Warm stores the upper index pages and the hot set of move.WarmRoot.
@@ -104,6 +108,7 @@ func runJob(ctx context.Context, config Config, move registry.Move, work func(co
 	windowBlockCount := int(float64(peer.BitsPerSecond/8/block.Size) * windowDuration.Seconds())
 	config.Index = config.Index.WithGetOptions(pool.GetOptions{IsBackground: true})
 	j := &job{Config: config, move: move, generation: state.Generation, batchSize: min(max(windowBlockCount/batchCount, minBatchSize), maxBatchSize)}
+	j.storedAt = time.Now()
 	if j.progress, err = config.Registry.GetProgress(ctx, move.ID); err != nil {
 		return err
 	}
@@ -120,6 +125,13 @@ func (j *job) openView(ctx context.Context, root block.Hash) (*timeindex.View, e
 
 func (j *job) storeBlocks(ctx context.Context, priority gateway.Priority, hashes []block.Hash) (gateway.StoreResult, error) {
 	result, err := j.Gateway.StoreBlocks(ctx, j.move.ID, priority, j.generation, hashes)
-	j.updateProgress(func(progress *registry.Progress) { progress.PulledBytes += result.PulledBytes })
+	j.updateProgress(func(progress *registry.Progress) {
+		if progress.PulledBytes += result.PulledBytes; err == nil {
+			j.storedAt = time.Now()
+		}
+	})
+	if err == nil && j.OnProgress != nil {
+		j.OnProgress(j.move.ID)
+	}
 	return result, err
 }

@@ -3,12 +3,16 @@ package hydration
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
 const (
+	// StallTimeout is the time without progress after which a move is reported as blocked.
+	StallTimeout = 30 * time.Second
+
 	minSaveInterval = time.Second
 	// saveTimePerMove limits all moves together to 20 catalog writes per second.
 	saveTimePerMove = 50 * time.Millisecond
@@ -40,7 +44,12 @@ func (j *job) runWithProgress(ctx context.Context, work func() error) error {
 			return cmp.Or(err, j.Registry.SaveProgress(ctx, j.move, final))
 		case <-time.After(max(minSaveInterval, time.Duration(len(moves))*saveTimePerMove)):
 		}
-		current := j.updateProgress(func(progress *registry.Progress) { updateRates(progress, saved, time.Since(savedAt)) })
+		current := j.updateProgress(func(progress *registry.Progress) {
+			updateRates(progress, saved, time.Since(savedAt))
+			if time.Since(j.storedAt) >= StallTimeout {
+				progress.Failure = fmt.Sprintf("no block from cluster %q was stored in the last %s", j.move.Peer, StallTimeout)
+			}
+		})
 		if savedAt = time.Now(); current != saved {
 			saved = current
 			_ = j.Registry.SaveProgress(ctx, j.move, current) // It fails only when ctx ends or is about to.

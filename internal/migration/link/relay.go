@@ -107,6 +107,35 @@ func (l *Link) getRelay(route Route) id.Node {
 	return selection.node
 }
 
+// listRelays maps each peer that this node cannot reach to its relay.
+func (l *Link) listRelays() map[string]id.Node {
+	l.relays.mutex.Lock()
+	defer l.relays.mutex.Unlock()
+	nodes := map[string]id.Node{}
+	for peer, selection := range l.relays.selections {
+		if selection.node != "" {
+			nodes[peer] = selection.node
+		}
+	}
+	return nodes
+}
+
+// RefreshRelays keeps ListRelayWarnings current while this node makes no calls.
+func (l *Link) RefreshRelays() {
+	for peer := range l.listRelays() {
+		l.getRelay(Route{Peer: peer})
+	}
+}
+
+// ListRelayWarnings names the peers to which this node sends its calls through a relay.
+func (l *Link) ListRelayWarnings() (warnings []string) {
+	for peer, relay := range l.listRelays() {
+		warnings = append(warnings, fmt.Sprintf("it cannot reach cluster %q, and sends its requests through node %s; check its route to the gateways in `varve cluster peers`", peer, relay))
+	}
+	slices.Sort(warnings)
+	return warnings
+}
+
 // startRelaySearch selects the path to route.Peer again, in the background.
 func (l *Link) startRelaySearch(route Route) {
 	r := &l.relays
