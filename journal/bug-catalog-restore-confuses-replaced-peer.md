@@ -16,8 +16,14 @@ A move stores its peer's catalog ID and a hash of its authority. The merge and t
 
 ## Cost
 
-One more read when a move starts. A move that a node of an earlier release has written has no identity: its arrival is recovered, but its departure is still attributed to the new cluster.
+One more read when a move starts.
+
+## Moves without an identity
+
+An earlier release writes none, so its departures were still attributed to the new cluster. Such a departure, if the nodes or an old replica have it and no peer lists it, now makes the restored copy `NAME-MOVE_ID` unless another copy wins. Peers get no such claim: a destination that is restored at the same time would rename the rightful copy.
+
+Open: if neither a replica nor a node has a record of the departure, the restored cluster is in the same state as one whose volume never left. Renaming all volumes whenever a peer is unpaired or replaced during a restore would be safe for that one, but would take the name from every volume after an ordinary loss of a peer. The volumes already wait for the operator's `cluster unpair` or `cluster pair`.
 
 ## Test
 
-`TestRestoreDistinguishesAFormerPeerFromItsReplacement`.
+`TestRestoreDistinguishesAFormerPeerFromItsReplacement`, `TestRestoreRenamesAVolumeThatLeftWithoutAPeerIdentity`, `TestKnownIssueUnrecordedDepartureToAReplacedPeerGivesTwoOwners`.

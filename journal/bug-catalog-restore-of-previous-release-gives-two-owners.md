@@ -14,7 +14,13 @@ The restore looked for omitted peers only in `membership/peers`, which 0.1.0 doe
 
 0.1.0 also syncs each `SetPeer` and `PrepareMove` to the audit log of the node that serves it. `cluster restore` adds the peers of those since the backup to the node's known peers, so no volume attaches until they answer or are unpaired. A second confirmation was rejected: it would ask the question that `--no-peers` has answered wrongly.
 
-One case remains: no replica survives, and no voter keeps an audit record of the pairing or of a move. Then no voter's disk names the peer.
+One case remains: no replica survives, and no voter keeps an audit record of the pairing or of a move. Then no voter's disk names the peer, and `--no-peers` is the operator's decision that the volumes may attach. No remaining option closes it:
+
+| Option | Why not |
+| --- | --- |
+| Hold or rename all volumes after a restore of 0.1.0 | The operator would release them with the same belief. |
+| Take a call from an unknown peer as a report of it | A peer on 0.1.0 makes no calls, others may call after the attach, and an unpaired cluster could stop all attaches. |
+| Search the audit logs of the other nodes | Clients prefer the configured voters, so these rarely have the record. |
 
 ## Cost
 
@@ -22,4 +28,4 @@ The command reads the audit log once. A peer that was paired and unpaired since 
 
 ## Test
 
-`TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog`.
+`TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog`, `TestKnownIssueRestoreWithoutAnyRecordOfAPeerGivesTwoOwners`.

@@ -1,0 +1,19 @@
+# A purge omits clones of earlier releases
+
+Found by a model reading the code. After 0.2.0 had moved a volume and its clone, the purge of the volume listed no retainer.
+
+**Cause.** The clone names the ID from before the move, and an earlier release stores no `FormerIDs`.
+
+**Fix.** The purge takes those IDs from the records of the moves. A move counts if it created the present record, or if its manifest has the volume's name and creation time.
+
+**Cost:** a purge lists the moves.
+
+**Open.** No record has the link if an earlier release has purged a clone in between, or if this cluster has no record or manifest of a move that such a release made. Three substitutes were considered and rejected:
+
+| Substitute | Why not |
+| --- | --- |
+| List every clone whose source is unknown | Operators purge what the list names, so this would destroy unrelated volumes. |
+| Compare blocks | Unrelated file systems share blocks, and a related clone may share only expired history. |
+| Read the clone's first event | It names only the purged clone. |
+
+**Test:** `TestPurgeListsTheClonesOfAVolumeThatAnEarlierReleaseImported`, `TestKnownIssuePurgeOmitsACloneWhoseSourceAnEarlierReleasePurged`.
