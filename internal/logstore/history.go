@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -16,6 +17,8 @@ import (
 const (
 	historyFileName  = "boots"
 	maxHistoryLength = 1 << 16
+	// spareHistoryFileName holds the space for the next history. Its content is never read.
+	spareHistoryFileName = historyFileName + ".spare"
 )
 
 // bootHistory lists the processes that have used the directory since it was created
@@ -71,7 +74,7 @@ func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 	return decodeEnvelope(magic, encoded)
 }
 
-// recordBoot stores previous followed by this boot. On a full disk, it deletes files without entries to make room.
+// recordBoot stores previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
 func (s *Store) recordBoot(previous bootHistory) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
 	// A corrupt file may have no entries, and the old history must not outlast that evidence.
@@ -135,5 +138,37 @@ func (s *Store) writeHistory(history bootHistory) error {
 	for _, boot := range history[max(0, len(history)-maxHistoryLength):] {
 		content = byteOrder.AppendUint64(content, uint64(boot))
 	}
-	return fileio.ReplaceFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, historyFileName), encodeEnvelope(historyMagic, content))
+	fileSystem, encoded := s.config.FS, encodeEnvelope(historyMagic, content)
+	path, sparePath := fileSystem.PathJoin(s.config.Directory, historyFileName), fileSystem.PathJoin(s.config.Directory, spareHistoryFileName)
+	err := fileio.ReplaceFile(fileSystem, path, slices.Clone(encoded))
+	spare, spareErr := fileSystem.Stat(sparePath)
+	if errors.Is(err, unix.ENOSPC) && spareErr == nil && s.replaceWithSpare(path, sparePath, encoded) == nil {
+		return nil
+	}
+	if err == nil && (spareErr != nil || (spare.Size()-1)/pageSize < int64(len(encoded)-1)/pageSize) {
+		_ = fileio.ReplaceFile(fileSystem, sparePath, encoded) // The next start repeats a failed write.
+	}
+	return err
+}
+
+// replaceWithSpare is fileio.ReplaceFile without an allocation. It frees no block either, because
+// another program would take it: the previous file at path becomes the spare.
+func (s *Store) replaceWithSpare(path, sparePath string, content []byte) error {
+	fileSystem, previousPath := s.config.FS, path+".previous"+temporarySuffix
+	file, err := fileSystem.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, 0)
+	if err := errors.Join(err, unix.Ftruncate(int(file.Fd()), int64(len(content))), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	linkErr := fileSystem.Link(path, previousPath)
+	if err := errors.Join(fileSystem.Rename(sparePath, path), fileio.SyncDirectory(fileSystem, s.config.Directory)); err != nil {
+		return err
+	}
+	if linkErr == nil {
+		_ = fileSystem.Rename(previousPath, sparePath) // After a failure, a start with free space creates another spare.
+	}
+	return nil
 }
