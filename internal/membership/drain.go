@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,20 @@ func (r *Registry) RequireActive(name id.Node) catalog.Option {
 			return fmt.Errorf("%s: %w", name, ErrNotActive)
 		}
 		return err
+	}
+}
+
+// ErrActive means that a node is neither draining, destroyed nor removed.
+var ErrActive = errors.New("node is active")
+
+// RequireNotActive fails a transaction with ErrActive if the state of the node name is Active.
+func (r *Registry) RequireNotActive(name id.Node) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		err := r.RequireActive(name)(tx)
+		if errors.Is(err, ErrNotActive) {
+			return nil
+		}
+		return cmp.Or(err, ErrActive)
 	}
 }
 

@@ -102,15 +102,35 @@ func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 	if err := beginDrain(ctx, s.catalog, s.members.GetSnapshot(), name); err != nil {
 		return err
 	}
-	if err := s.tables.WaitUntilDelisted(ctx, name); err != nil {
-		return err
-	}
-	return retry.UntilSuccess(ctx, func() error {
-		if err := s.checkHoldsNoLog(ctx, name); err != nil {
-			return err
+	return finishDrain(ctx, s.catalog, name, func() error {
+		if _, isListed := s.tables.GetTable().FindNode(name); isListed {
+			return fmt.Errorf("other nodes do not have all blocks of node %s yet", name)
 		}
-		return s.members.RemoveNode(ctx, name)
+		return s.checkHoldsNoLog(ctx, name)
 	})
+}
+
+// finishDrain removes the node name once checkEmpty returns nil and the node is no voter.
+// It fails if the node becomes active, as it does at a start after it was declared destroyed.
+func finishDrain(ctx context.Context, metadata *catalog.Catalog, name id.Node, checkEmpty func() error) error {
+	registry := membership.NewRegistry(metadata)
+	err := retry.UntilSuccess(ctx, func() error {
+		_, err := metadata.Transact(ctx, registry.RequireNotActive(name))
+		if err == nil {
+			err = checkEmpty()
+		}
+		if err == nil {
+			err = registry.RemoveNode(ctx, name, registry.RequireNotActive(name))
+		}
+		if errors.Is(err, membership.ErrActive) {
+			return retry.Permanent(err)
+		}
+		return err
+	})
+	if errors.Is(err, membership.ErrActive) {
+		return status.Errorf(codes.FailedPrecondition, "node %s has become active again during its drain, and was not removed; repeat the command to remove it", name)
+	}
+	return err
 }
 
 // beginDrain leaves the node draining and without attachments, which no attach can then add.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -111,4 +112,24 @@ func TestDeclarationAppliesToTheCurrentProcessUnderAnOutdatedView(t *testing.T) 
 		node, _ := current.GetNode("n1")
 		require.Equal(t, membership.Destroyed, node.State)
 	})
+}
+
+func TestDrainEndsWhenItsNodeIsActiveAgain(t *testing.T) {
+	for name, checkResult := range map[string]error{"while it has data": errors.New("the node has blocks"), "just before its removal": nil} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := catalogtest.NewStore()
+				metadata, members := catalog.New(store), registerSixNodes(t, store)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, beginDrain(ctx, metadata, members.GetSnapshot(), "n0"))
+				require.ErrorContains(t, finishDrain(ctx, metadata, "n0", func() error {
+					require.NoError(t, membership.NewRegistry(metadata).SetState(ctx, "n0", membership.Active))
+					return checkResult
+				}), "active again")
+				synctest.Wait()
+				require.Equal(t, 6, members.GetSnapshot().CountNodes())
+			})
+		})
+	}
 }
