@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
@@ -76,12 +78,16 @@ func (f *fixture) createDisk(name string) disk {
 }
 
 // createStableDisk is createDisk for a test that needs all nodes in the log and no destage. A first
-// segment may omit a slow node, and its replacement starts a destage.
+// segment may omit a slow node, and its replacement starts a destage. So does the attach event, which follows the export.
 func (f *fixture) createStableDisk(name string) disk {
 	created := f.createDisk(name)
 	f.waitUntil("all nodes are log members", func() bool {
 		segments := f.getRecord(name).Segments
 		return len(segments) == 1 && len(segments[0].Members) == len(f.Nodes)
+	})
+	f.waitUntil("the attach event is published", func() bool {
+		history, err := f.Nodes[0].Manager.ReadHistory(f.ctx, volume.HistoryRequest{Name: name, Bucket: time.Hour})
+		return err == nil && slices.ContainsFunc(history.Events, func(event timeindex.Event) bool { return event.Kind == timeindex.EventAttach })
 	})
 	f.publishVolume(name)
 	return created
