@@ -1,16 +1,19 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T) {
@@ -38,5 +41,35 @@ func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T
 		}
 		time.Sleep(time.Minute)
 		require.True(t, f.GetNode("n0").Store.GetUsage().Full)
+	})
+}
+
+func TestKnownIssueFullOwnerKeepsThePoolUnhealthyAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		capacityBytes := uint64(16 << 20)
+		f := newFixture(t, pooltest.ClusterOptions{ConfigureStore: func(name id.Node, config *blockstore.Config) {
+			if name == "n1" {
+				config.CapacityBytes = capacityBytes
+			}
+		}})
+		for seed := range 2 * capacityBytes / (100 * block.Size) {
+			f.putBlocks(1+seed, 100)
+		}
+		blocks := f.putBlocks(1000, 100)
+		require.True(t, f.GetNode("n1").Store.GetUsage().Full)
+		f.waitUntilHealthy()
+
+		f.StartNode("n2", f.killNode("n2"))
+		time.Sleep(time.Minute)
+		f.requireThreeCopies(blocks)
+		var violation error
+		if status := f.getStatus(); !status.Healthy {
+			violation = fmt.Errorf("the blocks have three copies, but the status reports %v", status.Problems)
+		}
+		testenv.ExpectFailure(t, violation)
+
+		capacityBytes *= 2
+		f.StartNode("n1", f.killNode("n1"))
+		f.waitUntilConverged()
 	})
 }

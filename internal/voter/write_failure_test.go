@@ -248,18 +248,7 @@ func TestVotersTakeRaftSnapshotsOnFullDisks(t *testing.T) {
 	c, disk := startClusterOnSmallDisk(t)
 	c.waitUntilFollowing(0, 1, 2)
 	fillDisk(t, disk)
-	records := catalog.NewCollection[int](c.catalog, "counter")
-	var writers errgroup.Group
-	const writerCount = 100
-	for writer := range writerCount {
-		writers.Go(func() (err error) {
-			for index := 0; err == nil && index <= etcdserver.DefaultSnapshotCount/writerCount; index++ {
-				_, err = c.catalog.Transact(c.ctx, func(tx *catalog.Transaction) error { return records.Write(tx, fmt.Sprint(writer), index) })
-			}
-			return err
-		})
-	}
-	require.NoError(t, writers.Wait())
+	c.commitCounters(etcdserver.DefaultSnapshotCount)
 	c.waitUntil("the log has a snapshot", func() bool {
 		snapshot, _ := readLastSnapshot(filepath.Join(c.settings[0].Directory, replicaDirectoryName))
 		return snapshot.GetIndex() >= etcdserver.DefaultSnapshotCount
@@ -290,4 +279,59 @@ func TestVotersOnFullDisksStopWithoutExitAndRecoverWithSpace(t *testing.T) {
 	c.waitUntilUp(0, 1)
 	c.waitUntil("node 2 votes again", func() bool { return c.fetchNodeReport(2).IsFollowing })
 	c.requireVolumes("in-reserved-space")
+}
+
+// commitCounters makes more than minCommitCount small commits.
+func (c *testCluster) commitCounters(minCommitCount int) {
+	records := catalog.NewCollection[int](c.catalog, "counter")
+	var writers errgroup.Group
+	const writerCount = 100
+	for writer := range writerCount {
+		writers.Go(func() (err error) {
+			for index := 0; err == nil && index <= minCommitCount/writerCount; index++ {
+				_, err = c.catalog.Transact(c.ctx, func(tx *catalog.Transaction) error { return records.Write(tx, fmt.Sprint(writer), index) })
+			}
+			return err
+		})
+	}
+	require.NoError(c.t, writers.Wait())
+}
+
+func TestVoterThatIsFarBehindOnAFullDiskCatchesUpWithSpace(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.waitUntilFollowing(0, 1, 2)
+	freeSpace := fillDisk(t, disk)
+	c.killNodes(0)
+	c.commitCounters(int(etcdserver.DefaultSnapshotCatchUpEntries) + 200)
+	c.createVolume("missed")
+	c.startNodes(0)
+	c.waitUntilUp(0)
+	c.waitUntil("the status does not count the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "2 running voters")
+	})
+
+	freeSpace()
+	c.waitUntilFollowing(0)
+	c.killNodes(1)
+	c.requireVolumes("missed")
+}
+
+func TestKnownIssueCommitsUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	fillDisk(t, disk)
+	c.createVolume("in-reserved-space")
+	records := catalog.NewCollection[[]byte](c.catalog, "padding")
+	var violation error
+	for index := 0; violation == nil && index < 128; index++ {
+		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
+		_, err := c.catalog.Transact(ctx, records.PutRecord("record", make([]byte, 256<<10)))
+		cancel()
+		require.NoError(t, retry.Sleep(c.ctx, manageInterval/4))
+		if message := c.service.GetStatus(c.ctx).Message; err != nil && strings.Contains(message, unix.ENOSPC.Error()) {
+			violation = fmt.Errorf("commit %d of one record failed: %s", index, message)
+		}
+	}
+	testenv.ExpectFailure(t, violation)
 }
