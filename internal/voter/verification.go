@@ -86,13 +86,17 @@ func (s *Service) inspectRunningReplica(ctx context.Context, running *server) (e
 
 // inspectOpenDatabase inspects the last commit of the database. A snapshot of the backend would force another commit.
 func (s *server) inspectOpenDatabase(path string, verifyMembers func([]member) error) error {
+	return s.viewLastCommit(func(tx *bolt.Tx) error {
+		summary, err := inspectTransaction(tx, path, func(catalog.Entry) {})
+		return errors.Join(err, verifyMembers(summary.members))
+	})
+}
+
+func (s *server) viewLastCommit(view func(*bolt.Tx) error) error {
 	return s.readDatabase(func(mvcc.KV) error {
 		readTx := s.etcd.Backend().ConcurrentReadTx()
 		defer readTx.RUnlock()
-		return (*getPrivateField[*bolt.Tx](readTx, "baseReadTx", "tx")).DB().View(func(tx *bolt.Tx) error {
-			summary, err := inspectTransaction(tx, path, func(catalog.Entry) {})
-			return errors.Join(err, verifyMembers(summary.members))
-		})
+		return (*getPrivateField[*bolt.Tx](readTx, "baseReadTx", "tx")).DB().View(view)
 	})
 }
 

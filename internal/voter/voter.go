@@ -70,8 +70,10 @@ type Config struct {
 	ReplacementDelay time.Duration
 	// QuotaBytes limits the pages in use in the database. The default is 8 GiB.
 	QuotaBytes int64
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// MaxLockedBytes limits the part of the database that is locked in memory. The default is DefaultMaxLockedBytes.
+	MaxLockedBytes int64
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Service follows the set of voters, and runs an etcd member while this node is one.
@@ -124,6 +126,7 @@ func Open(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, defaultReplacementDelay)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, defaultQuotaBytes)
+	config.MaxLockedBytes = cmp.Or(config.MaxLockedBytes, DefaultMaxLockedBytes)
 	if config.GetDirectoryCatalogID == nil {
 		config.GetDirectoryCatalogID = func() id.Catalog { return "" }
 	}
