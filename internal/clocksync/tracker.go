@@ -95,6 +95,9 @@ func (t *Tracker) ListSteps(after clock.StepNumber) clock.StepList {
 	return nil
 }
 
+// IsSynchronized reports whether WaitUntilSynchronized would return at once.
+func (t *Tracker) IsSynchronized() bool { return t.median.Load() != nil }
+
 // WaitUntilSynchronized returns once a majority of the voters has answered.
 func (t *Tracker) WaitUntilSynchronized(ctx context.Context) error {
 	return notify.Wait(ctx, t.synchronized)

@@ -64,6 +64,8 @@ type AgentConfig struct {
 	SaveClusterVersion func(version.Cluster) error
 	// BeforeRejoin, if set, must succeed before this process is up again after it has counted as down.
 	BeforeRejoin func(context.Context) error
+	// IsClockSynchronized, if set, reports whether this process knows cluster time. It is used only with Endpoint.
+	IsClockSynchronized func() bool
 	// Locks are held by this process until it exits. A predecessor that had one of them is replaced at once.
 	Locks []LockID
 	// Endpoint, if set, checks its connections against the view.
@@ -84,8 +86,8 @@ type Agent struct {
 	restoreTime atomic.Int64
 	// heartbeatCount counts the heartbeats that have reached the catalog's leader.
 	heartbeatCount atomic.Int64
-	// reportedUnreachable is the newest nodeRecord.Unreachable of this node in the catalog.
-	reportedUnreachable atomic.Pointer[[]id.Boot]
+	// ownLiveness is the newest liveness record of this node in the catalog.
+	ownLiveness atomic.Pointer[nodeRecord]
 }
 
 // cacheFile lets a restarted node name its peers before the catalog is available.
@@ -202,7 +204,7 @@ func (a *Agent) watchNodes(ctx context.Context, needsLivenessRestore chan<- stru
 			return
 		}
 		snapshot = adopted
-		a.reportedUnreachable.Store(new(records[livenessKeyPrefix+string(a.config.Self.Name)].Value.Unreachable))
+		a.ownLiveness.Store(new(records[livenessKeyPrefix+string(a.config.Self.Name)].Value))
 		if !slices.Equal(snapshot.nodes, a.GetSnapshot().nodes) || snapshot.clusterVersion != a.GetSnapshot().clusterVersion {
 			revisions.observeRecords(records, a.config.Self)
 			a.updateEndpoint(snapshot, revisions)

@@ -24,12 +24,12 @@ const (
 	connectivityReportInterval = 5 * time.Second
 )
 
-// monitorConnectivity keeps nodeRecord.Unreachable current. Heartbeats pass through any voter,
+// monitorConnectivity keeps nodeRecord.Unreachable and AwaitsClock current. Heartbeats pass through any voter,
 // so they do not show that a node reaches the others.
 func (a *Agent) monitorConnectivity(ctx context.Context) error {
 	var failureCounts map[id.Boot]int
 	var reportTime time.Time
-	for ctx.Err() == nil {
+	for roundCount := 1; ctx.Err() == nil; roundCount++ {
 		heartbeatCount := a.heartbeatCount.Load()
 		failureCounts = a.probePeers(ctx, failureCounts)
 		if a.heartbeatCount.Load() == heartbeatCount { // Without a quorum, a failed node remains up.
@@ -43,11 +43,13 @@ func (a *Agent) monitorConnectivity(ctx context.Context) error {
 			}
 		}
 		slices.Sort(unreachable)
-		if reported := a.reportedUnreachable.Load(); reported == nil || slices.Equal(*reported, unreachable) || time.Since(reportTime) < connectivityReportInterval {
+		awaitsClock := roundCount >= unreachableProbeCount && a.config.IsClockSynchronized != nil && !a.config.IsClockSynchronized()
+		reported := a.ownLiveness.Load()
+		if reported == nil || slices.Equal(reported.Unreachable, unreachable) && reported.AwaitsClock == awaitsClock || time.Since(reportTime) < connectivityReportInterval {
 			continue
 		}
 		reportTime = time.Now()
-		if err := a.reportUnreachable(ctx, unreachable); err != nil {
+		if err := a.reportUnreachable(ctx, unreachable, awaitsClock); err != nil {
 			a.config.Logger.Debug("cannot report the unreachable nodes", "error", err)
 		}
 	}
@@ -86,7 +88,7 @@ func (a *Agent) selectProbedPeers(failureCounts map[id.Boot]int) (peers []Node) 
 	return peers
 }
 
-func (a *Agent) reportUnreachable(ctx context.Context, unreachable []id.Boot) error {
+func (a *Agent) reportUnreachable(ctx context.Context, unreachable []id.Boot, awaitsClock bool) error {
 	ctx, cancel := context.WithTimeout(ctx, connectivityReportInterval)
 	defer cancel()
 	key := livenessKeyPrefix + string(a.config.Self.Name)
@@ -95,14 +97,15 @@ func (a *Agent) reportUnreachable(ctx context.Context, unreachable []id.Boot) er
 		if err != nil || record.Value.Boot != a.config.Self.Boot {
 			return err
 		}
-		record.Value.Unreachable = unreachable
+		record.Value.Unreachable, record.Value.AwaitsClock = unreachable, awaitsClock
 		return a.records.Write(tx, key, record.Value)
 	})
 	return err
 }
 
 // markPartlyConnected attributes each broken link between nodes that are up to the end with more broken
-// links, or to both. The other nodes then all reach each other. If there would be none, it marks no node.
+// links, or to both. It also marks the nodes that await their clocks.
+// The other nodes then all reach each other. If there would be none, it marks no node.
 func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRecord]) {
 	indexes := map[id.Boot]int{}
 	for index, node := range nodes {
@@ -124,6 +127,11 @@ func markPartlyConnected(nodes []Node, records map[string]catalog.Record[nodeRec
 		linkCounts[ends[1]]++
 	}
 	marked := map[int]bool{}
+	for _, index := range indexes {
+		if records[livenessKeyPrefix+string(nodes[index].Name)].Value.AwaitsClock {
+			marked[index] = true
+		}
+	}
 	for ends := range brokenLinks {
 		for _, index := range ends {
 			if linkCounts[index] == max(linkCounts[ends[0]], linkCounts[ends[1]]) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,24 +43,49 @@ func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
 					t.Cleanup(func() { require.NoError(t, <-result) })
 					agent = started
 				}
-				requireOwners := func(expected []id.Node) {
-					time.Sleep(30 * time.Second)
-					var owners []id.Node
-					for key := range uint64(1000) {
-						owners = append(owners, agent.GetSnapshot().SelectOwner(key))
-					}
-					slices.Sort(owners)
-					require.Equal(t, expected, slices.Compact(owners))
-					require.False(t, slices.ContainsFunc(agent.GetSnapshot().ListNodes(), func(node membership.Node) bool { return !node.Up }))
-				}
-				requireOwners(allNodes)
+				requireOwners(t, agent, allNodes)
 				for _, cut := range test.cuts {
 					network.Cut(cut[0], cut[1])
 				}
-				requireOwners(test.expectedOwners)
+				requireOwners(t, agent, test.expectedOwners)
 				network.Heal()
-				requireOwners(allNodes)
+				requireOwners(t, agent, allNodes)
 			})
 		})
 	}
+}
+
+func requireOwners(t *testing.T, agent *membership.Agent, expected []id.Node) {
+	time.Sleep(30 * time.Second)
+	var owners []id.Node
+	for key := range uint64(1000) {
+		owners = append(owners, agent.GetSnapshot().SelectOwner(key))
+	}
+	slices.Sort(owners)
+	require.Equal(t, expected, slices.Compact(owners))
+	require.False(t, slices.ContainsFunc(agent.GetSnapshot().ListNodes(), func(node membership.Node) bool { return !node.Up }))
+}
+
+func TestNodeOwnsNothingWhileItsClockIsUnsynchronized(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
+		store, network := startMonitoredStore(t), transporttest.NewNetwork(t)
+		var isSynchronized atomic.Bool
+		var agent *membership.Agent
+		for _, node := range []id.Node{"n0", "n1"} {
+			started, err := membership.NewAgent(membership.AgentConfig{
+				Self:    membership.Node{Name: node, Address: string(node), Boot: id.NewRandom[id.Boot](), Directory: id.NewRandom[id.Directory]()},
+				Catalog: catalog.New(store.NewClient()), Directory: t.TempDir(), Endpoint: network.AddEndpoint(node), Logger: slog.New(slog.DiscardHandler),
+				IsClockSynchronized: func() bool { return node == "n1" || isSynchronized.Load() },
+			})
+			require.NoError(t, err)
+			result := make(chan error, 1)
+			go func() { result <- started.Run(t.Context()) }()
+			t.Cleanup(func() { require.NoError(t, <-result) })
+			agent = started
+		}
+		requireOwners(t, agent, []id.Node{"n1"})
+		isSynchronized.Store(true)
+		requireOwners(t, agent, []id.Node{"n0", "n1"})
+	})
 }

@@ -44,6 +44,8 @@ type nodeRecord struct {
 	Locks []LockID `cbor:",omitempty"`
 	// Unreachable lists, sorted, the processes that are up but do not answer this one.
 	Unreachable []id.Boot `cbor:",omitempty"`
+	// AwaitsClock means that the process cannot complete its start, because it does not know cluster time.
+	AwaitsClock bool `cbor:",omitempty"`
 	// Claimant is a process that replaces Boot unless Boot clears the field, as it does if RejectsClaims.
 	Claimant      id.Boot `cbor:",omitempty"`
 	RejectsClaims bool    `cbor:",omitempty"`

@@ -68,9 +68,10 @@ type Node struct {
 	StoreFailedSince time.Time
 	// MaxClusterVersion is the highest cluster version that the process Boot supports.
 	MaxClusterVersion version.Cluster
-	// MaintenanceEnd is the wall-clock time until which downtime of the node is planned. It may have passed.
+	// MaintenanceEnd is the cluster time until which downtime of the node is planned. It may have passed.
 	MaintenanceEnd time.Time
-	// IsPartlyConnected means that the node is up, but is the likely cause of a broken link to another node that is.
+	// IsPartlyConnected means that the node is up, but is the likely cause of a broken link to another node that is,
+	// or gets no timely replies to its first clock probes.
 	IsPartlyConnected bool `cbor:",omitempty"`
 	// UnreachableCount is the number of nodes that are up and that this one reports as unreachable.
 	UnreachableCount int `cbor:",omitempty"`

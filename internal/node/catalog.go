@@ -24,6 +24,7 @@ func (p *process) openCatalog() (err error) {
 		GetDirectoryCatalogID: p.directories.GetCatalogID,
 		PeerListener:          p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
 		ClientListener:        p.mux.Listen(pki.ServiceCatalogClient, pki.RoleNode),
+		MaxLockedBytes:        p.memory.ScaleSize(voter.DefaultMaxLockedBytes),
 		Logger:                p.logger, Registerer: p.registry,
 	})
 	if err != nil {
@@ -55,13 +56,14 @@ func (p *process) openCatalog() (err error) {
 		Self: p.self, Catalog: p.catalog, FS: p.environment.FS, Directory: p.getDataPath(membershipDirectoryName), Logger: p.logger,
 		CatalogID: p.directories.GetCatalogID(), SaveCatalogID: p.directories.saveCatalogID, Endpoint: p.endpoint,
 		ClusterVersion: p.directories.findClusterVersion(), SaveClusterVersion: p.directories.saveClusterVersion,
-		BeforeRejoin: func(ctx context.Context) error { return p.logServer.FollowRestore(ctx) },
-		Locks:        p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
+		IsClockSynchronized: p.clock.IsSynchronized,
+		BeforeRejoin:        func(ctx context.Context) error { return p.logServer.FollowRestore(ctx) },
+		Locks:               p.environment.ListLockIDs(p.options.DataDirectory, p.options.ListenAddress),
 	})
 	return err
 }
 
-// joinCluster returns once the node is registered and knows cluster time.
+// joinCluster returns once the node is registered.
 func (p *process) joinCluster(ctx context.Context) error {
 	p.startTask("catalog voter", func(ctx context.Context) error { return p.voters.Run(ctx, p.catalog, p.members) })
 	if err := notify.Wait(ctx, p.voters.Ready()); err != nil {
@@ -78,7 +80,7 @@ func (p *process) joinCluster(ctx context.Context) error {
 		p.clock.Run(ctx)
 		return nil
 	})
-	return p.clock.WaitUntilSynchronized(ctx)
+	return nil
 }
 
 // followRevocations returns a channel that is closed once the list has been read from the catalog.

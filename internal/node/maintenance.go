@@ -33,7 +33,7 @@ func (s *clusterService) SetMaintenance(ctx context.Context, request *varvev1.Se
 			return nil, status.Errorf(codes.FailedPrecondition, "node %s is %s, so its replacement cannot be postponed; leave it out", name, node.State)
 		}
 	}
-	end := time.Now().Add(duration)
+	end := s.readClusterTime().Add(duration)
 	for _, name := range request.Nodes {
 		if err := s.members.SetMaintenanceEnd(ctx, id.Node(name), end); err != nil {
 			return nil, err
@@ -42,9 +42,12 @@ func (s *clusterService) SetMaintenance(ctx context.Context, request *varvev1.Se
 	return &varvev1.SetMaintenanceResponse{Nodes: request.Nodes, EndTime: timestamppb.New(end)}, nil
 }
 
-// addMaintenanceStatus accepts a nil table.
-func addMaintenanceStatus(cluster *varvev1.ClusterStatus, members *membership.Snapshot, table *placement.Table) {
-	now := time.Now()
+func (p *process) readClusterTime() time.Time {
+	return time.Unix(0, int64(p.clock.ReadInterval().Midpoint()))
+}
+
+// addMaintenanceStatus accepts a nil table. now is cluster time.
+func addMaintenanceStatus(cluster *varvev1.ClusterStatus, members *membership.Snapshot, table *placement.Table, now time.Time) {
 	var postponedUntil map[id.Node]time.Time
 	if table != nil {
 		postponedUntil = table.FindPostponedNodes(members, now)

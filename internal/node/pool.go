@@ -61,21 +61,25 @@ func (p *process) openPool() error {
 	return nil
 }
 
-// startPool returns once the node has a placement table.
+// startPool returns once the node knows cluster time and has a placement table.
 func (p *process) startPool(ctx context.Context) error {
 	p.startTask("block store availability", func(ctx context.Context) error {
 		return p.members.ReportStoreAvailability(ctx, p.blocks.GetAvailability)
 	})
 	p.startTask("placement cache", p.tables.Run)
+	p.startTask("disk cache", p.diskCache.Run)
+	p.startTask("pool client", p.pool.Run)
+	p.startTask("repair", p.repair.Load().Run)
+	// The node is up, so the repairs of other nodes wait for the tasks above, which need no cluster time.
+	if err := p.clock.WaitUntilSynchronized(ctx); err != nil {
+		return err
+	}
 	p.startTask("placement controller", placement.NewController(placement.ControllerConfig{
 		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,
 		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), JoinTimeoutPerNode: joinTimeoutPerNode, Logger: p.logger,
 		GetDownTimeout:      func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
-		GetRequiredCapacity: p.estimateRequiredCapacity,
+		GetRequiredCapacity: p.estimateRequiredCapacity, ReadClusterTime: p.readClusterTime,
 	}).Run)
-	p.startTask("disk cache", p.diskCache.Run)
-	p.startTask("pool client", p.pool.Run)
-	p.startTask("repair", p.repair.Load().Run)
 	_, err := p.tables.WaitForVersion(ctx, 1)
 	return err
 }

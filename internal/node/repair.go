@@ -44,6 +44,9 @@ func (p *process) reportLoss(loss blockstore.HashRange) {
 func (p *process) publishDirectWrites(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, scrubPublishTimeout)
 	defer cancel()
+	if err := p.clock.WaitUntilSynchronized(ctx); err != nil {
+		return err
+	}
 	return p.volumes.PublishDirectWrites(ctx)
 }
 

@@ -49,7 +49,7 @@ func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequ
 	status := observed.computeStatus()
 	status.Cluster = s.join.Cluster
 	addVersionStatus(status, s.members.GetSnapshot())
-	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable())
+	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable(), s.readClusterTime())
 	addReleaseCommand(status, observed.voters.Faulty...)
 	return status, nil
 }

@@ -50,7 +50,9 @@ type ControllerConfig struct {
 	GetDownTimeout func() time.Duration
 	// GetRequiredCapacity, if set, returns the capacity that all copies take, or zero if that is unknown.
 	GetRequiredCapacity func() uint64
-	Logger              *slog.Logger
+	// ReadClusterTime is the clock of membership.Node.MaintenanceEnd. The default is time.Now.
+	ReadClusterTime func() time.Time
+	Logger          *slog.Logger
 }
 
 // Controller changes the table when nodes join, drain or stay down. It runs on
@@ -68,6 +70,9 @@ type Controller struct {
 // NewController returns a controller that does nothing until Run.
 func NewController(config ControllerConfig) *Controller {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.ReadClusterTime == nil {
+		config.ReadClusterTime = time.Now
+	}
 	return &Controller{config: config}
 }
 
@@ -157,7 +162,12 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	}
 	current := table.listTargetNodes()
 	members := c.config.Members.GetSnapshot()
-	selection := selectNodes(current, members, c.config.GetDownTimeout(), table.FindPostponedNodes(members, now), now)
+	clusterTime := c.config.ReadClusterTime()
+	postponedUntil := table.FindPostponedNodes(members, clusterTime)
+	for name, end := range postponedUntil {
+		postponedUntil[name] = now.Add(end.Sub(clusterTime))
+	}
+	selection := selectNodes(current, members, c.config.GetDownTimeout(), postponedUntil, now)
 	if table.CountFormerHolders() > MaxTargetCount*table.GetPartitionCount() {
 		selection.postponeJoins(current)
 	}

@@ -27,6 +27,8 @@ type controllerFixture struct {
 	tables  *Cache
 
 	requiredBytes atomic.Uint64
+	// clockOffset is cluster time minus the controllers' wall clock.
+	clockOffset atomic.Int64
 }
 
 // runControllers runs test in fake time, with one controller for each name.
@@ -44,6 +46,7 @@ func runControllers(t *testing.T, names []id.Node, test func(*testing.T, *contro
 				Self: name, Catalog: fixture.catalog, Members: fixture.members, Tables: tables,
 				PartitionCount: 16, InitialNodeCount: 5,
 				GetDownTimeout: func() time.Duration { return testDownTimeout }, GetRequiredCapacity: fixture.requiredBytes.Load,
+				ReadClusterTime: func() time.Time { return time.Now().Add(time.Duration(fixture.clockOffset.Load())) },
 			})
 			group.Go(func() error { return tables.Run(ctx) })
 			group.Go(func() error { return controller.Run(ctx) })
@@ -164,4 +167,19 @@ func TestFirstTableWaitsWhileNodesKeepJoining(t *testing.T) {
 	table, _, err := controller.planFirstTable(deadline)
 	require.NoError(t, err)
 	require.Len(t, table.GetNodes(), 40)
+}
+
+func TestMaintenanceEndsInClusterTime(t *testing.T) {
+	for _, offset := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		runControllers(t, fiveNames, func(t *testing.T, f *controllerFixture) {
+			f.clockOffset.Store(int64(offset))
+			f.getTableAfter(0)
+			node := membershiptest.NewNode("a")
+			node.MaintenanceEnd = time.Now().Add(offset + time.Hour)
+			f.members.SetNode(node)
+			f.members.SetUp("a", false)
+			require.EqualValues(t, 1, f.getTableAfter(time.Hour-time.Second).Version)
+			require.EqualValues(t, 2, f.getTableAfter(2*time.Second).Version)
+		})
+	}
 }
