@@ -10,6 +10,6 @@ A child process was rejected: the heartbeat monitor, fencing and verification al
 
 A node with a broken disk now stays up, so the leader [replaces a voter that saves no entries](bug-hung-voter-is-never-replaced.md).
 
-**Cost.** A failure that leaves a lock held leaks the goroutines, the index and the mapping of that member, so the restart delay doubles up to an hour. A bad sector under an uncached page of the mapped database still ends the process (by the code; not run).
+**Cost.** A failure that leaves a lock held leaks the goroutines, the index and the mapping of that member, so the restart delay doubles up to an hour. A bad sector under an uncached page of the mapped database was a [separate bug](bug-bad-sector-under-catalog-database-ends-node.md).
 
 **Test.** `TestLeaderRecoversFromAFailedWriteWithoutRestart`, `TestNoCommitSucceedsWhileMostLogsFail`.

@@ -13,6 +13,7 @@ on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating 
 | A closed client's write was admitted | The test closed the client and opened the gate during one admission attempt, which correctly counts as earlier. | The test waits for the attempt. |
 | A restore "sent to a-4" failed on an isolated node | Clients learn all members and hedge after 25 ms, so a test's client of one node could use another. | Its dialer reaches only that node. |
 | Most voter tests timed out together | Probably their syncs, on a disk shared with linkers | Their data is in memory, like that of the other test clusters. |
+| `TestRestorePassesVolumesWithUnreachableIndexes`: "some deletions did not block", in 6 of 79 runs with `-race` under load | A writer publishes its attach event after the export, which replaced the root that the test blocks. A recovery by the maintenance scan was a wrong first guess: without scans, 9 of 151 runs failed. | The fixture waits for that event. 160 runs passed. |
 
 `TestResumedRecordCompletesAnInterruptedMove` kills the recorder at a move's offer and expects the clusters to finish that move. A quarter of the recorder's moves raced with an abort.
 Once the abort won, and the recorder had prepared a second move when it was killed, which nobody committed. The race is now the separate action `abort`.
