@@ -86,32 +86,49 @@ type claimsRequest struct {
 	Path, Asked []string
 }
 
-// lastMoves holds, by peer and volume name, the newest imported move. A peer that another cluster of its name
+// lastMoves holds, by peer and volume name, the imported moves, newest first. A peer that another cluster of its name
 // has replaced gets formerPeerSuffix, which no paired cluster has.
-type lastMoves map[string]map[string]registry.Move
+type lastMoves map[string]map[string][]registry.Move
 
 const formerPeerSuffix = " (former)"
 
 func findLastMoves(moves []registry.Move, peers []registry.Peer) lastMoves {
 	last := lastMoves{}
-	for _, move := range moves {
+	for _, move := range slices.SortedFunc(slices.Values(moves), func(a, b registry.Move) int { return cmp.Compare(b.ImportedAt, a.ImportedAt) }) {
 		if move.IsPeerReplaced(peers) {
 			move.Peer += formerPeerSuffix
 		}
-		if move.State.IsImported() && move.ImportedAt > last[move.Peer][move.Name].ImportedAt {
+		if move.State.IsImported() && move.ImportedAt > 0 {
 			if last[move.Peer] == nil {
-				last[move.Peer] = map[string]registry.Move{}
+				last[move.Peer] = map[string][]registry.Move{}
 			}
-			last[move.Peer][move.Name] = move
+			last[move.Peer][move.Name] = append(last[move.Peer][move.Name], move)
 		}
 	}
 	return last
 }
 
-// findMove omits the moves of earlier volumes with the same name.
-func (l lastMoves) findMove(peer string, volume lineage) (move registry.Move, exists bool) {
-	move, exists = l[peer][volume.Name]
-	return move, exists && move.ImportedAt >= volume.CreatedAt
+func (l lastMoves) getLastImportTime(peer, name string) clock.Timestamp {
+	if moves := l[peer][name]; len(moves) > 0 {
+		return moves[0].ImportedAt
+	}
+	return 0
+}
+
+// findLastMove omits the moves of earlier volumes with the same name, and the arrivals of other such volumes. moves is a value of lastMoves.
+func (s *Service) findLastMove(ctx context.Context, moves []registry.Move, volume lineage) (_ registry.Move, exists bool, _ error) {
+	for _, move := range moves {
+		if move.ImportedAt < volume.CreatedAt {
+			break
+		}
+		if move.Direction == registry.Outgoing {
+			return move, true, nil
+		}
+		if createdAt, err := s.Registry.GetVolumeCreationTime(ctx, move); createdAt == 0 || createdAt == volume.CreatedAt {
+			return move, true, err
+		}
+	}
+	return registry.Move{}, false, nil
 }
 
 func (s *Service) handleClaims(ctx context.Context, _ string, request claimsRequest) ([]claim, error) {
@@ -141,9 +158,10 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 	claims := append(slices.Concat(remote...), s.listLocalClaims(request.Lineages, volumes, movesBefore)...)
 	// A volume that moved during the search may have been absent from each cluster when that was read.
 	movesAfter, err := s.Registry.ListMoves(ctx, true)
-	for peer, movesByName := range findLastMoves(movesAfter, peers) {
+	lastAfter := findLastMoves(movesAfter, peers)
+	for peer := range lastAfter {
 		for _, volume := range request.Lineages {
-			if movesByName[volume.Name].ImportedAt != lastBefore[peer][volume.Name].ImportedAt {
+			if lastAfter.getLastImportTime(peer, volume.Name) != lastBefore.getLastImportTime(peer, volume.Name) {
 				claims = append(claims, claim{Lineage: volume, Kind: claimUndecided, Cluster: s.Cluster})
 			}
 		}
@@ -193,10 +211,10 @@ func (s *Service) fetchClaims(ctx context.Context, peer string, request claimsRe
 	isOldRelease := errors.Is(err, transport.ErrUnknownMethod)
 	mayAnswerLater := !isOldRelease && !errors.Is(err, registry.ErrNotPaired)
 	derived, _ := mapConcurrently(request.Lineages, func(volume lineage) ([]claim, error) {
-		move, hasMoved := last.findMove(peer, volume)
+		move, hasMoved, err := s.findLastMove(ctx, last[peer][volume.Name], volume)
 		derived := claim{Lineage: volume, Kind: claimUntraceable, Cluster: peer, Move: move.ID, Time: move.ImportedAt}
 		switch {
-		case mayAnswerLater && (hasMoved || len(request.Path) == 1):
+		case err != nil, mayAnswerLater && (hasMoved || len(request.Path) == 1):
 			derived.Kind = claimUndecided
 		case !hasMoved || move.Direction == registry.Incoming:
 			return nil, nil

@@ -173,3 +173,20 @@ func (m *volumeModel) moveWithoutPeerIdentity(source *testCluster, destination s
 	m.waitUntilSettled()
 	time.Sleep(time.Second) // The nodes record the move in the background.
 }
+
+func TestArrivalOfAnotherVolumeWithTheSameNameHidesNoDeparture(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		m.pairClusters(b, m.startCluster(&testCluster{name: "c"}))
+		backup := a.createBackup()
+		m.moveAndSettle(a, "b")
+		m.moveAndSettle(b, "c")
+		successor := m.createVolume(b)
+		m.moveAndSettle(b, "a")
+		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		m.restoreWithoutPeer(a, backup, "b")
+		owners, renamed := m.listCopies()
+		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		require.Equal(m.t, "c", owners[0].cluster.name)
+		require.Equal(m.t, volumeName, successor.getOnlyCopy().record.Name)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 )
 
@@ -46,12 +47,25 @@ func (r *Registry) isMoveOfVolume(ctx context.Context, move Move, volume catalog
 	if slices.Contains(volume.ListIDs(), move.Volume) {
 		return true, nil
 	}
+	createdAt, err := r.GetVolumeCreationTime(ctx, move)
+	return createdAt == volume.CreatedAt, err
+}
+
+// GetVolumeCreationTime returns the CreatedAt of the volume that move has handed over, or 0 if no record has it.
+func (r *Registry) GetVolumeCreationTime(ctx context.Context, move Move) (clock.Timestamp, error) {
 	if move.Departed != nil {
-		return move.Departed.CreatedAt == volume.CreatedAt, nil
+		return move.Departed.CreatedAt, nil
 	}
 	manifest, err := r.manifests.Get(ctx, move.ID.String())
+	if manifest.Value != nil {
+		return manifest.Value.Volume.CreatedAt, nil
+	}
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return 0, err
+	}
+	volume, err := r.catalog.GetVolume(ctx, move.Volume)
 	if errors.Is(err, catalog.ErrNotFound) {
 		err = nil
 	}
-	return manifest.Value != nil && manifest.Value.Volume.CreatedAt == volume.CreatedAt, err
+	return volume.CreatedAt, err
 }
