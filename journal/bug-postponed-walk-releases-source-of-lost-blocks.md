@@ -16,7 +16,7 @@ A hydration waits, before it releases its source, until fewer than three losses 
 
 ## Cost
 
-After three crashes, the unreachable source of one move delays the release of all sources, though not their reads or hydration.
+After three crashes, the unreachable source of one move [delayed the release of all sources](bug-unreachable-source-blocks-other-hydrations.md).
 
 ## Test
 

@@ -87,8 +87,8 @@ type testCluster struct {
 	availableBytes uint64
 	// These apply from the next start.
 	hasOnlyBaseMethods, isHydrationDisabled bool
-	// hasStrays and hasUncheckedLosses replace the report of repair, which the fixture does not run.
-	hasStrays, hasUncheckedLosses atomic.Bool
+	// These replace the report of repair, which the fixture does not run.
+	hasStrays, hasUncheckedLosses, isWalkPostponed atomic.Bool
 }
 
 func (c *testCluster) checkNoStrays(context.Context) error {
@@ -198,6 +198,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 		WaitUntilLossesAreChecked: c.waitUntilLossesAreChecked,
+		GetLossRevision:           func(context.Context) (id.Revision, bool, error) { return 1, c.isWalkPostponed.Load(), nil },
 	})
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
@@ -22,6 +23,8 @@ const (
 	releaseTimeout = 2 * time.Second
 	// commandPollInterval is how often the end of a hydration looks for the end of a clone, restore or snapshot.
 	commandPollInterval = 200 * time.Millisecond
+	// lossPollInterval precedes each check of a hydration's own blocks.
+	lossPollInterval = 5 * time.Second
 )
 
 // warmUntilDecided copies the hot set. It also decides the move if the source has sealed or aborted it without saying so.
@@ -71,14 +74,46 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	if err := hydration.Hydrate(ctx, s.hydration, current, roots); err != nil {
 		return err
 	}
-	if s.WaitUntilLossesAreChecked != nil {
-		if err := s.WaitUntilLossesAreChecked(ctx); err != nil {
-			return err
-		}
+	if err := s.waitUntilBlocksAreChecked(ctx, current, roots); err != nil {
+		return err
 	}
 	defect.PauseAt(ctx, defect.PointMoveHydrated)
 	_, err = s.Registry.UpdateMove(ctx, move.ID, newTransition(registry.Releasing, registry.Hydrating))
 	return err
+}
+
+// waitUntilBlocksAreChecked returns once the pool has checked its losses, or this node has checked the blocks of move.
+// The former covers all moves, and so waits for any source that is unreachable.
+func (s *Service) waitUntilBlocksAreChecked(ctx context.Context, move registry.Move, roots []block.Hash) error {
+	if s.WaitUntilLossesAreChecked == nil {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var ownCheck sync.WaitGroup
+	isComplete := false
+	ownCheck.Go(func() {
+		for s.GetLossRevision != nil && !isComplete && retry.Sleep(ctx, lossPollInterval) == nil {
+			if isComplete = s.restoreLostBlocks(ctx, move, roots); isComplete {
+				cancel()
+			}
+		}
+	})
+	err := s.WaitUntilLossesAreChecked(ctx)
+	cancel()
+	if ownCheck.Wait(); isComplete {
+		return nil
+	}
+	return err
+}
+
+// restoreLostBlocks reports whether every block of move has had three copies since the last loss in the pool.
+func (s *Service) restoreLostBlocks(ctx context.Context, move registry.Move, roots []block.Hash) bool {
+	revisionBefore, isSettled, err := s.GetLossRevision(ctx)
+	if err != nil || !isSettled || hydration.RepeatWalk(ctx, s.hydration, move, roots) != nil {
+		return false
+	}
+	revisionAfter, _, err := s.GetLossRevision(ctx)
+	return err == nil && revisionAfter == revisionBefore
 }
 
 // saveHydrationFailure records why a hydration could not start. Its next progress clears that.

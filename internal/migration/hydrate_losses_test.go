@@ -1,12 +1,16 @@
 package migration
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/retry"
 )
@@ -29,5 +33,26 @@ func TestSourceIsKeptUntilTheDestinationHasCheckedItsLosses(t *testing.T) {
 
 		b.hasUncheckedLosses.Store(false)
 		m.waitUntilSettled()
+	})
+}
+
+func TestHydrationChecksItsOwnBlocksWhileThePoolWaitsForAnotherSource(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		b.hasUncheckedLosses.Store(true)
+		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
+		time.Sleep(time.Minute)
+		lostHash := block.New(bytes.Repeat([]byte{1}, block.Size)).Hash
+		for _, node := range b.nodes.ListNodes() {
+			entry, getErr := node.Store.GetEntry(lostHash)
+			_, dropErr := node.Store.DropIfStampAtMost([]blockstore.Entry{entry})
+			require.NoError(m.t, errors.Join(getErr, dropErr, node.Store.EraseGarbage(m.ctx)))
+		}
+
+		b.isWalkPostponed.Store(true)
+		m.waitUntilSettled()
+		for _, node := range b.nodes.ListNodes() {
+			_, err := node.Store.GetEntry(lostHash)
+			require.NoError(m.t, err)
+		}
 	})
 }

@@ -65,8 +65,10 @@ type Config struct {
 	CheckNoStrays func(context.Context) error
 	// WaitUntilLossesAreChecked, if set, waits while Pool may have lost blocks that a hydration has pulled.
 	WaitUntilLossesAreChecked func(context.Context) error
-	Disabled                  gateway.Optimizations
-	Logger                    *slog.Logger
+	// GetLossRevision, if set, lets a hydration end that wait by checking its own blocks. The revision changes with each loss.
+	GetLossRevision func(context.Context) (_ id.Revision, isSettled bool, _ error)
+	Disabled        gateway.Optimizations
+	Logger          *slog.Logger
 }
 
 // Service runs the commands of moves and pairing on any node, and drives this node's share of the open moves.

@@ -30,6 +30,7 @@ func (p *process) openMoves() error {
 		CheckNoStrays: func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
 
 		WaitUntilLossesAreChecked: func(ctx context.Context) error { return p.repair.Load().WaitUntilLossesAreChecked(ctx) },
+		GetLossRevision:           func(ctx context.Context) (id.Revision, bool, error) { return p.repair.Load().GetLossRevision(ctx) },
 		MeasurePool:               p.measurePool, Disabled: p.options.DisabledMoveOptimizations, Logger: p.logger,
 	})
 	return nil

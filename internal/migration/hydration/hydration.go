@@ -92,23 +92,44 @@ func Hydrate(ctx context.Context, config Config, move registry.Move, snapshotRoo
 		if defect.IsEnabled(defect.ReleaseWithoutHistory) {
 			return j.storeRoots(ctx, nil)
 		}
-		return j.storeRoots(ctx, append(append([]block.Hash{move.Root}, snapshotRoots...), move.HeatRoot))
+		return j.storeRoots(ctx, listRoots(move, snapshotRoots))
 	})
 }
 
-func runJob(ctx context.Context, config Config, move registry.Move, work func(context.Context, *job) error) error {
-	peer, err := config.Registry.GetPeer(ctx, move.Peer)
+// RepeatWalk follows Hydrate, and stores the blocks that were lost since. It neither uses nor changes the saved progress.
+func RepeatWalk(ctx context.Context, config Config, move registry.Move, snapshotRoots []block.Hash) error {
+	j, err := newJob(ctx, config, move)
 	if err != nil {
 		return err
 	}
+	return j.storeRoots(ctx, listRoots(move, snapshotRoots))
+}
+
+func listRoots(move registry.Move, snapshotRoots []block.Hash) []block.Hash {
+	return append(append([]block.Hash{move.Root}, snapshotRoots...), move.HeatRoot)
+}
+
+func newJob(ctx context.Context, config Config, move registry.Move) (*job, error) {
+	peer, err := config.Registry.GetPeer(ctx, move.Peer)
+	if err != nil {
+		return nil, err
+	}
 	state, err := config.Catalog.GetGCState(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	windowBlockCount := int(float64(peer.BitsPerSecond/8/block.Size) * windowDuration.Seconds())
 	config.Index = config.Index.WithGetOptions(pool.GetOptions{IsBackground: true})
 	j := &job{Config: config, move: move, generation: state.Generation, batchSize: min(max(windowBlockCount/batchCount, minBatchSize), maxBatchSize)}
 	j.storedAt = time.Now()
+	return j, nil
+}
+
+func runJob(ctx context.Context, config Config, move registry.Move, work func(context.Context, *job) error) error {
+	j, err := newJob(ctx, config, move)
+	if err != nil {
+		return err
+	}
 	if j.progress, err = config.Registry.GetProgress(ctx, move.ID); err != nil {
 		return err
 	}
