@@ -57,6 +57,9 @@ func (f Filesystem) ListMountOptions() []string {
 // growToDevice grows a mounted file system, if it is smaller than its device.
 func (f Filesystem) growToDevice(ctx context.Context, devicePath, mountPath string) error {
 	if f == xfs {
+		if err := waitUntilXFSCanGrow(ctx, devicePath, mountPath); err != nil {
+			return err
+		}
 		return runProgram(ctx, "xfs_growfs", "-d", mountPath)
 	}
 	// resize2fs queries every mounted loop device, and blocks while the node of any of them is down.
