@@ -83,12 +83,12 @@ func IsHydrated(move *varvev1.Move) bool {
 	return move.State == "completed"
 }
 
-// WaitForMoves polls moves until all satisfy condition. report may be nil.
+// WaitForMoves polls moves until each satisfies condition or is aborted, and fails for one that is only aborted. report may be nil.
 func (c *Client) WaitForMoves(
 	ctx context.Context, moves []*varvev1.Move, condition func(*varvev1.Move) bool, report func([]*varvev1.Move),
 ) (_ []*varvev1.Move, err error) {
 	start := time.Now()
-	for slices.ContainsFunc(moves, func(move *varvev1.Move) bool { return !condition(move) }) {
+	for slices.ContainsFunc(moves, func(move *varvev1.Move) bool { return !condition(move) && move.State != "aborted" }) {
 		if report != nil {
 			report(moves)
 		}
@@ -97,7 +97,12 @@ func (c *Client) WaitForMoves(
 			return nil, err
 		}
 	}
-	return moves, nil
+	for _, move := range moves {
+		if !condition(move) {
+			err = errors.Join(err, fmt.Errorf("the move of volume %q to cluster %q was aborted: %s", move.Volume, move.Peer, move.Problem))
+		}
+	}
+	return moves, err
 }
 
 // ListAllMoves returns all pages of ListMoves.
