@@ -26,15 +26,15 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 		}
 	}
 	var attachment volume.Attachment
+	attempt, _ := ParseAttempt(ctx) // startAttempt has validated it.
 	if request.At != nil {
-		attempt, _ := ParseAttempt(ctx) // startAttempt has validated it.
 		attachment, err = s.Volumes.AttachAt(ctx, volume.AttachAtRequest{
 			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At), Attempt: attempt,
 		})
 	} else {
 		attachment, err = s.Volumes.Attach(ctx, volume.AttachRequest{
 			Name: request.Name, Node: node, Device: request.Device, Force: request.Force, Precondition: precondition,
-			TakeoverDelay: request.TakeoverDelay.AsDuration(), ForFormat: request.ForFormat,
+			TakeoverDelay: request.TakeoverDelay.AsDuration(), ForFormat: request.ForFormat, Attempt: attempt,
 		})
 	}
 	if err != nil {

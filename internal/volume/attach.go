@@ -9,6 +9,8 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 // Attachments runs the commands that decide which node writes a volume.
@@ -40,7 +42,31 @@ func (a *Attachments) Attach(ctx context.Context, request AttachRequest) (Attach
 			return Attachment{}, err
 		}
 	}
-	return callTarget[Attachment](ctx, a.peers, request.Node, attachMethod, request)
+	return callAttachTarget(ctx, a.peers, a.pins.tasks, request.Node, request.Attempt, attachMethod, request)
+}
+
+// callAttachTarget is callTarget, but ends attempt if node has not answered. A paused node would otherwise attach after the call has failed.
+func callAttachTarget[Request any](
+	ctx context.Context, peers *peerClient, tasks *taskGroup, node id.Node, attempt catalog.Attempt, method transport.Method, request Request,
+) (Attachment, error) {
+	attachment, err := callTarget[Attachment](ctx, peers, node, method, request)
+	if attempt.Request == "" || err == nil || ctx.Err() == nil && !errors.Is(err, ErrNodeUnavailable) {
+		return attachment, err
+	}
+	ended := make(chan struct{})
+	isStarted := tasks.startTask(func() {
+		defer close(ended)
+		ctx, cancel := context.WithTimeout(tasks.ctx, targetTimeout)
+		defer cancel()
+		attempt.Number++
+		if _, err := peers.config.Catalog.StartAttempt(ctx, attempt); !errors.Is(err, catalog.ErrSuperseded) {
+			tasks.logFailure(tasks.ctx, err, "cannot end an unanswered attach", "node", node)
+		}
+	})
+	if isStarted {
+		_ = notify.Wait(ctx, ended) // err is reported in any case.
+	}
+	return attachment, err
 }
 
 func isRepeatedAttach(volume catalog.Volume, request AttachRequest) bool {
@@ -74,7 +100,7 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 			err := checkTakeover(*volume, request.Precondition, request.Force)
 			volume.Attachment, volume.Formatting = &record, volume.Formatting && request.ForFormat
 			return err
-		}, a.requireActiveNode)
+		}, a.requireActiveNode, a.config.Catalog.RequireLatestAttempt(request.Attempt))
 	})
 	if err != nil {
 		return Attachment{}, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -33,4 +34,27 @@ func TestTakeoverDelayFencesOnlyANodeThatIsDown(t *testing.T) {
 	f.CrashNode(0)
 	requireRefusal(time.Hour, "the node has only just died")
 	f.openDisk(takeOver(time.Nanosecond)).requireData(0, generateBlock(1))
+}
+
+func TestUnansweredAttachHasNoLaterEffect(t *testing.T) {
+	for name, isView := range map[string]bool{"writer": false, "view": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, volumetest.Options{})
+			f.createVolume("data", volumeBytes)
+			sendAttempt := func(number uint64) error {
+				attempt := catalog.Attempt{Request: "request", Number: number}
+				if isView {
+					return getError(f.manager.AttachAt(f.ctx, volume.AttachAtRequest{Name: "data", Node: f.Nodes[0].Name, Attempt: attempt}))
+				}
+				return getError(f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[0].Name, Attempt: attempt}))
+			}
+			f.CrashNode(0)
+			f.Log.Members.SetUp(f.Nodes[0].Name, true)
+			require.ErrorIs(t, sendAttempt(0), volume.ErrNodeUnavailable)
+
+			f.StartNode(0)
+			require.ErrorContains(t, sendAttempt(0), "superseded") // A paused node would run this attempt now.
+			require.NoError(t, sendAttempt(1))
+		})
+	}
 }

@@ -92,7 +92,7 @@ func NewManager(options Config) *Manager {
 		config: config, destage: service, tasks: tasks, devices: devices, pins: pins, records: viewRecords,
 		lock: semaphore.NewWeighted(1), exports: map[id.Attachment]*localView{},
 	}
-	m.Views = &Views{config: config, peers: peers, registry: m.Registry, records: viewRecords}
+	m.Views = &Views{config: config, peers: peers, tasks: tasks, registry: m.Registry, records: viewRecords}
 	m.Fencer = &Fencer{config: config, registry: m.Registry, epochs: m.Epochs, flusher: m.Flusher, views: m.Views}
 	m.Attachments = &Attachments{config: config, peers: peers, registry: m.Registry, writers: m.Writers, pins: pins, fencer: m.Fencer}
 	m.Lifecycle = &Lifecycle{config: config, destage: service, retention: retentionClock, registry: m.Registry, pins: pins, views: m.Views, fencer: m.Fencer}

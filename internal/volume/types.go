@@ -142,6 +142,8 @@ type AttachRequest struct {
 	ForFormat    bool
 	Device       bool
 	Precondition Precondition
+	// Attempt, if set, attaches nothing once a later one has started, or Attach has stopped waiting for Node.
+	Attempt catalog.Attempt
 }
 
 // AttachAtRequest holds the parameters of Views.AttachAt.

@@ -19,6 +19,7 @@ var errIdenticalView = errors.New("a concurrent request has created the same vie
 type Views struct {
 	config   *Config
 	peers    *peerClient
+	tasks    *taskGroup
 	registry *Registry
 	records  viewStore
 }
@@ -31,7 +32,7 @@ func (v *Views) AttachAt(ctx context.Context, request AttachAtRequest) (Attachme
 	if err := v.peers.checkTargetNode(request.Node); err != nil {
 		return Attachment{}, err
 	}
-	return callTarget[Attachment](ctx, v.peers, request.Node, attachAtMethod, request)
+	return callAttachTarget(ctx, v.peers, v.tasks, request.Node, request.Attempt, attachAtMethod, request)
 }
 
 // checkViewable accepts a volume that may have views: one that is not deleted, and that no move has fenced.

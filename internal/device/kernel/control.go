@@ -167,6 +167,9 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 		return fmt.Errorf("device has label %q, expected %q", request.readLabel(), request.Label)
 	case request.Operation == operationFindUser:
 		user, err := request.findUser(ctx)
+		if err != nil && !request.Exists() { // A concurrent detach has removed it.
+			return nil
+		}
 		fmt.Fprint(stdout, user)
 		return err
 	case request.Operation == operationReplay:
