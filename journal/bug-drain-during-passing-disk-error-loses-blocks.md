@@ -8,4 +8,4 @@ Found by a model testing disk faults. Three nodes were drained during read error
 
 **Cost.** The drain of a node with a dead disk waits for as long as blocks are reported lost.
 
-**Test.** `TestDrainWaitsForAnUnreadableDiskWithTheLastCopies`.
+**Test.** `TestDrainWaitsForAnUnreadableDiskWithTheLastCopies`, `TestDrainOfANodeWithAMissingDiskWaitsWhileBlocksAreLost`, `TestReadmissionOfADiskCountsAsALoss`.

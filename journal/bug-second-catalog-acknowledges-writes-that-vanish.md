@@ -8,4 +8,4 @@ Found by a model testing known suspicions. Five voters on empty directories were
 
 **Cost.** `--marker-dir`, and a host directory in the Helm chart. Five machines that have also lost their system disks still look new.
 
-**Test.** `TestVotersWithoutTheirDisksCreateNoSecondCatalog`.
+**Test.** `TestVotersWithoutTheirDisksCreateNoSecondCatalog`, and `TestAPIServerAcceptsChart` for the host directory.

@@ -176,3 +176,21 @@ func TestPutNoticesTheTruncationOfTheActivePack(t *testing.T) {
 		require.NotZero(t, store.CountLosses())
 	})
 }
+
+func TestReadmissionOfADiskCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var injector faultInjector
+		store := openStore(t, makeConfig(injector.wrapFS(vfs.NewMem()), "/disk1"))
+		putBlocks(t, store, makeBlocks(0, 16), 1)
+		injector.failReads("/disk1/" + labelName)
+		time.Sleep(time.Minute)
+		require.True(t, store.HasSkippedData())
+		lossCount := store.CountLosses()
+
+		injector.setFunction(nil)
+		time.Sleep(time.Minute)
+		require.False(t, store.HasSkippedData())
+		require.Greater(t, store.CountLosses(), lossCount, "handoffs must scan the blocks of /disk1 again")
+	})
+}

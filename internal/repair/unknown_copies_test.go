@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -163,5 +165,64 @@ func TestRestartedNodeThatIsDownNeedsItsNotificationOnlyAfterItsReturn(t *testin
 		require.False(t, observer.getProgress().HasUnnotified)
 		f.Members.SetUp("n1", true)
 		require.True(t, observer.getProgress().HasUnnotified)
+	})
+}
+
+func TestUnreadableCopyCountsInNoLookupOrOffer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var hasBadSectors atomic.Bool
+		f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1, ConfigureStore: func(_ id.Node, config *blockstore.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if hasBadSectors.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".pack") {
+					return syscall.EIO
+				}
+				return nil
+			}))
+		}})
+		blocks := generateShortBlocks(0, 1)
+		hash := blocks[0].Hash
+		owner := f.listOwners(hash)[0]
+		f.storeBlocks(owner, blocks, 0) // Repair cannot replace the only copy.
+		hasBadSectors.Store(true)
+		require.ErrorIs(t, f.GetNode(owner).Store.Verify(hash), syscall.EIO)
+
+		present, err := f.getService(owner).handleLookup(f.ctx, owner, []block.Hash{hash})
+		require.NoError(t, err)
+		require.Empty(t, present)
+		missing, err := f.getService(owner).raiseStamps(f.ctx, copySource{}, []stampedHash{{Hash: hash}})
+		require.NoError(t, err)
+		require.Equal(t, []block.Hash{hash}, missing)
+	})
+}
+
+func TestFailedScrubOfARunningNodeIsAProblem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := newSinglePartitionFixture(t)
+		synctest.Wait()
+		f.getService("n1").config.ScrubLog = func(context.Context) error { return syscall.EIO }
+		problems := f.scrubCluster().Problems
+		require.Len(t, problems, 1)
+		require.Contains(t, problems[0], "the disks of node n1 were not verified")
+	})
+}
+
+func TestDrainOfANodeWithAMissingDiskWaitsWhileBlocksAreLost(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		_, blocks := f.createVolume()
+		f.deleteAllCopies(blocks[0].Hash)
+		require.EqualValues(t, 1, f.scrubCluster().LostBlockCount)
+		synctest.Wait()
+		f.getService(holders[0]).config.HasMissingDisk = true
+		f.Members.SetState(holders[0], membership.Draining)
+		time.Sleep(time.Minute)
+		require.Contains(t, f.GetNode("n0").ListHolders(blocks[0].Hash), holders[0])
+
+		f.storeBlocks(holders[1], blocks[:1], 0)
+		require.Zero(t, f.scrubCluster().LostBlockCount)
+		f.waitUntilConverged()
 	})
 }

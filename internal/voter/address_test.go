@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"github.com/varve-storage/varve/internal/testenv"
@@ -256,6 +257,8 @@ func TestVoterThatMissesAPollIsNotDeclaredDestroyed(t *testing.T) {
 	c := startCluster(t, 3, 3, time.Hour)
 	c.signalNodes(syscall.SIGSTOP, 0)
 	paused := c.processes[0].Process
+	// The process can answer a poll until the signal has stopped all its threads.
+	require.NoError(t, unix.Waitid(unix.P_PID, paused.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
 	defer time.AfterFunc(pollTimeout*3/2, func() { _ = paused.Signal(syscall.SIGCONT) }).Stop()
 	require.ErrorIs(t, c.service.DeclareDestroyed(c.ctx, c.settings[0].Name, c.agent.GetSnapshot()), ErrRunning)
 }

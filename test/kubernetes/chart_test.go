@@ -63,6 +63,10 @@ func TestAPIServerAcceptsChart(t *testing.T) {
 	rendered, err := plane.TryHelm("template", append(flags, "--api-versions=snapshot.storage.k8s.io/v1")...)
 	require.NoError(t, err)
 	plane.ApplyManifest("%s", rendered)
+	// The default directory of the start marker, that of the join file, is a read-only secret.
+	require.Contains(t, rendered, "--marker-dir=/var/lib/varve-marker\n")
+	require.Contains(t, rendered, "{name: marker, mountPath: /var/lib/varve-marker}")
+	require.Contains(t, rendered, `{name: marker, hostPath: {path: "/var/lib/varve-marker"`)
 
 	_, err = plane.TryHelm("template", files.getChartFlags("--set-file=credentials.csi.content="+files.administrator)...)
 	require.ErrorContains(t, err, "has the key of the certificate authority")
