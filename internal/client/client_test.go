@@ -25,6 +25,7 @@ type fakeNode struct {
 	server              *grpc.Server
 	address             string
 	isPaused, isUnready atomic.Bool
+	hasJoined           atomic.Bool
 	cluster             *fakeCluster
 }
 
@@ -47,7 +48,11 @@ func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.P
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &varvev1.PingResponse{Node: n.address, Ready: !n.isUnready.Load()}, nil
+	response := &varvev1.PingResponse{Node: n.address, Ready: !n.isUnready.Load()}
+	if n.hasJoined.Load() {
+		response.CatalogId = "catalog"
+	}
+	return response, nil
 }
 
 func (n *fakeNode) GetVolume(ctx context.Context, _ *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
@@ -312,4 +317,17 @@ func TestEndpointOfAnotherClusterIsNeverUsed(t *testing.T) {
 	require.NoError(t, err)
 	cluster.nodes[0].isUnready.Store(true)
 	cluster.requireServedBy(t, cluster.nodes[0])
+}
+
+func TestClientPrefersAnUnreadyNodeThatHasJoinedTheCatalog(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t)
+	cluster.nodes[2].hasJoined.Store(true)
+	for _, node := range cluster.nodes {
+		node.isUnready.Store(true)
+		require.NoError(t, cluster.pingEndpoint(cluster.ctx, node.address).err) // No handshake then delays a reply.
+	}
+	for range 10 {
+		cluster.requireServedBy(t, cluster.nodes[2])
+	}
 }

@@ -100,6 +100,8 @@ func (c *Client) searchEndpoints(ctx context.Context, preferred string) (*pingRe
 				failure = status.Convert(result.err).Message()
 			case code == codes.OK && unready == nil:
 				unready, deadline = result, time.After(readyTimeout)
+			case result.response.GetCatalogId() != "" && unready.response.GetCatalogId() == "":
+				unready = result // A node on an empty disk does not know which nodes are missing.
 			}
 		}
 	}
