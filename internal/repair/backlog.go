@@ -36,10 +36,13 @@ type backlog struct {
 	// lossToken is the next compareRequest.LossToken.
 	lossToken atomic.Uint64
 
-	mutex        sync.Mutex
-	view         *view // Nil before the first table.
-	items        map[id.Partition]*workItem
-	queue        []id.Partition // Items that can start, most urgent first. Emptied to sort again.
+	mutex sync.Mutex
+	view  *view // Nil before the first table.
+	items map[id.Partition]*workItem
+	queue []id.Partition // Items that can start, most urgent first. Emptied to sort again.
+	// isQueueStale means that an item has become degraded since fillTime.
+	isQueueStale bool
+	fillTime     time.Time
 	runningCount int
 	recount      recountState
 	// unnotified has the restarted nodes that are yet to receive the age of this node's last put.
@@ -171,7 +174,7 @@ func (b *backlog) requestWork(partition id.Partition, isDegraded bool, delay tim
 		b.lossToken.Store(rand.Uint64())
 	}
 	if isDegraded && !item.isDegraded {
-		item.isDegraded, item.awaitsDrop, b.queue = true, false, nil
+		item.isDegraded, item.awaitsDrop, b.isQueueStale = true, false, true
 		notify.Send(b.hasWork)
 	}
 	item.isRequested, item.hasNewLoss = true, item.hasNewLoss || isDegraded

@@ -17,6 +17,9 @@ const (
 	maxRunningTasks = 8
 	minRetryDelay   = 50 * time.Millisecond
 	maxRetryDelay   = 5 * time.Second
+	// A stale queue above maxShortQueueLength is sorted at most once per minSortInterval, because each partition can make it stale again.
+	maxShortQueueLength = 256
+	minSortInterval     = 250 * time.Millisecond
 )
 
 // task is one attempt at a work item. Its context ends when a newer view gives the item new work.
@@ -80,6 +83,9 @@ func (s *Service) getTaskVersion(ctx context.Context) (id.TableVersion, error) {
 func (b *backlog) startTasks(ctx context.Context, start func(context.Context, task)) (deadline time.Time) {
 	b.lockAndRefresh()
 	defer b.mutex.Unlock()
+	if b.isQueueStale && (len(b.queue) <= maxShortQueueLength || time.Since(b.fillTime) >= minSortInterval) {
+		b.queue = nil
+	}
 	for b.view != nil && b.runningCount < maxRunningTasks {
 		if len(b.queue) == 0 {
 			if deadline = b.fillQueue(); len(b.queue) == 0 {
@@ -104,6 +110,7 @@ func (b *backlog) startTasks(ctx context.Context, start func(context.Context, ta
 // the nodes over different sources.
 func (b *backlog) fillQueue() (deadline time.Time) {
 	now, urgencies := time.Now(), map[id.Partition]int{}
+	b.isQueueStale, b.fillTime = false, now
 	areDropsPaused := b.recount.pausesDrops(b.view.members, b.self)
 	for partition, item := range b.items {
 		switch {
