@@ -41,7 +41,7 @@ func (s *Store) WasLeftOpen() bool { return s.serial.wasLeftOpen }
 func (s *Store) CountLosses() uint64 { return s.serial.lossCount.Load() }
 
 // WriteSerial stores serial durably on every disk that accepts it, and fails if none does. It writes
-// nothing unless lossCount is still the result of CountLosses. No discarded copy returns after it.
+// nothing if lossCount is no longer the result of CountLosses, or if HasUnverifiedCopies. No discarded copy returns after it.
 func (s *Store) WriteSerial(serial, lossCount uint64) (isWritten bool, err error) {
 	if s.serial.isReset.Load() {
 		if err := s.runBackgroundTask(s.lifetime, func(e *engine, task *backgroundTask) error { return e.writeCheckpoint(task.yield) }); err != nil {
@@ -50,7 +50,7 @@ func (s *Store) WriteSerial(serial, lossCount uint64) (isWritten bool, err error
 	}
 	s.serial.mutex.Lock()
 	defer s.serial.mutex.Unlock()
-	if lossCount != s.CountLosses() {
+	if lossCount != s.CountLosses() || s.HasUnverifiedCopies() {
 		return false, nil
 	}
 	if err := s.writeSerialFiles(fileHeader{highestStamp: openMarker, checkpointNumber: serial}); err != nil {
@@ -74,11 +74,14 @@ func (s *Store) clearOpenMarker() {
 }
 
 // recordLoss resets the serial to zero, so that a crash does not hide the loss.
-func (s *Store) recordLoss() {
+func (s *Store) recordLoss() { s.resetSerial(&s.serial.lossCount) }
+
+// resetSerial also increments counter, after it has set isReset and before any I/O.
+func (s *Store) resetSerial(counter *atomic.Uint64) {
 	s.serial.mutex.Lock()
 	defer s.serial.mutex.Unlock()
 	wasReset := s.serial.isReset.Swap(true)
-	s.serial.lossCount.Add(1)
+	counter.Add(1)
 	if wasReset {
 		return
 	}

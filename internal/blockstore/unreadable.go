@@ -72,7 +72,10 @@ func (s *Store) IsUnreadable(hash block.Hash) bool {
 	return exists
 }
 
-func (s *Store) requestScrub() { s.unreadable.overflowCount.Add(1) }
+func (s *Store) requestScrub() { s.resetSerial(&s.unreadable.overflowCount) }
+
+// HasUnverifiedCopies reports whether a restart would forget copies that may be unreadable.
+func (s *Store) HasUnverifiedCopies() bool { return s.NeedsScrub() || len(s.ListUnreadable()) > 0 }
 
 // NeedsScrub reports whether a label, or more copies than ListUnreadable can hold, were unreadable, and no later scrub has completed.
 func (s *Store) NeedsScrub() bool {

@@ -94,10 +94,12 @@ func (s *Service) raiseSerial(ctx context.Context, serial uint64) (isOnDisks boo
 			return false, err
 		}
 	}
-	if !isVerifying {
+	// Only memory has the copies that are known or suspected to be bad.
+	needsVerification := s.hasUnscrubbedLoss.Load() || s.config.Store.HasUnverifiedCopies()
+	if !isVerifying && !needsVerification {
 		isOnDisks, err = s.config.Store.WriteSerial(serial, lossCount) // A full disk does not stop the next steps.
 	}
-	if isOnDisks || hasNewLoss { // An image from before the loss must be outdated, even if the disks then are too.
+	if isOnDisks || hasNewLoss || needsVerification { // An image from before the loss must be outdated, even if the disks then are too.
 		if _, err := s.config.Catalog.Transact(ctx, s.openSerialCollection().PutRecord(string(s.self), serial)); err != nil {
 			return false, fmt.Errorf("record the serial of the block store: %w", err)
 		}

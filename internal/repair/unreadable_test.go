@@ -111,3 +111,35 @@ func TestOneCorruptCopyStartsAScrubOfItsNode(t *testing.T) {
 		require.NoError(t, store.Verify(blocks[1].Hash))
 	})
 }
+
+func TestRestartKeepsPendingVerification(t *testing.T) {
+	for _, cause := range []string{"unreadable copy", "corrupt copy"} {
+		t.Run(cause, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var faults packFaults
+				f := newFixture(t, pooltest.ClusterOptions{NodeCount: 3, PartitionCount: 1, ConfigureStore: faults.configureStore})
+				blocks := f.putBlocks(1, 2)
+				firstDisk, secondDisk := f.killNode("n1"), f.killNode("n2")
+				f.getService("n0").runningScrubCount.Add(1) // This postpones the scrub, which has a random phase.
+				if cause == "corrupt copy" {
+					f.corruptCopy("n0", blocks[0].Hash)
+					f.corruptCopy("n0", blocks[1].Hash)
+				} else {
+					faults.failFirstRecords("n0")
+					_ = f.GetNode("n0").Store.Verify(blocks[1].Hash) // Either block can be the first record.
+				}
+				_ = f.GetNode("n0").Store.Verify(blocks[0].Hash)
+				require.NotZero(t, f.GetNode("n0").Store.CountLosses())
+				time.Sleep(2 * minSerialInterval)
+
+				f.StartNode("n0", f.CrashNode("n0"))
+				f.StartNode("n1", firstDisk)
+				f.StartNode("n2", secondDisk)
+				f.waitUntilHealthy()
+				for _, stored := range blocks {
+					require.NoError(t, f.GetNode("n0").Store.Verify(stored.Hash))
+				}
+			})
+		})
+	}
+}
