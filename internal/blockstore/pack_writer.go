@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -29,6 +30,8 @@ type packWriter struct {
 	version uint32
 	// directWriteFile is nil if the file system has no direct I/O.
 	directWriteFile vfs.File
+	// usesAppend means that no write can give a truncated pack its expected size again.
+	usesAppend bool
 }
 
 func newPackWriter(e *engine, p *pack) *packWriter {
@@ -39,12 +42,15 @@ func newPackWriter(e *engine, p *pack) *packWriter {
 	if p.file.Fd() == vfs.InvalidFd {
 		return w
 	}
+	w.usesAppend = fileio.EnableAppend(p.file) == nil
 	file, err := p.disk.fs.OpenReadWrite(p.getPath(), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		w.directWriteFile, err = file, fileio.EnableDirectIO(file)
 	}
 	if err != nil {
 		w.endDirectWrites()
+	} else if w.usesAppend {
+		_ = fileio.EnableAppend(file) // NFS refuses it with direct I/O.
 	}
 	return w
 }
@@ -92,9 +98,24 @@ func (w *packWriter) writeGroup(group []*appendRequest, size uint64) error {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
+	if err := w.checkAppendedSize(); err != nil {
+		w.engine.fail(err)
+		return err
+	}
 	// Most blocks are not read for hours, and caching them would evict the pages of other programs.
 	if start, end := startOffset&^(maxGroupSize-1), w.size.Load()&^(maxGroupSize-1); end > start {
 		fileio.EvictRange(w.file, int64(start), int64(end-start))
+	}
+	return nil
+}
+
+// checkAppendedSize returns an error if another program has changed the size of the pack, so that records are not at their offsets.
+func (w *packWriter) checkAppendedSize() error {
+	if !w.usesAppend {
+		return nil
+	}
+	if status, err := w.file.Stat(); err == nil && status.Size() != int64(w.size.Load()) {
+		return fmt.Errorf("%w: %s has size %d, expected %d", fileio.ErrFileLost, w.getPath(), status.Size(), w.size.Load())
 	}
 	return nil
 }
@@ -131,7 +152,7 @@ func (w *packWriter) appendBytes(file vfs.File, data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if err := w.checkFile(); err != nil { // The write would give a truncated pack its size again.
+	if err := w.checkFile(); err != nil {
 		w.engine.fail(err)
 		return err
 	}

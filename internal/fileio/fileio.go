@@ -85,6 +85,18 @@ func EnableDirectIO(file vfs.File) error {
 	return err
 }
 
+// EnableAppend makes Linux put every write of file at its end, whatever the offset. It must follow EnableDirectIO, which undoes it.
+func EnableAppend(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_APPEND)
+	}
+	return err
+}
+
 // AllocateSpace extends an empty file to size without writing it. The first write to each block then also syncs metadata.
 func AllocateSpace(file vfs.File, size int64) error {
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), 0, 0, size))

@@ -102,6 +102,9 @@ func (s *Store) writeGroup(current *group) error {
 		return nil
 	}
 	if !s.activeFile.hasRoomFor(len(current.buffer)) {
+		if s.activeFile != nil {
+			_ = s.checkLink(s.activeFile) // It marks a lost file, which this group does not use.
+		}
 		if err := s.rotateFile(); err != nil {
 			return err
 		}
@@ -119,9 +122,6 @@ func (s *Store) writeGroup(current *group) error {
 // on a page of its own, so a torn write cannot damage an earlier one.
 func (s *Store) encodeGroup(current *group) (data []byte, release func()) {
 	current.writeLength = s.padding.computeWriteLength(len(current.buffer), s.activeFile.sectorSize)
-	if file := s.activeFile; file.writeOffset+int64(current.writeLength) == file.size {
-		_ = s.checkLink(file) // This write would give a truncated file its size again. recordWrite returns the error.
-	}
 	padded := current.buffer[:current.writeLength]
 	clear(padded[len(current.buffer):])
 	for _, queued := range current.entries {

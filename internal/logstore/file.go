@@ -63,8 +63,9 @@ func makeContiguous(data []byte) (contiguous []byte, release func()) {
 	return append(buffer.Bytes[:0], data...), buffer.Release
 }
 
+// hasRoomFor excludes the last page, because a write to it would give a truncated file its size again.
 func (f *logFile) hasRoomFor(length int) bool {
-	return f != nil && f.writeOffset+int64(alignUp(length)) <= f.size
+	return f != nil && f.writeOffset+int64(alignUp(length)) < f.size
 }
 
 // resetHeader durably gives the file a new salt, which invalidates all its entries.

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// groupCapacity is the largest group that fits in any file.
-	groupCapacity = MinFileSize - pageSize
+	// groupCapacity is the largest group that fits in any file, between its header and its last page.
+	groupCapacity = MinFileSize - 2*pageSize
 	// maxSharedGroupSize bounds the large batches of a group for smallBatchMemory after a small append, which would wait for them.
 	maxSharedGroupSize = MaxBodySize + 256<<10
 	smallBatchMemory   = time.Second

@@ -1,0 +1,29 @@
+package blockstore
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestTruncationOfPackDirectlyBeforeWriteIsALoss(t *testing.T) {
+	t.Parallel()
+	var isArmed atomic.Bool
+	store := openStore(t, Config{Directories: []string{t.TempDir()}, FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".pack") && isArmed.Swap(false) {
+			return os.Truncate(operation.Path, fileHeaderSize)
+		}
+		return nil
+	}))})
+	putBlocks(t, store, makeBlocks(0, 1), 1)
+	isArmed.Store(true)
+	_ = store.Put(t.Context(), makeBlocks(1, 1), 1, PutOptions{}) // It may fail, or use another pack.
+	require.False(t, isArmed.Load())
+	require.Eventually(t, func() bool { return store.CountLosses() > 0 }, 30*time.Second, 10*time.Millisecond)
+}
