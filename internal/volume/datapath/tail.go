@@ -225,7 +225,7 @@ func (t *logTail) reportBacklog() {
 	if len(t.frozen) > 0 {
 		backlog = scheduling.Backlog{
 			Bytes: t.cost.BudgetBytes, MaxBytes: t.share.getPacingThreshold(),
-			OldestTime: t.frozen[0].firstWriteTime, MaxAge: maxDeferralFactor * t.config.Budget.limits.BatchAge,
+			OldestTime: t.frozen[0].firstWriteTime, MaxAge: t.config.Budget.limits.getMaxDeferralAge(),
 		}
 		// The client of a stream would wait for any deferral within a second.
 		if t.share.isDraining() || t.stream.isStreaming(time.Now()) {

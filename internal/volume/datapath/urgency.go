@@ -1,13 +1,16 @@
 package datapath
 
 import (
+	"time"
+
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/volume/destage"
 )
 
-// maxDeferralFactor times Limits.BatchAge is the age from which the scheduler no longer defers the destage of a write.
-const maxDeferralFactor = 8
+// getMaxDeferralAge returns the age from which the scheduler no longer defers the destage of a write.
+// The default is 50 s, because findings must include a write within a minute.
+func (l Limits) getMaxDeferralAge() time.Duration { return l.BatchAge * 5 / 2 }
 
 // destageUrgency holds the reasons, beside its backlog, for which the destage of a volume
 // cannot be deferred. Each lasts until a sequence is published. Its methods require the mutex.
