@@ -24,6 +24,7 @@ type Analysis struct {
 	// End is the exclusive end of the examined writes.
 	End             clock.Timestamp
 	LastRestoreTime clock.Timestamp
+	LastExpiryTime  clock.Timestamp `cbor:",omitempty"`
 	// Tests has one element for each of rules.
 	Tests [len(rules)]sequentialTest
 }
@@ -61,7 +62,7 @@ func UpdateAnalysis(ctx context.Context, previous Analysis, timeline Timeline, f
 
 func extendAnalysis(ctx context.Context, analysis Analysis, timeline Timeline, from, to clock.Timestamp) (_ Analysis, isValid bool, _ error) {
 	reader, err := newSeriesReader(ctx, timeline, from, to)
-	if err != nil || reader.getLastRestoreTime() != analysis.LastRestoreTime {
+	if err != nil || reader.getLastRestoreTime() != analysis.LastRestoreTime || reader.getLastExpiryTime() != analysis.LastExpiryTime {
 		return Analysis{}, false, err
 	}
 	series, err := reader.readInterval(ctx, analysis.End, to, updateBucketCount)

@@ -65,11 +65,20 @@ func AnalyzeTimeline(ctx context.Context, timeline Timeline, from, to clock.Time
 		runs, omitted = reader.selectRuns(series)
 	}
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.start, b.start) })
-	analysis := Analysis{OmittedCount: len(omitted), End: to, LastRestoreTime: reader.getLastRestoreTime()}
+	analysis := Analysis{OmittedCount: len(omitted), End: to, LastRestoreTime: reader.getLastRestoreTime(), LastExpiryTime: reader.getLastExpiryTime()}
 	for index, score := range rules {
 		_, analysis.Tests[index].Baseline = findRuns(series, score)
 	}
 	for _, r := range runs {
+		if r.kind == KindIncompressibleData {
+			isEncryption, err := reader.startsWithOverwrites(ctx, series[r.firstIndex:r.lastIndex+1])
+			if err != nil {
+				return Analysis{}, err
+			}
+			if isEncryption {
+				r.kind = KindPossibleEncryption
+			}
+		}
 		firstChange, err := reader.findFirstChange(ctx, r, from)
 		if err != nil {
 			return Analysis{}, err

@@ -19,15 +19,18 @@ type Incident struct {
 }
 
 func (reader seriesReader) newIncident(r run, firstChange, earliestTime clock.Timestamp) Incident {
+	minTime := earliestTime
 	if r.restoreCount > 0 { // The instants just before a restore have the state that it discarded.
-		earliestTime = reader.restores[r.restoreCount-1].time
+		minTime = reader.restores[r.restoreCount-1].time
 	}
+	// The run may have begun among the writes that an expiry has removed.
+	restoreTime := reader.findInstantBeforeExpiries(max(firstChange-1, minTime), maxRunGap)
 	incident := Incident{
 		Kind: r.kind, Start: r.start, End: r.end, WrittenBytes: uint64(r.WrittenBytes),
 		IncompressibleShare: r.getIncompressibleShare(), OverwrittenShare: r.getOverwrittenShare(),
-		RestoreTime: max(firstChange-1, earliestTime), RevertedTime: reader.findRevertingRestore(r),
+		RestoreTime: max(restoreTime, earliestTime), RevertedTime: reader.findRevertingRestore(r),
 	}
-	if fallbackTime := incident.RestoreTime.Add(-writebackDelay); fallbackTime > earliestTime {
+	if fallbackTime := reader.findInstantBeforeExpiries(incident.RestoreTime.Add(-writebackDelay), 0); fallbackTime > minTime {
 		incident.FallbackTime = fallbackTime
 	}
 	return incident

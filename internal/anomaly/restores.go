@@ -3,6 +3,7 @@ package anomaly
 import (
 	"context"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ const maxRestoreCount = 1024
 // restore replaced the state of a volume, at time, with the state at target.
 type restore struct{ time, target clock.Timestamp }
 
-// newSeriesReader returns a reader that knows the last restores in [from, to).
+// newSeriesReader returns a reader that knows the expiries and the last restores in [from, to).
 func newSeriesReader(ctx context.Context, timeline Timeline, from, to clock.Timestamp) (seriesReader, error) {
 	history, err := timeline.ReadHistory(ctx, from, to, to.Sub(from))
 	var restores []restore
@@ -30,7 +31,11 @@ func newSeriesReader(ctx context.Context, timeline Timeline, from, to clock.Time
 			restores = append(restores, restore{event.Time, clock.FromTime(target)})
 		}
 	}
-	return seriesReader{timeline, restores[max(len(restores)-maxRestoreCount, 0):]}, err
+	return seriesReader{timeline, restores[max(len(restores)-maxRestoreCount, 0):], parseExpiries(history.Events)}, err
+}
+
+func (reader seriesReader) countRestoresThrough(instant clock.Timestamp) int {
+	return sort.Search(len(reader.restores), func(index int) bool { return reader.restores[index].time > instant })
 }
 
 func (reader seriesReader) getLastRestoreTime() clock.Timestamp {

@@ -3,7 +3,6 @@ package anomaly
 import (
 	"context"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -70,6 +69,7 @@ func selectCellWidth(from, to clock.Timestamp, minWidth time.Duration, maxCellCo
 type seriesReader struct {
 	timeline Timeline
 	restores []restore
+	expiries []expiry
 }
 
 // scanHistory returns a series of [from, to) whose cell width depends only on the times of the first and last write.
@@ -122,7 +122,7 @@ func (reader seriesReader) readInterval(ctx context.Context, from, to clock.Time
 func (reader seriesReader) readCells(ctx context.Context, from, to clock.Timestamp, width time.Duration) (series []bucket, _ error) {
 	for from < to {
 		end := to
-		restoreCount := sort.Search(len(reader.restores), func(index int) bool { return reader.restores[index].time > from })
+		restoreCount := reader.countRestoresThrough(from)
 		if restoreCount < len(reader.restores) {
 			end = min(end, reader.restores[restoreCount].time)
 		}

@@ -5,8 +5,9 @@ import "math/bits"
 // journal/anomaly-detection.md has the distributions behind these thresholds.
 const (
 	entropySampleCount = 64
-	// entropySampleStride is prime, so that the samples do not alias with fixed-length records.
+	// The strides for a block and for a sector are prime, so that the samples do not alias with fixed-length records.
 	entropySampleStride = 61
+	sectorSampleStride  = 7
 	// The samples have 57 distinct values on average in random bytes, and 41 in their Base64 encoding.
 	minRandomValueCount = 46
 	minBase64ValueCount = 32
@@ -19,16 +20,21 @@ const (
 // len(e), except that only random content gets Size or more, which the timeline counts as incompressible.
 // The codec has no entropy coder, so it also stores content such as random decimal digits uncompressed.
 func (e Encoded) ComputeTimelineSize() uint32 {
-	if e.IsRawBlock() && !hasHighEntropy((*[Size]byte)(e[EncodingOverhead:])) {
+	if e.IsRawBlock() && !hasHighEntropy(e[EncodingOverhead:], entropySampleStride) {
 		return Size - 1
 	}
 	return uint32(len(e))
 }
 
-func hasHighEntropy(content *[Size]byte) bool {
+// IsRandomPart applies the tests of ComputeTimelineSize to part of a block. It is false for less than a sector.
+func IsRandomPart(part []byte) bool {
+	return len(part) >= int(SectorSize512) && hasHighEntropy(part, sectorSampleStride) && AppendEncoded(nil, part)[0] == codecRaw
+}
+
+func hasHighEntropy(content []byte, stride int) bool {
 	var values [4]uint64
 	for index := 1; index <= entropySampleCount; index++ {
-		value := content[index*entropySampleStride]
+		value := content[index*stride]
 		values[value/64] |= 1 << (value % 64)
 	}
 	valueCount := bits.OnesCount64(values[0]) + bits.OnesCount64(values[1]) + bits.OnesCount64(values[2]) + bits.OnesCount64(values[3])

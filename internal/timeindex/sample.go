@@ -2,6 +2,7 @@ package timeindex
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// maxProbeCount limits the writes of one Change that are looked up in the cache.
+	// maxProbeCount limits the writes of one Change and class that are looked up in the cache.
 	maxProbeCount = 64
 	// One probe for every writesPerColdProbe writes may fetch pages, and at most maxColdProbeCount in one Change.
 	writesPerColdProbe = 512
@@ -20,11 +21,14 @@ const (
 
 // overwriteSampler estimates which writes replace non-zero data. A probe that
 // the cache cannot answer takes the result of the nearest earlier probe that
-// fetched pages, so frequently written blocks do not bias the estimate.
+// fetched pages, so frequently written blocks do not bias the estimate. Compressible and
+// incompressible writes are separate classes, so that neither takes the results of the other.
 type overwriteSampler struct {
 	// writeCredit is the number of writes not yet spent on cold probes.
-	writeCredit    int
-	lastColdResult bool
+	writeCredit int
+	// lastColdResults has one element for compressible writes, and one for incompressible writes.
+	lastColdResults [2]bool
+	firstClass      int
 }
 
 // probe is the lookup of one write, whose result stands for all writes of its group.
@@ -42,28 +46,39 @@ func newOverwriteSampler() overwriteSampler {
 
 // markOverwrites changes the kind of the estimated overwrites among records, which follow view.
 func (s *overwriteSampler) markOverwrites(ctx context.Context, view *View, records []record) {
-	writes := make([]int, 0, len(records))
+	var writesByClass [len(s.lastColdResults)][]int
 	for i := range records {
 		if records[i].kind == recordWrite {
-			writes = append(writes, i)
+			class := encodeBool(records[i].storedSize >= block.Size)
+			writesByClass[class] = append(writesByClass[class], i)
 		}
 	}
-	s.writeCredit = min(s.writeCredit+len(writes), maxColdProbeCount*writesPerColdProbe)
-	var probes, coldProbes []*probe
-	splitEvenly(writes, len(writes)/maxProbeCount+1, func(group []int) {
-		p := newProbe(view, records, group)
-		if probes = append(probes, p); p.isCold {
-			coldProbes = append(coldProbes, p)
-		}
-	})
-	s.runColdProbes(ctx, view, coldProbes)
-	for _, p := range probes {
-		if p.isCold && p.isAnswered {
-			s.lastColdResult = p.isOverwrite
-		}
-		if p.isOverwrite || !p.isAnswered && s.lastColdResult {
-			for _, i := range p.group {
-				records[i].kind = recordOverwrite
+	var probes, coldProbes [len(writesByClass)][]*probe
+	for class, writes := range writesByClass {
+		s.writeCredit = min(s.writeCredit+len(writes), maxColdProbeCount*writesPerColdProbe)
+		splitEvenly(writes, len(writes)/maxProbeCount+1, func(group []int) {
+			p := newProbe(view, records, group)
+			if probes[class] = append(probes[class], p); p.isCold {
+				coldProbes[class] = append(coldProbes[class], p)
+			}
+		})
+	}
+	// The first probe always runs, so the classes alternate in that position. Incompressible writes begin.
+	if len(coldProbes[1]) == 0 {
+		s.firstClass = 0
+	} else if s.writeCredit >= writesPerColdProbe {
+		s.firstClass = 1 - s.firstClass
+	}
+	s.runColdProbes(ctx, view, slices.Concat(coldProbes[s.firstClass], coldProbes[1-s.firstClass]))
+	for class := range probes {
+		for _, p := range probes[class] {
+			if p.isCold && p.isAnswered {
+				s.lastColdResults[class] = p.isOverwrite
+			}
+			if p.isOverwrite || !p.isAnswered && s.lastColdResults[class] {
+				for _, i := range p.group {
+					records[i].kind = recordOverwrite
+				}
 			}
 		}
 	}

@@ -60,7 +60,7 @@ type Entry struct {
 	Count uint64
 	// Hash is zero for a zeroed range.
 	Hash block.Hash
-	// StoredSize is the result of block.Encoded.ComputeTimelineSize.
+	// StoredSize is the result of block.Encoded.ComputeTimelineSize, or block.Size after a partial write of random bytes.
 	StoredSize uint32
 }
 

@@ -66,6 +66,10 @@ func (b *Batch) Resolve(ctx context.Context, base Image) ([]timeindex.Entry, []b
 		if entry.Hash, entry.StoredSize = resolved.Hash, resolved.Encoded.ComputeTimelineSize(); !resolved.Hash.IsZero() {
 			blocks = append(slices.Grow(blocks, len(b.writes)-index), resolved)
 		}
+		// Otherwise the first sectors of an encryption would count as ordinary writes, and precede its finding.
+		if write.IsPartial() && entry.StoredSize < block.Size && block.IsRandomPart(write.GetData(payload)) {
+			entry.StoredSize = block.Size
+		}
 		entries = append(entries, entry)
 		if index%yieldInterval == yieldInterval-1 {
 			runtime.Gosched()
