@@ -17,7 +17,7 @@ const unknownDiskBytes = 64 << 30
 type spaceLimits struct {
 	capacityBytes uint64
 	// reserveBytes stays free after ordinary puts. PutOptions.Reserve and stamp
-	// raises may use one half. The other is for compaction, the index and GC marks.
+	// raises may use five eighths. The rest is for compaction, the index and GC marks.
 	reserveBytes uint64
 	packBytes    uint64
 }
@@ -46,8 +46,10 @@ func (l spaceLimits) getKeepFreeBytes(reserve Reserve) uint64 {
 	switch reserve {
 	case TailReserve:
 		return l.reserveBytes * 5 / 8
-	case IndexReserve, BackgroundReserve:
+	case IndexReserve:
 		return l.reserveBytes / 2
+	case BackgroundReserve:
+		return l.reserveBytes * 3 / 8
 	default:
 		return l.reserveBytes
 	}

@@ -70,7 +70,8 @@ const (
 	TailReserve
 	// IndexReserve is for index pages. It exceeds TailReserve, so that a restore always has room.
 	IndexReserve
-	// BackgroundReserve is IndexReserve without the last spare packs, for work that repeats by itself, such as trimming.
+	// BackgroundReserve is for the work that frees space, such as trimming. It exceeds IndexReserve, which restores
+	// can use up. That work repeats by itself, so it leaves the last spare packs.
 	BackgroundReserve
 )
 

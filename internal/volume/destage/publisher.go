@@ -174,12 +174,14 @@ func (p *Publisher) PublishMerges(ctx context.Context, batches []*StoredBatch) e
 	return p.publishUntilAccepted(ctx, batches, Change{})
 }
 
-// RunMerges merges and publishes until the index needs no merge. It is for publishers without OnMergeReady.
+// RunMerges merges and publishes until the index needs no merge or the pool is full. It is for publishers without OnMergeReady.
 func (p *Publisher) RunMerges(ctx context.Context) error {
 	for p.index.NeedsMerge() {
 		if err := p.retryOnNewRoot(ctx, func(options pool.GetOptions) error {
-			return p.index.Merge(ctx, blockstore.BackgroundReserve, options)
-		}); err != nil {
+			return p.index.Merge(ctx, blockstore.TailReserve, options)
+		}); errors.Is(err, pool.ErrFull) {
+			return nil // The rest of the reserve is for commands and trimming, which need no merge.
+		} else if err != nil {
 			return err
 		}
 		if err := p.PublishMerges(ctx, nil); err != nil {

@@ -47,7 +47,12 @@ func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, chang
 	}
 	update, err := callWithReserveFallback(s, reserve, func(reserve blockstore.Reserve) (*timeindex.Update, error) {
 		change.PutOptions.Reserve = reserve
-		return index.Prepare(ctx, change)
+		update, err := index.Prepare(ctx, change)
+		if errors.Is(err, pool.ErrFull) && reserve == blockstore.IndexReserve && !change.Expire.IsZero() {
+			change.PutOptions.Reserve = blockstore.BackgroundReserve
+			return index.Prepare(ctx, change)
+		}
+		return update, err
 	})
 	if err != nil {
 		return err

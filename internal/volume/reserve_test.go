@@ -1,0 +1,37 @@
+package volume_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/volumetest"
+)
+
+func TestExpiryWorksAfterRestoresHaveUsedUpTheirReserve(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	d := f.createDisk("data")
+	d.writeData(0, generateBlock(1))
+	from := f.readTime()
+	d.writeData(0, generateBlock(2))
+	d.writeData(0, generateBlock(3))
+	f.detachVolume("data")
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(_ context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.Reserve == blockstore.BackgroundReserve {
+			return nil
+		}
+		return pool.ErrFull
+	}})
+	_, err := f.manager.Expire(f.ctx, volume.ExpireRequest{Name: "data", Expiry: catalog.VolumeExpiry{Times: clock.OpenInterval{From: from, To: f.readTime()}}})
+	require.NoError(t, err)
+	f.collectGarbage()
+	require.False(t, f.hasBlock(generateBlock(2)))
+}
