@@ -19,6 +19,18 @@ type checkpoint struct {
 	levels    [levelCount]runRef
 }
 
+// clearTopLevel moves the runs above the first empty level down by one, so that a flush rewrites none
+// of their pages. It does nothing without such a level, or if level 0 has a long zero extent, which merges expect there.
+func (c *checkpoint) clearTopLevel() {
+	for level := range baseLevel {
+		if c.levels[level].isEmpty() && !c.levels[0].hasLongZero {
+			copy(c.levels[1:], c.levels[:level])
+			c.levels[0] = runRef{}
+			return
+		}
+	}
+}
+
 func appendCheckpoint(output []byte, c *checkpoint) []byte {
 	output = appendUvarints(output, c.sizeBytes)
 	for _, run := range &c.levels {

@@ -134,7 +134,11 @@ func (m *model) restoreInstant(*rapid.T) {
 	image, _ := m.getState(instant)
 	m.now++
 	m.steps = append(m.steps, modelStep{Entry: Entry{Time: m.now}, image: image})
-	m.publishChange(Change{RestoreTo: m.getViewAt(instant), Time: m.now})
+	change := Change{RestoreTo: m.getViewAt(instant), Time: m.now}
+	if m.now%2 == 0 {
+		change.PutOptions.Reserve = blockstore.IndexReserve
+	}
+	m.publishChange(change)
 }
 
 func (m *model) switchToClone(t *rapid.T) {

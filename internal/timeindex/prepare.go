@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/defect"
 )
@@ -19,6 +20,8 @@ type draft struct {
 	root          rootPage
 	view          View
 	levelsVersion uint64
+	// usesReserve means that the pool is full.
+	usesReserve bool
 }
 
 // Prepare puts the pages of the root that results from change, and leaves the
@@ -41,7 +44,8 @@ func (x *Index) Prepare(ctx context.Context, change Change) (*Update, error) {
 	}
 	x.sampler.markOverwrites(ctx, view, records)
 
-	d := &draft{x.store.newEditor(x.blocks, change.GetOptions, change.PutOptions, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion}
+	d := &draft{x.store.newEditor(x.blocks, change.GetOptions, change.PutOptions, x.store.publishedBytes), *state.root, *state.view, state.levelsVersion,
+		change.PutOptions.Reserve != blockstore.NoReserve}
 	d.cachesLeaves = true // The next flush and most lookups read level 0 again.
 	d.root.events = d.appendTimeline(ctx, d.root.events, events, x.store.geometry.inlineEventBytes)
 	if state.hash.IsZero() {
@@ -205,6 +209,9 @@ func (d *draft) restoreView(ctx context.Context, source *View, instant clock.Tim
 	d.view.sizeBytes = cmp.Or(d.view.sizeBytes, source.sizeBytes)
 	d.view.hasHeldData = d.view.hasHeldData || source.hasHeldData
 	d.levelsVersion++
+	if d.usesReserve && len(d.view.older) > 0 {
+		d.view.clearTopLevel()
+	}
 	sourceEditor := d.editor
 	sourceEditor.source = source.pages.source
 	if err := d.flushTail(ctx, sourceEditor); err != nil {
