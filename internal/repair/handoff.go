@@ -67,10 +67,12 @@ func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerReq
 	if slices.ContainsFunc(owners, holder.isDown) {
 		return errOwnerDown
 	}
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
 	var calls errgroup.Group
 	for _, owner := range owners {
 		calls.Go(func() error {
-			_, err := callPeer[struct{}](ctx, s, owner.name, offerMethod, offer)
+			_, err := callWhileStoreIsUp[struct{}](ctx, s, owner.name, offerMethod, offer)
 			return err
 		})
 	}

@@ -2,12 +2,18 @@ package repair
 
 import (
 	"context"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 )
 
@@ -28,5 +34,32 @@ func TestLossesOfSinglePartitionsDoNotEachSortALongQueue(t *testing.T) {
 		b.finishTask(last, nil)
 		startTasks()
 		require.Contains(t, append(b.queue, last.partition), lost)
+	})
+}
+
+func TestOfferEndsWhenTheDiskOfItsOwnerStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalledNode atomic.Value
+		resumed := make(chan struct{})
+		defer close(resumed)
+		f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1, ConfigureStore: func(name id.Node, config *blockstore.Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(operation.Path, ".pack") && stalledNode.Load() == name {
+					<-resumed
+				}
+				return nil
+			}))
+		}})
+		blocks := pooltest.GenerateBlocks(1, 1)
+		holders := f.GetNode("n0").ListHolders(blocks[0].Hash)
+		stalledNode.Store(holders[0])
+		f.storeBlocks(holders[3], blocks, 1)
+		b := f.getService(holders[3]).backlog
+		b.requestAll()
+		time.Sleep(time.Second)
+		require.True(t, b.hasAwaitedWork())
+		f.Members.UpdateNode(holders[0], func(node *membership.Node) { node.StoreFailedSince = time.Now() })
+		time.Sleep(time.Second)
+		require.False(t, b.hasAwaitedWork())
 	})
 }
