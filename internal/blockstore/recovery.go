@@ -51,6 +51,8 @@ func (e *engine) recoverState(discardIndex bool) error {
 			return err
 		}
 	}
+	// Only a current index reveals a missing pack. A new store has no label yet.
+	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels) > 0 && e.isIndexOutdated(metadata)
 	e.restoreStamps(metadata)
 	e.isReplayed = true
 	e.resumeSparePacks()
@@ -97,11 +99,14 @@ func (e *engine) repairLabels(found map[*disk]fileHeader) {
 func (e *engine) restoreStamps(metadata checkpointMetadata) {
 	label := e.label.Load()
 	label.merge(fileHeader{highestStamp: metadata.HighestStamp})
-	isOutdated := metadata.Number < max(label.checkpointNumber, 1)
 	e.checkpointNumber, e.minimumStamp = max(metadata.Number, label.checkpointNumber), metadata.MinimumStamp
-	if (isOutdated || e.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
+	if (e.isIndexOutdated(metadata) || e.recoveredWithLoss) && !defect.IsEnabled(defect.RebuildLowersStamps) {
 		e.minimumStamp = max(e.minimumStamp, label.highestStamp)
 	}
+}
+
+func (e *engine) isIndexOutdated(metadata checkpointMetadata) bool {
+	return metadata.Number < max(e.label.Load().checkpointNumber, 1)
 }
 
 func closePacks(packs []*pack) (err error) {

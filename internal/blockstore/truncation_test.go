@@ -27,3 +27,15 @@ func TestTruncationOfPackDirectlyBeforeWriteIsALoss(t *testing.T) {
 	require.False(t, isArmed.Load())
 	require.Eventually(t, func() bool { return store.CountLosses() > 0 }, 30*time.Second, 10*time.Millisecond)
 }
+
+func TestRebuiltIndexDoesNotHideAMissingPack(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewMem()
+	store := openStore(t, makeConfig(fs))
+	putBlocks(t, store, makeBlocks(0, 100), 1)
+	require.Zero(t, store.CountLosses())
+	require.NoError(t, store.Close())
+	require.NoError(t, fs.Remove(listFiles(t, fs, "/disk0", ".pack")[0]))
+	require.NoError(t, fs.RemoveAll(fs.PathJoin("/disk0", indexName)))
+	require.NotZero(t, openStore(t, makeConfig(fs)).CountLosses())
+}
