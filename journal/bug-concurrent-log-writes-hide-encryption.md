@@ -17,7 +17,7 @@ A count of incompressible overwrites would be exact, but needs a new format of t
 
 ## Cost
 
-An archive that coincides with a burst of ordinary overwrites is reported as `possible-encryption`. An attack that is slower than three times the usual overwrites can still be diluted.
+An archive that coincides with a burst of ordinary overwrites is reported as `possible-encryption`. An attack that is slower than three times the usual overwrites needed [another fix](bug-other-writes-dilute-slow-encryption.md).
 
 ## Test
 

@@ -4,24 +4,28 @@ Found by a model testing history and GC.
 
 ## Symptom
 
-On nodes of 256 MiB that writes had filled, the tenth restore of one volume failed with "block pool is full, including its reserve".
+On nodes of 256 MiB that writes had filled, the tenth restore of one volume failed with "block pool is full, including its reserve". So did `volume expire` then.
 
 ## Cause
 
-A restore writes the records since the last checkpoint into level 0, which costs up to 4.6 MB per copy, and the history retains those pages. The reserve is finite.
+A restore wrote the records since the last checkpoint into level 0, which cost up to 4.6 MB per copy, and the history retains those pages. The reserve is finite, and trimming and expiry had the same part of it.
 
 ## Fix
 
-None yet. These were examined, and none was built:
+Two changes narrow it:
 
-- A larger reserve only moves the limit, and any design stores something per restore.
-- Moving level 0 into an unused level would halve the cost, but only for volumes that have one.
-- A restore that names its source's checkpoint and records would cost a few hundred bytes. It needs a new page format and cluster version, and new rules for what a root retains.
+- On a full pool, a restore or clone moves level 0 into an unused level, if there is one, and stores only those records: at most 2.4 MB. The same nodes then completed 32 restores instead of 8 or 9.
+- Trimming and expiry may use another eighth of the reserve, which restores cannot take. The merges of a detached volume stop before the part for commands. An expiry of the history
+  between the restores and a collection then let the restores continue.
+
+The limit remains, because any design stores something per restore, and no history may be dropped to make room. A restore that names its source's checkpoint and records would cost a few hundred bytes.
+It was not built: it needs a new page format and cluster version, and new rules for what a root retains.
 
 ## Cost
 
-A large disk has 512 MiB plus 0.25% for such pages. Adding space, or expiring the history between restores, lets them continue.
+Compaction and the hash index are left three eighths of the reserve instead of half. A large disk has 512 MiB plus 0.25% for the pages of restores.
 
 ## Test
 
-`TestKnownIssueRestoresUseUpTheReserveOfAFullPool` in `test/faults` expects the failure.
+`TestKnownIssueRestoresUseUpTheReserveOfAFullPool` in `test/faults` expects the failure. The two changes have `TestRestoreOnAFullPoolStoresOnlyItsTail` in `internal/timeindex`,
+`TestExpiryWorksAfterRestoresHaveUsedUpTheirReserve` in `internal/volume`, and `TestIndexPagesLeaveSpaceForTrimmingAndCompaction` in `internal/blockstore`.

@@ -12,7 +12,7 @@ Only the disk monitor compared the size, and the put had restored it by writing 
 
 ## Fix
 
-The pack writer checks its file before each write, and a mismatch starts a recovery with a loss. A truncation between that check and the write is left to a read or scrub.
+The pack writer checks its file before each write, and a mismatch starts a recovery with a loss. A truncation between that check and the write needed [another fix](bug-write-races-with-truncation.md).
 
 ## Cost
 
