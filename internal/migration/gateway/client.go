@@ -14,6 +14,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
@@ -57,7 +58,14 @@ func callShard[Response, Request any](
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := g.config.Members.GetSnapshot()
 		node := g.failover.SelectCandidate(shardCandidateCount, func(rank int) id.Node { return members.SelectOwner(key + uint64(rank)) })
-		response, err = transport.CallMonitored[Response](ctx, g.config.Endpoint, node, shardTimeout, method, request)
+		// A node that is cut off from others still answers probes, but cannot store or find blocks.
+		isUsable := func(member membership.Node) bool { return member.Up && !member.IsPartlyConnected }
+		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, isUsable, transport.ErrUnreachable)
+		defer cancel(nil)
+		response, err = transport.CallMonitored[Response](callContext, g.config.Endpoint, node, shardTimeout, method, request)
+		if err != nil && callContext.Err() != nil && ctx.Err() == nil {
+			err = context.Cause(callContext)
+		}
 		if errors.Is(err, transport.ErrUnreachable) {
 			g.failover.RecordFailure(node)
 		} else if !errors.Is(err, errShardFull) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,8 +10,12 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/membership/membershiptest"
+	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 func TestAbsentBlockDelaysNoOtherWhileASourceNodeIsDown(t *testing.T) {
@@ -42,6 +47,34 @@ func TestAbsentBlockDelaysNoOtherWhileASourceNodeIsDown(t *testing.T) {
 			source.pool.Network.Heal()
 			_, err = reader.Get(ctx, absent, pool.GetOptions{})
 			require.ErrorIs(t, err, pool.ErrNotFound)
+		})
+	}
+}
+
+func TestCallLeavesAShardThatIsNoLongerAnOwner(t *testing.T) {
+	for name, degradeNode := range map[string]func(*membership.Node){
+		"partly connected": func(node *membership.Node) { node.IsPartlyConnected = true },
+		"down":             func(node *membership.Node) { node.Up = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes, members := pooltest.NewCluster(t, pooltest.ClusterOptions{}).ListNodes(), membershiptest.NewView()
+			var callCount atomic.Int64
+			for _, node := range nodes {
+				members.SetNode(membershiptest.NewNode(node.Name))
+				transport.HandleTyped(node.Endpoint, storeMethod, func(ctx context.Context, _ id.Node, _ pullRequest) (StoreResult, error) {
+					if callCount.Add(1) == 1 {
+						members.UpdateNode(node.Name, degradeNode)
+						<-ctx.Done()
+					}
+					return StoreResult{}, ctx.Err()
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			g := &Gateway{config: Config{Endpoint: nodes[0].Endpoint, Members: members}}
+			_, err := callShard[StoreResult](ctx, g, registry.Peer{}, 0, storeMethod, pullRequest{})
+			require.NoError(t, err)
 		})
 	}
 }
