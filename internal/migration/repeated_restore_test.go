@@ -190,3 +190,28 @@ func TestArrivalOfAnotherVolumeWithTheSameNameHidesNoDeparture(t *testing.T) {
 		require.Equal(m.t, volumeName, successor.getOnlyCopy().record.Name)
 	})
 }
+
+func TestLaterRestoreDoesNotRepeatAReopenedMove(t *testing.T) {
+	for _, restoredNames := range []string{"b", "ab"} {
+		t.Run(restoredNames, func(t *testing.T) {
+			runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
+				r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}}
+				require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
+				time.Sleep(time.Second) // The nodes record the move in the background.
+				b.isHydrationDisabled = false
+				r.restartClusters("ab")
+				m.waitUntilSettled()
+				m.purgeVolume(b)
+
+				r.backups = map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}
+				r.restartClusters(restoredNames)
+				m.waitUntilSettled()
+				owners, renamed := m.listCopies()
+				require.Zero(m.t, len(owners)+len(renamed))
+				warning, err := b.DescribeRestoreWait(m.ctx)
+				require.NoError(m.t, err)
+				require.Empty(m.t, warning)
+			})
+		})
+	}
+}

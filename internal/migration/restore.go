@@ -54,13 +54,15 @@ func (s *Service) isCoordinator() bool {
 
 func (s *Service) runRestoreStage(ctx context.Context, restore catalog.Restore) (err error) {
 	next := restore
+	var steps []catalog.Option
 	if restore.IsMerging() {
 		next.HasMergedMoves, err = true, s.mergeMoves(ctx, restore)
 	} else {
 		next.IsUnconfirmed, err = false, errors.Join(s.selectOwners(ctx, restore), s.checkLostHydrationsMerged(ctx))
+		steps = append(steps, s.Registry.SetRestoreConfirmed(restore))
 	}
 	if err == nil {
-		_, err = s.Catalog.Transact(ctx, catalog.SetRestore(next))
+		_, err = s.Catalog.Transact(ctx, append(steps, catalog.SetRestore(next))...)
 	}
 	return err
 }

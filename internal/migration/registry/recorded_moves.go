@@ -25,6 +25,8 @@ const (
 	recordRetryDelay   = time.Minute
 	// recordExpiryMargin exceeds the time from Move.ImportedAt to the commit that stores it.
 	recordExpiryMargin = time.Hour
+
+	confirmedRestoreKey = "last"
 )
 
 // RecordedMove is a node's durable copy of a move that has passed its cut-over. It replaces the
@@ -35,6 +37,8 @@ type RecordedMove struct {
 	Manifest *Manifest `cbor:",omitempty"`
 	// Revision is that of the record of Move.
 	Revision id.Revision
+	// RestoreTime is that of the restore to which a node has reported the move. It is zero in the node's file.
+	RestoreTime clock.Timestamp `cbor:",omitempty"`
 }
 
 func (k *KnownPeers) getMovesDirectory() string {
@@ -191,6 +195,7 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 		if err := r.StoreManifestPages(ctx, recorded.Move.ID, recorded.Manifest); err != nil {
 			return err
 		}
+		recorded.RestoreTime = restore.Time
 		recorded.Manifest, _ = recorded.Manifest.SplitPages()
 		_, err = r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 			stored, exists, err := r.recordedMoves.Read(tx, recorded.Move.ID.String())
@@ -210,10 +215,35 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 	return r.catalog.MarkVolumesUnconfirmed(ctx, restore)
 }
 
-// ListRecordedMoves returns the moves that nodes have reported to a restored catalog.
+// SetRestoreConfirmed is a step of the transaction that confirms restore. Later restores then ignore the moves that it has merged.
+func (r *Registry) SetRestoreConfirmed(restore catalog.Restore) catalog.Option {
+	return r.confirmedRestores.PutRecord(confirmedRestoreKey, restore.Time)
+}
+
+// loadMergedPredicate returns a function that reports whether an earlier restore has merged a move.
+// The records of the moves do not show that, because a merge can store one under another ID.
+func (r *Registry) loadMergedPredicate(ctx context.Context) (isMerged func(RecordedMove) bool, _ error) {
+	restore, restoreErr := r.catalog.GetRestore(ctx)
+	confirmed, err := r.confirmedRestores.Get(ctx, confirmedRestoreKey)
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
+	}
+	return func(recorded RecordedMove) bool {
+		return recorded.RestoreTime != 0 && recorded.RestoreTime != restore.Time && recorded.RestoreTime <= confirmed.Value
+	}, errors.Join(restoreErr, err)
+}
+
+// ListRecordedMoves returns the moves that nodes have reported to a restored catalog, and that no earlier restore has merged.
 func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove, _ error) {
+	isMerged, err := r.loadMergedPredicate(ctx)
+	if err != nil {
+		return nil, err
+	}
 	records, err := r.recordedMoves.List(ctx, "")
 	for _, record := range records {
+		if isMerged(record.Value) {
+			continue
+		}
 		if record.Value.Manifest, err = r.joinStoredPages(ctx, record.Value.Move.ID, record.Value.Manifest); err != nil {
 			return nil, err
 		}
@@ -222,11 +252,15 @@ func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove,
 	return moves, err
 }
 
-// GetRecordedMove returns the zero value unless a node has reported the move. The manifest may lack snapshots.
+// GetRecordedMove returns the zero value unless ListRecordedMoves has the move. The manifest may lack snapshots.
 func (r *Registry) GetRecordedMove(ctx context.Context, moveID id.Move) (RecordedMove, error) {
+	isMerged, err := r.loadMergedPredicate(ctx)
+	if err != nil {
+		return RecordedMove{}, err
+	}
 	record, err := r.recordedMoves.Get(ctx, moveID.String())
-	if errors.Is(err, catalog.ErrNotFound) {
-		err = nil
+	if errors.Is(err, catalog.ErrNotFound) || isMerged(record.Value) {
+		return RecordedMove{}, nil
 	}
 	return record.Value, err
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/transport"
@@ -49,6 +50,8 @@ type Registry struct {
 	expiryCounts  *catalog.Collection[uint64]
 	recordedMoves *catalog.Collection[RecordedMove]
 	lostImports   *catalog.Collection[lostImport]
+	// confirmedRestores has the Time of the last restore that was confirmed, under confirmedRestoreKey.
+	confirmedRestores *catalog.Collection[clock.Timestamp]
 	// knownPeers is nil before UseKnownPeers.
 	knownPeers *KnownPeers
 
@@ -76,6 +79,8 @@ func New(metadata *catalog.Catalog) *Registry {
 		lostImports:     catalog.NewCollection[lostImport](metadata, "restore-lost-import"),
 		changed:         make(chan struct{}),
 		unrecordedMoves: map[id.Move]bool{},
+
+		confirmedRestores: catalog.NewCollection[clock.Timestamp](metadata, "restore-confirmed"),
 	}
 }
 
