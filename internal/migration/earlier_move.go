@@ -28,6 +28,15 @@ func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, late
 	if known, err := m.Registry.GetMove(ctx, earlierID); !errors.Is(err, registry.ErrUnknownMove) && known.State != registry.Warming {
 		return err
 	}
+	recorded, _, recordedErr := m.Registry.GetRecordedMove(ctx, earlierID)
+	moves, movesErr := m.Registry.ListMoves(ctx, true)
+	isRepetition := func(move registry.Move) bool { // A merge has stored it under another ID.
+		return move.Direction == registry.Incoming && move.State.IsImported() &&
+			(move.ID == m.deriveMoveID(earlierID) || move.Root == recorded.Move.Root && move.StartedAt == recorded.Move.StartedAt)
+	}
+	if err := errors.Join(recordedErr, movesErr); err != nil || slices.ContainsFunc(moves, isRepetition) {
+		return err
+	}
 	earlier := registry.Move{
 		Proposal: registry.Proposal{ID: earlierID, Name: later.Name}, State: registry.Hydrating, Root: later.Root,
 		StartedAt: later.StartedAt - 1, ImportedAt: later.StartedAt - 1,
@@ -35,6 +44,7 @@ func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, late
 	var err error
 	earlier.Peer, err = m.findHydratingSource(ctx, earlierID)
 	if err == nil && earlier.Peer == "" {
+		earlier.Peer = recorded.Move.Peer
 		earlier, err = m.reopenAtRestoredSource(ctx, earlier, volume)
 	}
 	if err != nil || earlier.Peer == "" {
@@ -92,7 +102,7 @@ func (m *merger) fetchSourceState(ctx context.Context, peer string, moveID id.Mo
 }
 
 // reopenAtRestoredSource returns the move that replaces lost, or the zero Move if no peer serves one.
-// It has another ID, because the source may have aborted its record of lost.
+// It has another ID, because the source may have aborted its record of lost. An empty lost.Peer selects every peer.
 func (m *merger) reopenAtRestoredSource(ctx context.Context, lost registry.Move, volume lineage) (registry.Move, error) {
 	if isStored, err := m.isRootStored(ctx, lost.Root); !isStored {
 		return registry.Move{}, err
@@ -100,6 +110,9 @@ func (m *merger) reopenAtRestoredSource(ctx context.Context, lost registry.Move,
 	replacement := lost
 	replacement.ID = m.deriveMoveID(lost.ID)
 	for _, peer := range m.peers {
+		if lost.Peer != "" && lost.Peer != peer.Name {
+			continue
+		}
 		sourceVolume, err := callPeer[id.Volume](ctx, m.Service, peer.Name, reopenMethod, reopenRequest{Lost: lost.ID, Lineage: volume, Replacement: replacement})
 		if err != nil && !errors.Is(err, transport.ErrUnknownMethod) {
 			return registry.Move{}, err
@@ -152,7 +165,7 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 // findRepeatedImport returns the move that gives this cluster all blocks of its incoming move moveID, or the zero Move if there is none.
 // It fails while the merge has yet to repeat that import. An import waits only for earlier ones, so the clusters cannot deadlock.
 func (m *merger) findRepeatedImport(ctx context.Context, moveID id.Move) (registry.Move, error) {
-	recorded, err := m.Registry.GetRecordedMove(ctx, moveID)
+	recorded, isMerged, err := m.Registry.GetRecordedMove(ctx, moveID)
 	if err != nil {
 		return registry.Move{}, err
 	}
@@ -170,7 +183,7 @@ func (m *merger) findRepeatedImport(ctx context.Context, moveID id.Move) (regist
 			return move, nil
 		}
 	}
-	if m.restore.IsMerging() && recorded.Move.State.IsImported() && recorded.Manifest != nil {
+	if m.restore.IsMerging() && !isMerged && recorded.Move.State.IsImported() && recorded.Manifest != nil {
 		return registry.Move{}, fmt.Errorf("%w: the restored cluster %q has yet to repeat the import of move %s", ErrWrongState, m.Cluster, moveID)
 	}
 	return registry.Move{}, nil

@@ -215,3 +215,50 @@ func TestLaterRestoreDoesNotRepeatAReopenedMove(t *testing.T) {
 		})
 	}
 }
+
+func TestRepeatedMergeOfAChainOpensNoFurtherMove(t *testing.T) {
+	for name, isRestoredAgain := range map[string]bool{"same restore": false, "later restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				for _, name := range []string{"a", "b", "c"} {
+					f.startCluster(&testCluster{name: name, isHydrationDisabled: true})
+				}
+				a, b, c := f.clusters[0], f.clusters[1], f.clusters[2]
+				f.pairClusters(a, b)
+				f.pairClusters(b, c)
+				r := &scenarioRun{volumeModel: f.createVolume(c)}
+				createBackups := func() {
+					r.backups = map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup(), c: c.createBackup()}
+				}
+				r.writeAndSnapshot(c)
+				createBackups()
+				f.pairClusters(b, f.startCluster(&testCluster{name: "absent"})) // The backup lacks it, so b repeats its merge until the unpair.
+				require.NoError(t, moveVolume(f.ctx, c.Service, "b"))
+				r.writeAndSnapshot(b)
+				require.NoError(t, moveVolume(f.ctx, b.Service, "a"))
+				time.Sleep(time.Second) // The nodes record the moves in the background.
+				r.restartClusters("abc")
+				time.Sleep(time.Minute)
+				require.NoError(t, b.RemovePeer(f.ctx, "absent"))
+				time.Sleep(time.Minute)
+				if isRestoredAgain {
+					createBackups()
+					r.restartClusters("abc")
+					time.Sleep(time.Minute)
+				}
+
+				moves, err := a.Registry.ListMoves(f.ctx, true)
+				require.NoError(t, err)
+				require.Equal(t, 1, len(moves))
+				a.isHydrationDisabled, b.isHydrationDisabled = false, false
+				r.restartClusters("")
+				f.waitUntilSettled()
+				r.requireNoLeftovers()
+				require.Same(t, a, r.getOnlyCopy().cluster)
+				r.requireExactHistory(r.getOnlyCopy(), 2)
+			})
+		})
+	}
+}

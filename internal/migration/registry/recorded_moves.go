@@ -252,15 +252,12 @@ func (r *Registry) ListRecordedMoves(ctx context.Context) (moves []RecordedMove,
 	return moves, err
 }
 
-// GetRecordedMove returns the zero value unless ListRecordedMoves has the move. The manifest may lack snapshots.
-func (r *Registry) GetRecordedMove(ctx context.Context, moveID id.Move) (RecordedMove, error) {
-	isMerged, err := r.loadMergedPredicate(ctx)
-	if err != nil {
-		return RecordedMove{}, err
-	}
+// GetRecordedMove returns the zero value unless a node has reported the move, and whether an earlier restore has merged it. The manifest may lack snapshots.
+func (r *Registry) GetRecordedMove(ctx context.Context, moveID id.Move) (RecordedMove, bool, error) {
+	isMerged, predicateErr := r.loadMergedPredicate(ctx)
 	record, err := r.recordedMoves.Get(ctx, moveID.String())
-	if errors.Is(err, catalog.ErrNotFound) || isMerged(record.Value) {
-		return RecordedMove{}, nil
+	if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
 	}
-	return record.Value, err
+	return record.Value, isMerged(record.Value), errors.Join(predicateErr, err)
 }
