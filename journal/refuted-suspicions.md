@@ -21,4 +21,4 @@ Most of the evidence below is reading, which is weaker than a run.
 | A cold start just after a voter change never forms a quorum. | Not reproduced, and [narrowed](bug-cold-start-after-voter-change-forms-no-quorum.md). It remains for a configuration that is known only from a replica or from an earlier release. |
 | After `ENOSPC`, a later change succeeds and leaves a gap. | [Fixed for loop devices](bug-loop-device-change-follows-refused-write.md). A request that is still inside the client at the reply cannot be told from a later one, on NBD too. |
 | A request has no reply for 120 s after two nodes crash without file descriptors. | Not seen again in the runs for [that crash](bug-descriptor-exhaustion-crashes-voters.md). |
-| `TestColdStartWithVotersAtNewAndSwappedAddresses` fails now and then. | It passed 39 runs in a row on four loaded cores, and no cause was found. |
+| `TestColdStartWithVotersAtNewAndSwappedAddresses` fails now and then. | It passed 39 runs on four loaded cores, and 103 with six at once on two cores. No cause was found. |
