@@ -156,4 +156,9 @@ func TestFindUserSeesLoopDeviceWhoseBackingPathIsNotVisible(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { _ = file.Close() }()
 	requireUser(t, s)
+
+	// The mount point of a device that another container has bound is a regular file here.
+	require.NoError(t, os.WriteFile("/"+stacked.Label, nil, 0o600))
+	defer func() { require.NoError(t, os.Remove("/"+stacked.Label)) }()
+	requireUser(t, s)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -38,24 +39,21 @@ type deviceStack struct {
 // readBackingNumbers maps the path of each loop device to the number of its backing file, or to 0 if that is no block device.
 func readBackingNumbers(ctx context.Context) (map[string]uint64, error) {
 	backingNumbers := map[string]uint64{}
-	var uncertainPaths []string
 	entries, _ := os.ReadDir(sysfsDirectory) // The device was found through this directory.
 	for _, entry := range entries {
 		content, err := os.ReadFile(filepath.Join(sysfsDirectory, entry.Name(), labelAttributes[DriverLoop]))
 		if err != nil || ownBackingPathPattern.Match(content) {
 			continue
 		}
-		// The path may be one of another mount namespace, where it names another device or no file.
-		attributes := readCachedAttributes(strings.TrimSuffix(string(content), "\n"))
-		if loopPath := "/dev/" + entry.Name(); attributes.Mode&unix.S_IFMT != unix.S_IFREG {
-			backingNumbers[loopPath], uncertainPaths = getDeviceNumber(attributes), append(uncertainPaths, loopPath)
-		}
+		// This is only the default, because the path may be one of another mount namespace.
+		backingNumbers["/dev/"+entry.Name()] = readCachedDeviceNumber(strings.TrimSuffix(string(content), "\n"))
 	}
-	if len(uncertainPaths) == 0 {
+	loopPaths := slices.Collect(maps.Keys(backingNumbers))
+	if len(loopPaths) == 0 {
 		return backingNumbers, nil
 	}
 	// The child cannot exit while a file server holds one of its queries, so only its output is awaited.
-	command := newSelfCommand(ctx, controlRequest{Operation: operationQueryBacking, LoopPaths: uncertainPaths}.formatArguments()...)
+	command := newSelfCommand(ctx, controlRequest{Operation: operationQueryBacking, LoopPaths: loopPaths}.formatArguments()...)
 	output, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
@@ -65,7 +63,7 @@ func readBackingNumbers(ctx context.Context) (map[string]uint64, error) {
 		waitWithTimeout(func() { _ = command.Wait() }) // This only reaps the process.
 	}
 	if err != nil {
-		return nil, fmt.Errorf("query the backing files of %d loop devices: %w", len(uncertainPaths), err)
+		return nil, fmt.Errorf("query the backing files of %d loop devices: %w", len(loopPaths), err)
 	}
 	return backingNumbers, nil
 }
@@ -128,24 +126,24 @@ func (d Device) readStack(ctx context.Context) (stack deviceStack, _ error) {
 	return stack, err
 }
 
-// readCachedAttributes is readAttributes for an open file's path, whose lookup must not wait for a file server.
-func readCachedAttributes(path string) unix.Statx_t {
+// readCachedDeviceNumber is readDeviceNumber for an open file's path, whose lookup must not wait for a file server.
+func readCachedDeviceNumber(path string) uint64 {
 	const resolveCached = 0x20 // RESOLVE_CACHED in include/uapi/linux/openat2.h
 	for range cachedLookupAttemptCount {
 		descriptor, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: resolveCached})
 		if err == nil {
-			attributes := readAttributes("/proc/self/fd/" + strconv.Itoa(descriptor))
+			number := readDeviceNumber("/proc/self/fd/" + strconv.Itoa(descriptor))
 			_ = unix.Close(descriptor) // Linux releases the descriptor even if close fails.
-			return attributes
+			return number
 		}
 		if !errors.Is(err, unix.EAGAIN) {
 			break
 		}
 	}
 	if strings.HasPrefix(path, "/dev/") { // This file system has no server.
-		return readAttributes(path)
+		return readDeviceNumber(path)
 	}
-	return unix.Statx_t{}
+	return 0
 }
 
 // isClaimed reports whether a device of the stack is mounted in any namespace, or open exclusively.

@@ -68,19 +68,10 @@ func (d Device) findVisibleUser(stack deviceStack) (string, error) {
 	return "", err
 }
 
-// readDeviceNumber returns 0 unless path is a block device.
-func readDeviceNumber(path string) uint64 { return getDeviceNumber(readAttributes(path)) }
-
-// readAttributes returns the zero value after an error. It uses cached attributes, because the file's server may hang.
-func readAttributes(path string) (attributes unix.Statx_t) {
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &attributes) != nil {
-		return unix.Statx_t{}
-	}
-	return attributes
-}
-
-func getDeviceNumber(attributes unix.Statx_t) uint64 {
-	if attributes.Mode&unix.S_IFMT != unix.S_IFBLK {
+// readDeviceNumber returns 0 unless path is a block device. It uses cached attributes, because the file's server may hang.
+func readDeviceNumber(path string) uint64 {
+	var attributes unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &attributes) != nil || attributes.Mode&unix.S_IFMT != unix.S_IFBLK {
 		return 0
 	}
 	return unix.Mkdev(attributes.Rdev_major, attributes.Rdev_minor)
