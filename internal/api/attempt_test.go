@@ -124,3 +124,36 @@ func TestCopyOfThePresentIsReturnedOnlyToItsRequestOrWhileCurrent(t *testing.T) 
 	require.NoError(t, err)
 	assertCopyCode(codes.AlreadyExists, varvev1.NewRequestID()+"/0")
 }
+
+func TestDelayedDeleteAndResizeChangeNothing(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), nodetest.StartCluster(t, 5)
+	requireOK := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
+	deleteID, resizeID := varvev1.NewRequestID(), varvev1.NewRequestID()
+	deleteVolume := func(suffix string) error {
+		_, err := cluster.DeleteVolume(metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, deleteID+suffix),
+			&varvev1.DeleteVolumeRequest{Name: "data", Precondition: readPrecondition(t, cluster, "data")})
+		return err
+	}
+	resizeVolume := func(suffix string) error {
+		_, err := cluster.ResizeVolume(metadata.AppendToOutgoingContext(ctx, varvev1.AttemptKey, resizeID+suffix),
+			&varvev1.ResizeVolumeRequest{Name: "data", SizeBytes: 2 * block.Size})
+		return err
+	}
+	requireOK(cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: block.Size}))
+	require.NoError(t, resizeVolume("/1"))
+	require.NoError(t, deleteVolume("/1"))
+	requireOK(cluster.PurgeVolume(ctx, &varvev1.PurgeVolumeRequest{Name: "data"}))
+	requireOK(cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: block.Size}))
+
+	assert.ErrorContains(t, deleteVolume("/0"), "superseded")
+	requireOK(cluster.UndeleteVolume(ctx, &varvev1.UndeleteVolumeRequest{Name: "data"}))
+	requireOK(cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: "data"}))
+	assert.ErrorContains(t, resizeVolume("/0"), "superseded")
+}
+
+func readPrecondition(t *testing.T, cluster *nodetest.Cluster, name string) *varvev1.Precondition {
+	volume, err := cluster.GetVolume(t.Context(), &varvev1.GetVolumeRequest{Name: name})
+	require.NoError(t, err)
+	return &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
+}

@@ -32,7 +32,7 @@ type ExpireRequest struct {
 // Snapshots, clones, views and backups have their own roots, so they keep their states and those blocks.
 func (t *Trimmer) Expire(ctx context.Context, request ExpireRequest) (info Info, err error) {
 	defer translateError(&err)
-	volume, err := t.registry.getVolume(ctx, request.Name)
+	volume, err := t.registry.getVolumeForAttempt(ctx, request.Name)
 	if err != nil {
 		return Info{}, err
 	}

@@ -93,3 +93,13 @@ func (r *Registry) getSnapshot(ctx context.Context, volume catalog.Volume, name 
 	}
 	return snapshot, err
 }
+
+// getVolumeForAttempt is getVolume for a change that the writer may commit, outside the attempt of ctx.
+// It checks that attempt after the read, so a delayed one cannot select a later volume of the same name.
+func (r *Registry) getVolumeForAttempt(ctx context.Context, name string) (catalog.Volume, error) {
+	volume, err := r.getVolume(ctx, name)
+	if err == nil && catalog.GetAttempt(ctx).Request != "" {
+		_, err = r.config.Catalog.Transact(ctx)
+	}
+	return volume, err
+}

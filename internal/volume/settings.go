@@ -26,7 +26,7 @@ func (s *Settings) Resize(ctx context.Context, name string, sizeBytes uint64) (i
 	if sizeBytes, err = roundSize(sizeBytes); err != nil {
 		return Info{}, err
 	}
-	volume, err := s.registry.getVolume(ctx, name)
+	volume, err := s.registry.getVolumeForAttempt(ctx, name)
 	if err = cmp.Or(err, checkMutable(volume, Precondition{})); err != nil {
 		return Info{}, err
 	}
