@@ -125,6 +125,13 @@ func (a *Account) NoteStored(byteCount int64) {
 	a.resolveWaiting()
 }
 
+// GetReservedPoolBytes returns the reserved pool space that is not stored yet.
+func (a *Account) GetReservedPoolBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.used.PoolBytes - a.storedBytes
+}
+
 func (a *Account) hasRoom(byteCount int64) bool {
 	return a.used.add(newAmount(byteCount)).fitsIn(a.limit) || a.isLocalLimit && a.used.PoolBytes == a.storedBytes
 }

@@ -3,6 +3,8 @@ package volume_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -34,4 +37,25 @@ func TestExpiryWorksAfterRestoresHaveUsedUpTheirReserve(t *testing.T) {
 	require.NoError(t, err)
 	f.collectGarbage()
 	require.False(t, f.hasBlock(generateBlock(2)))
+}
+
+func TestDetachedTailKeepsItsPoolSpaceUntilItIsPublished(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const tailBytes = 256 << 10
+		limits, account := smallLimits, space.NewAccount()
+		limits.DirectQueueBytes = 0
+		f := newVirtualTimeFixture(t, volumetest.Options{Limits: limits, Space: account})
+		d, data, paused := f.createDisk("data"), generateCiphertext(tailBytes), newBreakpoint()
+		f.publishVolume("data")
+		f.interceptPuts(data, func(ctx context.Context, _ pool.PutOptions) error { return paused.waitForResume(ctx) })
+		d.writeData(0, data)
+		f.detachVolume("data")
+		time.Sleep(time.Second)
+		reservedBytes := account.GetReservedPoolBytes()
+		close(paused.resumed)
+		require.GreaterOrEqual(t, reservedBytes, int64(tailBytes))
+		time.Sleep(time.Second)
+		require.Zero(t, account.GetReservedPoolBytes())
+	})
 }

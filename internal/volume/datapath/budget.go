@@ -41,6 +41,7 @@ type Budget struct {
 	memoryBytes int64
 	space       *space.Account
 	reclaimer   *reclaimer
+	orphans     orphanedTails
 	// usedBytes sums Cost.BudgetBytes over all tails, and activeBytes Cost.Bytes over their active batches.
 	usedBytes, activeBytes atomic.Int64
 	urgentRate             atomic.Int64
@@ -57,6 +58,7 @@ func NewBudget(limits Limits, memory *scheduling.MemoryBudget, account *space.Ac
 	factory := promauto.With(registerer)
 	b := &Budget{limits: limits, memory: memory, memoryBytes: memoryBytes, space: account, reclaimer: newReclaimer()}
 	b.urgentRate.Store(initialUrgentRate)
+	b.orphans.pollNeeded = newSignal()
 	waitSeconds := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "varve_volume_admission_wait_seconds_total", Help: "Time that writes waited for admission.",
 	}, []string{"reason"})

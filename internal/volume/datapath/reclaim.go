@@ -52,6 +52,9 @@ func (r *reclaimer) listTails() []*logTail {
 // Run evicts payloads whenever a write waits for memory, and destages all tails
 // whenever a write of any node waits for their space, until ctx ends.
 func (b *Budget) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { b.orphans.run(ctx) })
 	for {
 		needsDestage := true
 		select {

@@ -254,7 +254,7 @@ func (w *Writer) releaseResources() {
 			w.space.releaseUnused(staged.spaceBytes)
 		}
 	}
-	w.space.releaseThrough(w.sequencer.sequenced) // The spare packs have room for a tail without a writer.
+	w.config.Budget.orphans.takeReservations(&w.space)
 	w.sequencer.pending, w.stager.groups = nil, nil
 	w.tail.releaseUsage()
 	w.mutex.Unlock()

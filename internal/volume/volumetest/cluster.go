@@ -19,6 +19,7 @@ import (
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/space"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/datapath"
@@ -39,6 +40,8 @@ type Options struct {
 	Memory *scheduling.MemoryBudget
 	// Scheduler, if set, is shared likewise.
 	Scheduler *scheduling.Scheduler
+	// Space, if set, is shared likewise.
+	Space *space.Account
 	// RequireActiveNode is passed to every node.
 	RequireActiveNode catalog.Option
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
@@ -98,7 +101,7 @@ func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
 		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, Scheduler: c.options.Scheduler, MaintenanceInterval: maintenanceInterval,
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name), RequireActiveNode: c.options.RequireActiveNode,
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name), RequireActiveNode: c.options.RequireActiveNode, Space: c.options.Space,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
