@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,26 @@ func TestPartlyConnectedNodeMarksNoShard(t *testing.T) {
 		time.Sleep(time.Second)
 		for _, problem := range f.runCycle().Problems {
 			require.Contains(t, problem, "node n4 keeps its garbage")
+		}
+	})
+}
+
+func TestCollectionLeavesACoordinatorThatBecomesPartlyConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.createVolume(f.generateBlocks(50))
+		coordinator := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+		peers := slices.DeleteFunc([]id.Node{"n0", "n1", "n2", "n3", "n4"}, func(name id.Node) bool { return name == coordinator })
+		for _, peer := range peers[1:] {
+			f.Network.Cut(coordinator, peer)
+		}
+		time.AfterFunc(requestedFloorDelay/2, func() {
+			f.Members.UpdateNode(coordinator, func(node *membership.Node) { node.IsPartlyConnected = true })
+		})
+		report, err := f.getCollector(peers[0]).Collect(f.ctx, "")
+		require.NoError(t, err)
+		for _, problem := range report.Problems {
+			require.Contains(t, problem, "node "+string(coordinator)+" keeps its garbage")
 		}
 	})
 }

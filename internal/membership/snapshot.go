@@ -132,6 +132,10 @@ func (s *Snapshot) ListVoters() []id.Node {
 	return voters
 }
 
+// CanOwnWork reports whether SelectOwner may return the node. A call to an owner must end once
+// that is false, because a partly connected node still answers probes while it waits for others.
+func (n Node) CanOwnWork() bool { return n.Up && !n.IsPartlyConnected }
+
 // SelectOwner assigns key to one of the nodes that are up and not partly connected, by rendezvous hashing.
 // It returns the empty name if no node is up.
 func (s *Snapshot) SelectOwner(key uint64) id.Node {
@@ -139,7 +143,7 @@ func (s *Snapshot) SelectOwner(key uint64) id.Node {
 	var highestScore uint64
 	input := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), key)
 	for _, node := range s.nodes {
-		if !node.Up || node.IsPartlyConnected {
+		if !node.CanOwnWork() {
 			continue
 		}
 		if score := xxhash.Sum64(append(input, node.Name...)); score >= highestScore {

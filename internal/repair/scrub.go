@@ -194,6 +194,8 @@ func (c *clusterScrub) requestWalk(ctx context.Context, shard uint64, root rootR
 		worker := cmp.Or(members.SelectOwner(shard), c.self)
 		shard++ // A retry selects anew, because a worker that is cut off or stalled can stay up.
 		err = c.walkSlot.RunOperation(ctx, members.CountNodes(), func() (err error) {
+			ctx, cancel := membership.BindToNode(ctx, c.config.Members, worker, membership.Node.CanOwnWork, errNodeDown)
+			defer cancel(nil)
 			result, err = callWhileStoreIsUp[rootScrubResult](ctx, c.Service, worker, scrubRootMethod, root)
 			return err
 		})

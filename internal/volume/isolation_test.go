@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
 	"github.com/varve-storage/varve/internal/volume"
@@ -90,4 +92,22 @@ func TestBlockedReadOfViewIsAStallWhileOtherReadsEnd(t *testing.T) {
 	endOutage()
 	require.NoError(t, <-result)
 	require.Empty(t, f.manager.DetectStalls())
+}
+
+func TestRetentionLeavesAnOwnerThatBecomesPartlyConnected(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("v", block.Size)
+	owner := f.Log.Members.GetSnapshot().SelectOwner(uint64(f.getRecord("v").ID))
+	peers := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *volumetest.Node) bool { return node.Name == owner })
+	f.attachVolume("v", slices.Index(f.Nodes, peers[1])).writeData(0, []byte("data"))
+	for _, peer := range peers[1:] {
+		f.Log.Network.Cut(owner, peer.Name)
+	}
+	time.AfterFunc(time.Second, func() {
+		f.Log.Members.UpdateNode(owner, func(node *membership.Node) { node.IsPartlyConnected = true })
+	})
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancel()
+	require.NoError(t, peers[0].Manager.ApplyRetention(ctx))
+	require.NotZero(t, f.getRecord("v").PublishedSequence)
 }

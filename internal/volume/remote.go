@@ -9,7 +9,6 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -125,12 +124,12 @@ func (p *peerClient) callWhilePublishing(ctx context.Context, node id.Node, volu
 	return p.callWithWatch(ctx, node, method, request, func(ctx context.Context) { p.waitWhilePublishing(ctx, volume) })
 }
 
-// callWhileUp also ends once node is down, because a node that is cut off from the catalog still answers probes.
+// callWhileUp also ends once node is down or partly connected, because a node that is cut off from others still answers probes.
 func (p *peerClient) callWhileUp(ctx context.Context, node id.Node, method transport.Method, request any) error {
 	return p.callWithWatch(ctx, node, method, request, func(ctx context.Context) {
-		for changed := p.config.Members.Changed(); p.isUp(node) && ctx.Err() == nil; changed = p.config.Members.Changed() {
-			_ = notify.Wait(ctx, changed) // The loop's condition notices the end of ctx.
-		}
+		ctx, cancel := membership.BindToNode(ctx, p.config.Members, node, membership.Node.CanOwnWork, errNoWriter)
+		defer cancel(nil)
+		<-ctx.Done()
 	})
 }
 

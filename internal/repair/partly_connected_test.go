@@ -1,0 +1,37 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool/pooltest"
+)
+
+func TestWalkLeavesAWorkerThatBecomesPartlyConnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{})
+		f.createVolume()
+		worker := f.Members.GetSnapshot().SelectOwner(0)
+		var peers []id.Node
+		for _, node := range f.ListNodes() {
+			peers = append(peers, node.Name)
+		}
+		peers = slices.DeleteFunc(peers, func(name id.Node) bool { return name == worker })
+		for _, peer := range peers[1:] {
+			f.Network.Cut(worker, peer)
+		}
+		time.AfterFunc(time.Second, func() {
+			f.Members.UpdateNode(worker, func(node *membership.Node) { node.IsPartlyConnected = true })
+		})
+		service := f.getService(peers[0])
+		report, err := service.finishScrub(f.ctx, service.newClusterScrub(walkOptions{}))
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+	})
+}
