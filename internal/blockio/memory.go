@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/varve-storage/varve/internal/scheduling"
 )
@@ -17,6 +18,10 @@ type Memory struct {
 	smallReplies, largeReplies *scheduling.MemoryAccount
 	// A preempted read takes repeatQuota and then repeatedReplies, so it keeps no first attempt of its export waiting.
 	repeatQuota, repeatedReplies *scheduling.MemoryAccount
+	// isBlocked means that the last repetition was preempted too. The next ones then take blockedQuota
+	// first, so that they leave some repeatQuota to the exports whose Backend answers again.
+	isBlocked    atomic.Bool
+	blockedQuota *scheduling.MemoryAccount
 
 	budget *scheduling.MemoryBudget
 }
@@ -25,15 +30,15 @@ type Memory struct {
 func NewMemory(budget *scheduling.MemoryBudget) *Memory {
 	return &Memory{
 		Buffers: budget.ConnectionBuffers.NewAccount(), smallReplies: budget.Replies.NewAccount(), largeReplies: budget.Replies.NewAccount(),
-		repeatQuota: budget.RepeatedReads.NewAccount(), repeatedReplies: budget.Replies.NewAccount(), budget: budget,
+		repeatQuota: budget.RepeatedReads.NewAccount(), repeatedReplies: budget.Replies.NewAccount(), blockedQuota: budget.BlockedReads.NewAccount(), budget: budget,
 	}
 }
 
 // replyMemory is the memory of one readQueue.
 type replyMemory interface {
 	tryReserve(byteCount int64) bool
-	reserve(ctx context.Context, byteCount int64) error
-	release(byteCount int64)
+	reserve(ctx context.Context, r *Request) error
+	release(r *Request)
 	// isContended reports whether a read of any export waits for this memory.
 	isContended() bool
 }
@@ -51,11 +56,15 @@ func (m firstAttemptMemory) tryReserve(byteCount int64) bool {
 	return m.selectAccount(byteCount).TryReserve(byteCount)
 }
 
-func (m firstAttemptMemory) reserve(ctx context.Context, byteCount int64) error {
+func (m firstAttemptMemory) reserve(ctx context.Context, r *Request) error {
+	byteCount := r.computeReplyMemory()
 	return m.selectAccount(byteCount).Reserve(ctx, byteCount)
 }
 
-func (m firstAttemptMemory) release(byteCount int64) { m.selectAccount(byteCount).Release(byteCount) }
+func (m firstAttemptMemory) release(r *Request) {
+	byteCount := r.computeReplyMemory()
+	m.selectAccount(byteCount).Release(byteCount)
+}
 
 func (m firstAttemptMemory) isContended() bool { return m.budget.Replies.CountWaiting() > 0 }
 
@@ -68,20 +77,31 @@ func (m repeatMemory) computeQuota(byteCount int64) int64 {
 // tryReserve leaves every reservation to the goroutine that drains the backlog.
 func (repeatMemory) tryReserve(int64) bool { return false }
 
-func (m repeatMemory) reserve(ctx context.Context, byteCount int64) error {
-	if err := m.repeatQuota.Reserve(ctx, m.computeQuota(byteCount)); err != nil {
-		return err
+func (m repeatMemory) reserve(ctx context.Context, r *Request) error {
+	byteCount := r.computeReplyMemory()
+	if r.blockedQuotaBytes = 0; m.isBlocked.Load() {
+		r.blockedQuotaBytes = min(byteCount, m.budget.BlockedReads.GetHeavyCapacity())
+		if err := m.blockedQuota.Reserve(ctx, r.blockedQuotaBytes); err != nil {
+			return err
+		}
 	}
-	err := m.repeatedReplies.Reserve(ctx, byteCount)
+	err := m.repeatQuota.Reserve(ctx, m.computeQuota(byteCount))
+	if err == nil {
+		if err = m.repeatedReplies.Reserve(ctx, byteCount); err != nil {
+			m.repeatQuota.Release(m.computeQuota(byteCount))
+		}
+	}
 	if err != nil {
-		m.repeatQuota.Release(m.computeQuota(byteCount))
+		m.blockedQuota.Release(r.blockedQuotaBytes)
 	}
 	return err
 }
 
-func (m repeatMemory) release(byteCount int64) {
+func (m repeatMemory) release(r *Request) {
+	byteCount := r.computeReplyMemory()
 	m.repeatedReplies.Release(byteCount)
 	m.repeatQuota.Release(m.computeQuota(byteCount))
+	m.blockedQuota.Release(r.blockedQuotaBytes)
 }
 
 func (m repeatMemory) isContended() bool { return m.budget.HasWaitingReads() }

@@ -134,3 +134,28 @@ func TestReadIsNotPreemptedUnlessAnotherWaits(t *testing.T) {
 		require.EqualValues(t, 1, backend.attemptCount.Load())
 	})
 }
+
+func TestPreemptedReadsResumeWhileOtherExportsStayBlocked(t *testing.T) {
+	// An export counts as blocked after one repetition. After the longer outage, the local one does too until its next attempt.
+	for outage, timeout := range map[time.Duration]time.Duration{4 * time.Second: 15 * time.Second, 20 * time.Second: 40 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			const readCount, length = 128, 256 << 10
+			budget, outageEnd := scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), make(chan time.Time)
+			linkRestored := make(chan time.Time)
+			for range 40 {
+				newTestExport(t, &delayedBackend{waitForRemote: func() <-chan time.Time { return linkRestored }}, budget).startReads(16, remoteOffset, length)
+			}
+			time.Sleep(10 * time.Minute)
+			local := newTestExport(t, &delayedBackend{waitForRemote: func() <-chan time.Time { return outageEnd }}, budget)
+			local.startReads(readCount, remoteOffset, length)
+			time.Sleep(outage)
+			close(outageEnd)
+			time.Sleep(timeout)
+			resultCount := local.resultCount.Load()
+			close(linkRestored)
+			synctest.Wait()
+			require.EqualValues(t, readCount, resultCount, "outage of %s", outage)
+			require.Zero(t, budget.Replies.GetUsedBytes()+budget.RepeatedReads.GetUsedBytes()+budget.BlockedReads.GetUsedBytes())
+		})
+	}
+}

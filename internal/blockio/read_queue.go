@@ -65,7 +65,7 @@ func (q *readQueue) tryReserveMemory(r *Request) bool {
 
 func (q *readQueue) releaseMemory(r *Request, wasSent bool) {
 	byteCount := r.computeReplyMemory()
-	q.memory.release(byteCount)
+	q.memory.release(r)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.reservedBytes -= byteCount
@@ -100,7 +100,7 @@ func (q *readQueue) drainBacklog(next *Request) {
 		if q.ctx.Err() != nil {
 			return
 		}
-		if err := q.memory.reserve(q.ctx, byteCount); err != nil {
+		if err := q.memory.reserve(q.ctx, r); err != nil {
 			return
 		}
 		q.mutex.Lock()

@@ -61,6 +61,8 @@ type Request struct {
 	// preemption, unless it is nil, is the first of preemptionCount since the last result.
 	preemption      *preemption
 	preemptionCount int
+	// blockedQuotaBytes is what a repetition has reserved of Memory.blockedQuota.
+	blockedQuotaBytes int64
 }
 
 // NewRequest returns a request whose results go to replier.
@@ -103,7 +105,11 @@ func (r *Request) completeQuery(payload []byte, err error) {
 	} else if preempted != nil {
 		r.preemption = preempted
 	}
-	if preempted != nil && err != nil {
+	needsRepetition := preempted != nil && err != nil
+	if r.preemptionCount > 0 {
+		r.queue.config.Memory.isBlocked.Store(needsRepetition)
+	}
+	if needsRepetition {
 		r.preemptionCount++
 		r.ReleasePayload(false)
 		r.queue.repeatedReads.queueRequest(r)

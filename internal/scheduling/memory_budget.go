@@ -30,6 +30,8 @@ type MemoryBudget struct {
 	Payloads *MemoryPool
 	// Tails has the writes from their admission until they are published.
 	Tails *MemoryPool
+	// BlockedReads is no further memory. It bounds the part of RepeatedReads of the exports whose last repetition was preempted too.
+	BlockedReads *MemoryPool
 	// RepeatedReads is no further memory. It bounds the part of Replies that preempted reads hold in their later attempts.
 	RepeatedReads *MemoryPool
 	// Replies has the data of reads until it is sent.
@@ -64,6 +66,7 @@ func NewMemoryBudget(totalBytes int64, registerer prometheus.Registerer) *Memory
 	b.Tails = addPool("tails", b.ScaleSize(288<<20), 1)
 	b.Replies = addPool("replies", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
 	b.RepeatedReads = NewMemoryPool(b.Replies.capacityBytes/3, b.Replies.capacityBytes/8)
+	b.BlockedReads = NewMemoryPool(b.Replies.capacityBytes/4, b.RepeatedReads.accountLimitBytes)
 	b.PeerRequests = addPool("peer_requests", b.ScaleSize(64<<20), 2)
 	return b
 }
@@ -80,5 +83,5 @@ func (b *MemoryBudget) HasWaitingWrites() bool {
 
 // HasWaitingReads reports whether a read waits for memory.
 func (b *MemoryBudget) HasWaitingReads() bool {
-	return b.Replies.CountWaiting() > 0 || b.RepeatedReads.CountWaiting() > 0
+	return b.Replies.CountWaiting() > 0 || b.RepeatedReads.CountWaiting() > 0 || b.BlockedReads.CountWaiting() > 0
 }
