@@ -23,7 +23,7 @@ type SendPolicy struct {
 	// SmallSendCount fixes the number of members, 3 to 5, that first receive a small batch. By
 	// default it is 3, or 4 while the node is lightly loaded and that measurably shortens commits.
 	SmallSendCount int
-	// AvoidLocalCopy makes the writer's node a member only if fewer than five others answer.
+	// AvoidLocalCopy makes the writer's node a member only if fewer than five others answer, or three of those would share a zone.
 	// That saves a sync per write on the local disk. It is off because it adds a network copy and
 	// about 10% of commit latency. Turn it on where the local disk is much slower than the others
 	// or has an IOPS quota. See "A local copy or none" in journal/log-send-policy.md.

@@ -132,7 +132,11 @@ func (c *Client) prepareSegment(
 	request := openRequest{Volume: volume, Segment: id.NewRandom[id.Segment]()}
 	candidates := rankCandidates(snapshot, c.endpoint.GetSelf())
 	if c.policy.AvoidLocalCopy && slices.Index(candidates, c.endpoint.GetSelf()) == 0 {
-		candidates = append(candidates[1:], candidates[0])
+		others, selfIndex := candidates[1:], len(candidates)-1
+		if len(others) >= maxMemberCount && hasQuorumInOneZone(snapshot, others[:maxMemberCount]) && canSpreadOverZones(snapshot) {
+			selfIndex = maxMemberCount - 1
+		}
+		candidates = slices.Insert(others, selfIndex, candidates[0])
 	}
 	hedgeDelay := c.getCallHedgeDelay()
 	if goal.isSpread { // A hedge to a nearer zone could win every time.

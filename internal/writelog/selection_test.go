@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/writelog"
 	"github.com/varve-storage/varve/internal/writelog/writelogtest"
 )
@@ -54,5 +55,22 @@ func TestHungCandidateIsReplacedWhileAllAreSlow(t *testing.T) {
 		f.Network.Isolate(writers[0].GetVolume().Segments[0].Members[1].Node)
 		f.openWriter("node0")
 		require.Len(t, f.listMembers(), 5)
+	})
+}
+
+func TestAvoidLocalCopyKeepsWriterNodeThatTheZonesNeed(t *testing.T) {
+	config := writelogtest.Config{NodeCount: 7, Policy: writelog.SendPolicy{AvoidLocalCopy: true}}
+	runWithConfig(t, config, func(t *testing.T, f *fixture) {
+		for index, name := range f.Names { // The zones have one, three and three nodes.
+			f.Members.UpdateNode(name, func(node *membership.Node) { node.Zone = fmt.Sprint("zone", (index+2)/3) })
+		}
+		f.openWriter("node0").writeEach("a")
+		time.Sleep(time.Minute)
+		memberCounts := make([]int, 3)
+		for _, name := range f.listMembers() {
+			memberCounts[(slices.Index(f.Names, name)+2)/3]++
+		}
+		require.Equal(t, []int{1, 2, 2}, memberCounts)
+		require.Equal(t, 4, slices.Index(f.listMembers(), "node0"))
 	})
 }
