@@ -55,14 +55,16 @@ func readAllFiles(directory string) error {
 // quorum, and one of them is at least as complete. Two may be older disks, so only an administrator can waive the last condition.
 // It reports whether it has changed the phase.
 func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
+	// Unless the fault was reported before the survey, two voters could each count the other as intact.
+	wasReported := s.isReplicaFaulty.Swap(!s.fault.startTime.IsZero())
 	var intact []report
 	voters := result.newest.listVoters()
 	for _, voter := range voters {
-		if r, _ := result.findReport(voter); r.Process != s.getProcess() && (r.hasStarted(voter) || result.findVoterForReplica(r) == voter.ID) {
+		if r, _ := result.findReport(voter); r.Process != s.getProcess() && !r.IsReplicaFaulty && (r.hasStarted(voter) || result.findVoterForReplica(r) == voter.ID) {
 			intact = append(intact, r)
 		}
 	}
-	isDispensable := !s.fault.startTime.IsZero() && time.Since(s.fault.startTime) >= replicaFaultTimeout && len(intact) >= computeQuorum(len(voters))
+	isDispensable := wasReported && !s.fault.startTime.IsZero() && time.Since(s.fault.startTime) >= replicaFaultTimeout && len(intact) >= computeQuorum(len(voters))
 	if isDispensable && s.fault.logEnd == nil {
 		s.fault.logEnd = s.findOwnLogEnd()
 	}
@@ -94,6 +96,7 @@ func (s *Service) keepFaultyReplica() {
 
 func (s *Service) clearFault() {
 	s.fault = replicaFault{}
+	s.isReplicaFaulty.Store(false)
 	s.awaitsRelease.Store(false)
 	s.isReplicaReleased.Store(false)
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/membership"
 )
 
 // replaceWithBadSector makes reads of the file at path fail with EIO, as those of address 0 do, until repair is called.
@@ -103,4 +107,40 @@ func TestVoterStartsWithUnreadableStateFiles(t *testing.T) {
 	replaceWithBadSector(t, filepath.Join(c.settings[0].Directory, stateFileName))
 	c.startNodes(0)
 	c.waitUntilFollowing(0)
+}
+
+func TestFaultyReplicasDoNotCoverEachOthersLogs(t *testing.T) {
+	state := storedState{Configuration: configuration{Index: 1}, Registrations: buildRegistrations()}
+	for index := range 5 {
+		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
+	}
+	var services []*Service
+	for _, voter := range state.Configuration.Members {
+		service := &Service{config: Config{Self: membership.Node{Name: voter.Process.Node, Address: voter.Address}, Logger: slog.New(slog.DiscardHandler)}, state: state}
+		service.config.GetDirectoryCatalogID = func() id.Catalog { return "" }
+		service.setWaiting(replicaSummary{log: &logPosition{MemberID: voter.ID, Term: 2, Index: 10}})
+		services = append(services, service)
+	}
+	faulty := services[:2]
+	for _, service := range faulty { // After a write error, a voter still reports its log.
+		service.replica.log.Index, service.fault.startTime = 11, time.Now().Add(-replicaFaultTimeout)
+		service.fault.logEnd = service.replica.log
+	}
+	updateOnOneSurvey := func() (givenUpCount int) {
+		var reports []report
+		for _, service := range services {
+			reports = append(reports, service.buildReport())
+		}
+		for _, service := range faulty {
+			if service.updateFaultyReplica(buildSurvey(reports, true)); service.fault.isGivenUp {
+				givenUpCount++
+			}
+		}
+		return givenUpCount
+	}
+	for range 3 {
+		require.Less(t, updateOnOneSurvey(), 2)
+	}
+	services[2].replica.log.Index = 11
+	require.Equal(t, 2, updateOnOneSurvey())
 }

@@ -191,7 +191,7 @@ func (s *Service) buildReport() report {
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
-		MovedNodeHints: movedNodeHints, AwaitsRelease: s.awaitsRelease.Load(),
+		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(),
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

@@ -342,6 +342,8 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	s.recordFailure(err)
 	if fileio.IsMediaError(err) {
 		s.fault.recordOccurrence()
+	} else if err == nil && own.Log != nil && !s.fault.isLoadFailure { // Every file was read and written.
+		s.clearFault()
 	}
 	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
 		s.registerForColdStart(plan)

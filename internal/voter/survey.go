@@ -59,6 +59,8 @@ type report struct {
 	Hints []string
 	// MovedNodeHints lists the new addresses of nodes that have polled this one.
 	MovedNodeHints []string `json:",omitempty"`
+	// IsReplicaFaulty means that the node may give up its replica, so that no other node may rely on Log to do the same.
+	IsReplicaFaulty bool `json:",omitempty"`
 	// AwaitsRelease means that the replica is faulty, and may have commits that the intact quorum lacks.
 	AwaitsRelease bool `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.

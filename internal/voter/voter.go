@@ -101,6 +101,8 @@ type Service struct {
 	earliestCreation atomic.Pointer[time.Time]
 	// awaitsRelease means that a cold start waits for this node's faulty replica, and isReplicaReleased that an administrator has given that up.
 	awaitsRelease, isReplicaReleased atomic.Bool
+	// isReplicaFaulty is report.IsReplicaFaulty.
+	isReplicaFaulty atomic.Bool
 	supervisorState
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
