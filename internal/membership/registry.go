@@ -22,6 +22,8 @@ const (
 	supportKeyPrefix = "support/"
 	// A maintenance record has only MaintenanceEnd. It outlives the restarts of its node.
 	maintenanceKeyPrefix = "maintenance/"
+	// A removal record has only Boot, which is the last process of a removed node.
+	removalKeyPrefix = "removal/"
 )
 
 // nodeRecord is the stored form of a Node. A liveness record, which exists only while
@@ -102,14 +104,17 @@ func (r *Registry) SetMaintenanceEnd(ctx context.Context, name id.Node, end time
 // RemoveNode deletes the records of a node, if they exist, which stops its process.
 // It returns ErrStillVoter until the node has been replaced as a voter.
 func (r *Registry) RemoveNode(ctx context.Context, name id.Node, options ...catalog.Option) error {
-	requireNonVoter := func(tx *catalog.Transaction) error {
-		record, _, err := r.records.Read(tx, nodeKeyPrefix+string(name))
+	recordRemoval := func(tx *catalog.Transaction) error {
+		record, exists, err := r.records.Read(tx, nodeKeyPrefix+string(name))
 		if record.Value.Voter {
 			return fmt.Errorf("remove %s: %w", name, ErrStillVoter)
 		}
-		return err
+		if err != nil || !exists {
+			return err
+		}
+		return r.records.Write(tx, removalKeyPrefix+string(name), nodeRecord{Boot: record.Value.Boot})
 	}
-	steps := []catalog.Option{requireNonVoter, r.records.DeleteRecord(livenessKeyPrefix + string(name)), r.records.DeleteRecord(supportKeyPrefix + string(name))}
+	steps := []catalog.Option{recordRemoval, r.records.DeleteRecord(livenessKeyPrefix + string(name)), r.records.DeleteRecord(supportKeyPrefix + string(name))}
 	steps = append(steps, r.records.DeleteRecord(maintenanceKeyPrefix+string(name)))
 	return r.records.Delete(ctx, nodeKeyPrefix+string(name), append(steps, options...)...)
 }

@@ -32,9 +32,12 @@ func (a *Agent) addNodesToRestoredCatalog(ctx context.Context) error {
 	return err
 }
 
-// createDownNode changes no existing record.
+// createDownNode changes no existing record, and omits a node that was removed before the backup and has not joined again.
 func (a *Agent) createDownNode(tx *catalog.Transaction, node Node) error {
 	if _, exists, err := a.records.Read(tx, nodeKeyPrefix+string(node.Name)); err != nil || exists {
+		return err
+	}
+	if removal, exists, err := a.records.Read(tx, removalKeyPrefix+string(node.Name)); err != nil || exists && removal.Value.Boot == node.Boot {
 		return err
 	}
 	record := nodeRecord{Boot: node.Boot, Directory: node.Directory, Address: node.Address, Zone: node.Zone, State: node.State, CapacityBytes: node.CapacityBytes}

@@ -82,3 +82,31 @@ func TestNodeStaysDownUntilItHasFollowedTheRestoredCatalog(t *testing.T) {
 		require.True(t, observer.getSubject().Up)
 	})
 }
+
+func TestRestoredCatalogOmitsANodeThatWasRemovedBeforeTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, directory := startMonitoredStore(t), t.TempDir()
+		observer := startAgent(t, store.NewClient(), "observer", "host-0", t.TempDir())
+		startAgent(t, store.NewClient(), "subject", "host-1", directory).stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, observer.RemoveNode(t.Context(), "subject"))
+		require.NoError(t, observer.RemoveNode(t.Context(), "subject"))
+		backup, err := catalog.New(store).CreateBackup(t.Context(), clock.FromTime(time.Now()))
+		require.NoError(t, err)
+		restoreBackup := func() {
+			time.Sleep(time.Minute)
+			observer.store.SetUnavailable(true)
+			require.NoError(t, store.RestoreBackup(backup, clock.FromTime(time.Now())))
+			observer.store.SetUnavailable(false)
+			time.Sleep(time.Minute)
+		}
+		restoreBackup()
+		restarted := startAgent(t, store.NewClient(), "subject", "host-1", directory)
+		require.Zero(t, observer.getSubject())
+		require.ErrorIs(t, <-restarted.result, membership.ErrRemoved)
+
+		startAgent(t, store.NewClient(), "subject", "host-1", directory).stop()
+		restoreBackup()
+		require.Equal(t, "host-1", observer.getSubject().Address, "the node has joined again after the backup")
+	})
+}
