@@ -58,9 +58,7 @@ func callShard[Response, Request any](
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		members := g.config.Members.GetSnapshot()
 		node := g.failover.SelectCandidate(shardCandidateCount, func(rank int) id.Node { return members.SelectOwner(key + uint64(rank)) })
-		// A node that is cut off from others still answers probes, but cannot store or find blocks.
-		isUsable := func(member membership.Node) bool { return member.Up && !member.IsPartlyConnected }
-		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, isUsable, transport.ErrUnreachable)
+		callContext, cancel := membership.BindToNode(ctx, g.config.Members, node, membership.Node.CanOwnWork, transport.ErrUnreachable)
 		defer cancel(nil)
 		response, err = transport.CallMonitored[Response](callContext, g.config.Endpoint, node, shardTimeout, method, request)
 		if err != nil && callContext.Err() != nil && ctx.Err() == nil {
