@@ -59,6 +59,7 @@ func TestNodeWithoutALinkIsReportedUntilItHasOne(t *testing.T) {
 		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
 		f.pairClusters(a, b)
 		require.NoError(t, a.CheckPeer(f.ctx, "b"))
+		time.Sleep(time.Minute)
 		require.Contains(t, a.joinWarnings(), `cannot reach cluster "b"`)
 
 		f.nodesWithoutLink.Delete("a-n0")

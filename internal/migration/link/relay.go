@@ -48,6 +48,8 @@ type relaySelection struct {
 	node        id.Node
 	selectedAt  time.Time
 	isSearching bool
+	// isConfirmed means that the previous search needed a relay too. One search can fail only because the peer is just returning.
+	isConfirmed bool
 }
 
 // relays sends the calls of a node that cannot reach a peer through another node of its cluster.
@@ -108,16 +110,16 @@ func (l *Link) getRelay(route Route) id.Node {
 }
 
 // listRelays maps each peer that this node cannot reach to its relay.
-func (l *Link) listRelays() map[string]id.Node {
+func (l *Link) listRelays() map[string]relaySelection {
 	l.relays.mutex.Lock()
 	defer l.relays.mutex.Unlock()
-	nodes := map[string]id.Node{}
+	selections := map[string]relaySelection{}
 	for peer, selection := range l.relays.selections {
 		if selection.node != "" {
-			nodes[peer] = selection.node
+			selections[peer] = selection
 		}
 	}
-	return nodes
+	return selections
 }
 
 // RefreshRelays keeps ListRelayWarnings current while this node makes no calls.
@@ -130,7 +132,10 @@ func (l *Link) RefreshRelays() {
 // ListRelayWarnings names the peers to which this node sends its calls through a relay.
 func (l *Link) ListRelayWarnings() (warnings []string) {
 	for peer, relay := range l.listRelays() {
-		warnings = append(warnings, fmt.Sprintf("it cannot reach cluster %q, and sends its requests through node %s; check its route to the gateways in `varve cluster peers`", peer, relay))
+		if !relay.isConfirmed {
+			continue
+		}
+		warnings = append(warnings, fmt.Sprintf("it cannot reach cluster %q, and sends its requests through node %s; check its route to the gateways in `varve cluster peers`", peer, relay.node))
 	}
 	slices.Sort(warnings)
 	return warnings
@@ -145,7 +150,7 @@ func (l *Link) startRelaySearch(route Route) {
 	if r.endpoint == nil || previous.isSearching {
 		return
 	}
-	r.selections[route.Peer] = relaySelection{node: previous.node, isSearching: true}
+	r.selections[route.Peer] = relaySelection{node: previous.node, isSearching: true, isConfirmed: previous.isConfirmed}
 	go func() {
 		relay := l.findRelay(route, previous.node)
 		if relay != "" && previous.node == "" {
@@ -153,7 +158,7 @@ func (l *Link) startRelaySearch(route Route) {
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.selections[route.Peer] = relaySelection{node: relay, selectedAt: time.Now()}
+		r.selections[route.Peer] = relaySelection{node: relay, selectedAt: time.Now(), isConfirmed: previous.node != ""}
 	}()
 }
 
