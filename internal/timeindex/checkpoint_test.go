@@ -30,3 +30,16 @@ func TestRestoreOnAFullPoolStoresOnlyItsTail(t *testing.T) {
 	require.NoError(t, f.openIndex(f.index.GetRoot()).GetView().Lookup(f.ctx, 0, actual))
 	require.Equal(t, expected, actual)
 }
+
+func TestTrimOnAFullPoolRewritesNoRun(t *testing.T) {
+	t.Parallel()
+	const blockCount = 1 << 14
+	f := newFixture(t, defaultGeometry, noCache)
+	f.publishChange(Change{Entries: f.makeSequentialWrites(blockCount)})
+	f.publishChange(Change{Entries: f.makeRandomWrites(500, blockCount)})
+	previousBytes := f.getStoredBytes()
+	f.publishChange(Change{TrimBefore: f.now, PutOptions: pool.PutOptions{Reserve: blockstore.BackgroundReserve}})
+	require.Less(t, f.getStoredBytes()-previousBytes, 2*block.Size)
+	require.Len(t, f.collectGarbage(), blockCount)
+	require.True(t, f.index.NeedsTrim(f.now+1), "a later trim must drop the records")
+}

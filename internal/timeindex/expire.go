@@ -26,6 +26,7 @@ func (d *draft) expireRange(ctx context.Context, expired clock.OpenInterval) err
 	if err != nil {
 		return err
 	}
+	d.minimizeFlush(view)
 	if err := view.flushTail(ctx, d.editor); err != nil {
 		return err
 	}

@@ -134,7 +134,11 @@ func (m *model) restoreInstant(*rapid.T) {
 	image, _ := m.getState(instant)
 	m.now++
 	m.steps = append(m.steps, modelStep{Entry: Entry{Time: m.now}, image: image})
-	change := Change{RestoreTo: m.getViewAt(instant), Time: m.now}
+	m.publishWithAnyReserve(Change{RestoreTo: m.getViewAt(instant), Time: m.now})
+}
+
+// publishWithAnyReserve publishes about half of the changes as on a full pool.
+func (m *model) publishWithAnyReserve(change Change) {
 	if m.now%2 == 0 {
 		change.PutOptions.Reserve = blockstore.IndexReserve
 	}
@@ -160,7 +164,7 @@ func (m *model) raiseHorizon(t *rapid.T) {
 	if m.horizon = horizon; len(m.getRetainedData()) < retainedCount {
 		require.True(t, m.index.NeedsTrim(horizon))
 	}
-	m.publishChange(Change{TrimBefore: horizon})
+	m.publishWithAnyReserve(Change{TrimBefore: horizon})
 	require.False(t, m.index.NeedsTrim(horizon))
 	_, err := m.index.GetViewAt(m.ctx, horizon-1)
 	require.ErrorIs(t, err, ErrBeforeHorizon)
@@ -184,7 +188,7 @@ func (m *model) expireRange(t *rapid.T) {
 		stamp := Entry{Time: min(to, lastTime)}
 		m.steps = slices.Concat(earlier, []modelStep{{Entry: stamp, sizeBytes: sizeBytes}, {Entry: stamp, image: image}}, later)
 	}
-	m.publishChange(Change{Expire: clock.OpenInterval{From: from, To: to}})
+	m.publishWithAnyReserve(Change{Expire: clock.OpenInterval{From: from, To: to}})
 	for _, bound := range []clock.Timestamp{max(from, m.horizon), max(to, m.horizon)} {
 		expected, _ := m.getState(bound)
 		requireEqualImages(t, expected, m.readImage(m.getViewAt(bound), m.blockCount))

@@ -196,6 +196,13 @@ func (d *draft) flushTail(ctx context.Context, e editor) error {
 	return d.view.flushTail(ctx, e)
 }
 
+// minimizeFlush precedes the flush of a past state. A very short tail is not worth a level.
+func (d *draft) minimizeFlush(view *View) {
+	if d.usesReserve && len(view.older)+len(view.recent) > d.store.geometry.leafCapacity/16 {
+		view.clearTopLevel()
+	}
+}
+
 // appendCheckpoint lists the levels in the timeline. The tail must be empty.
 func (d *draft) appendCheckpoint(ctx context.Context, kind recordKind, instant clock.Timestamp) {
 	records := []record{{kind: kind, time: instant, checkpoint: new(d.view.checkpoint)}}
@@ -209,9 +216,7 @@ func (d *draft) restoreView(ctx context.Context, source *View, instant clock.Tim
 	d.view.sizeBytes = cmp.Or(d.view.sizeBytes, source.sizeBytes)
 	d.view.hasHeldData = d.view.hasHeldData || source.hasHeldData
 	d.levelsVersion++
-	if d.usesReserve && len(d.view.older) > 0 {
-		d.view.clearTopLevel()
-	}
+	d.minimizeFlush(&d.view)
 	sourceEditor := d.editor
 	sourceEditor.source = source.pages.source
 	if err := d.flushTail(ctx, sourceEditor); err != nil {

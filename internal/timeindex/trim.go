@@ -36,7 +36,7 @@ func (d *draft) trimHistory(ctx context.Context, horizon clock.Timestamp) error 
 	switch {
 	case !d.root.hasExpiredRecords(horizon):
 		return nil
-	case d.root.timeline.summarize().lastTime > horizon:
+	case d.root.timeline.summarize().lastTime > horizon || d.usesReserve:
 		return d.trimTimeline(ctx, horizon)
 	}
 	err = d.flushTail(ctx, d.editor)
@@ -46,7 +46,7 @@ func (d *draft) trimHistory(ctx context.Context, horizon clock.Timestamp) error 
 
 // trimTimeline makes the last checkpoint at or before horizon the origin. If the
 // expired records after it outnumber the extents that a flush would rewrite, it
-// writes a checkpoint at the horizon instead.
+// writes a checkpoint at the horizon instead. On a full pool it never does, because other roots may retain the rewritten pages.
 func (d *draft) trimTimeline(ctx context.Context, horizon clock.Timestamp) error {
 	expiredCount, nextExpiry, err := d.countRecordsThrough(ctx, d.root.timeline, horizon)
 	if err != nil {
@@ -56,7 +56,9 @@ func (d *draft) trimTimeline(ctx context.Context, horizon clock.Timestamp) error
 	if err != nil {
 		return err
 	}
-	if expiredCount > dropCount+origin.levels[0].extentCount+uint64(d.store.geometry.leafCapacity) {
+	if d.usesReserve {
+		nextExpiry = horizon + 1 // A later trim drops the remaining records.
+	} else if expiredCount > dropCount+origin.levels[0].extentCount+uint64(d.store.geometry.leafCapacity) {
 		view, err := d.replayTimeline(ctx, &d.root, origin, dropCount, horizon)
 		if err != nil {
 			return err
