@@ -335,3 +335,29 @@ func TestKnownIssueCommitsUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
 	}
 	testenv.ExpectFailure(t, violation)
 }
+
+// XFS creates no file without a free block either.
+func TestKnownIssueVotersDoNotStartOnDisksThatCreateNoFile(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.createVolume("before")
+	c.waitUntilFollowing(0, 1, 2)
+	c.killNodes(0, 1, 2)
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(disk, &usage))
+	require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files-usage.Ffree+1)))
+	require.NoError(t, os.WriteFile(filepath.Join(disk, "last-inode"), nil, 0o600))
+	c.startNodes(0, 1, 2)
+	var violation error
+	c.waitUntil("the catalog is available or reports the full disk", func() bool {
+		status := c.service.GetStatus(c.ctx)
+		if strings.Contains(status.Message, unix.ENOSPC.Error()) {
+			violation = errors.New(status.Message)
+		}
+		return status.Available || violation != nil
+	})
+	testenv.ExpectFailure(t, violation)
+
+	require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files)))
+	c.requireVolumes("before")
+}
