@@ -107,6 +107,8 @@ type readWindow struct {
 	file   *logFile
 	offset int
 	buffer []byte
+	// hasFailed restricts each further read to one entry, because a bad sector fails all of a read.
+	hasFailed bool
 }
 
 // readEntry returns the bytes of locations[0]. A disk read also covers the nearby locations that follow.
@@ -117,7 +119,7 @@ func (w *readWindow) readEntry(locations []location) ([]byte, error) {
 		windowEnd := end
 		for _, next := range locations[1:] {
 			gap, nextEnd := int(next.offset)-windowEnd, int(next.offset+next.size)
-			if next.file != target.file || gap < 0 || gap > maxReadGap || nextEnd-start > readWindowSize {
+			if w.hasFailed || next.file != target.file || gap < 0 || gap > maxReadGap || nextEnd-start > readWindowSize {
 				break
 			}
 			windowEnd = nextEnd
@@ -129,6 +131,10 @@ func (w *readWindow) readEntry(locations []location) ([]byte, error) {
 		}
 		count, err := w.file.handle.ReadAt(w.buffer[:size], int64(w.offset))
 		if w.buffer = w.buffer[:count]; w.offset+count < end {
+			if windowEnd > end {
+				w.hasFailed = true
+				return w.readEntry(locations)
+			}
 			return nil, err
 		}
 	}
