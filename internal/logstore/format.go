@@ -22,6 +22,7 @@ const (
 	formatVersion   = 1
 	fileMagic       = "VARVELOG"
 	historyMagic    = "VARVEBTS"
+	suspensionMagic = "VARVESUS"
 	manifestMagic   = "VARVEFLS"
 	pageSize        = 4096
 	envelopeSize    = 16

@@ -36,29 +36,28 @@ func (h bootHistory) getIntegrity(memberBoot id.Boot) Integrity {
 	return IntegrityComplete
 }
 
-// readHistory returns an empty history if the file is missing or corrupt.
-func (s *Store) readHistory() (bootHistory, error) {
-	path := s.config.FS.PathJoin(s.config.Directory, historyFileName)
+// readHistory returns an empty history if the file is missing, corrupt or unreadable.
+func (s *Store) readHistory(name string) (history bootHistory, hasMediaError bool, err error) {
+	path := s.config.FS.PathJoin(s.config.Directory, name)
 	var content []byte
-	err := s.retryMediaErrors(path, func() (err error) {
+	err = s.retryMediaErrors(path, func() (err error) {
 		content, err = s.readEnvelope(historyMagic, path)
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil, false, nil
 	}
 	if errors.Is(err, ErrCorrupt) || isMediaError(err) {
 		s.config.Logger.Error("log boot history is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
-		return nil, nil
+		return nil, isMediaError(err), nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
-	var history bootHistory
 	for ; len(content) >= 8; content = content[8:] {
 		history = append(history, id.Boot(byteOrder.Uint64(content)))
 	}
-	return history, nil
+	return history, false, nil
 }
 
 func (s *Store) readEnvelope(magic, path string) ([]byte, error) {

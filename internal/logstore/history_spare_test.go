@@ -26,7 +26,7 @@ func TestStoreOpensRepeatedlyOnADiskThatStaysFull(t *testing.T) {
 		config.Boot = firstBoot + 1 + index
 		expected = append(expected, config.Boot)
 		store := openWithConfig(t, config)
-		stored, err := store.readHistory()
+		stored, _, err := store.readHistory(historyFileName)
 		require.NoError(t, err)
 		require.Equal(t, expected, stored)
 		require.NoError(t, store.Close())

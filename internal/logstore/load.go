@@ -27,7 +27,7 @@ func (s *Store) loadDirectory() error {
 	if err := s.lockDirectory(); err != nil {
 		return err
 	}
-	history, err := s.readHistory()
+	history, isHistoryUnreadable, err := s.readHistory(historyFileName)
 	if err != nil {
 		return err
 	}
@@ -36,15 +36,22 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	slices.Sort(names)
-	missingNames, err := s.listMissingFiles(history, names)
+	missingNames, err := s.listMissingFiles(history, isHistoryUnreadable, names)
 	if err != nil {
 		return err
 	}
-	if len(missingNames) > 0 {
-		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
-		history = nil
+	suspended, err := s.readSuspension(history, names)
+	if err != nil {
+		return err
 	}
-	var unreadablePaths []string
+	hasLoss := len(missingNames) > 0
+	if hasLoss {
+		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
+	}
+	var unreadablePaths, unreadableNames []string
+	if isHistoryUnreadable {
+		unreadableNames = []string{unreadHistoryFileName}
+	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
 		if strings.HasSuffix(name, temporarySuffix) {
@@ -62,17 +69,25 @@ func (s *Store) loadDirectory() error {
 		switch {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
-			history = nil
+			hasLoss = true
 		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
 			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
 		case isMediaError(err):
 			s.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node", "file", path, "error", err)
-			history, unreadablePaths = nil, append(unreadablePaths, path)
+			unreadablePaths, unreadableNames = append(unreadablePaths, path), append(unreadableNames, name+unreadableSuffix)
 		case err != nil:
 			return fmt.Errorf("%s: %w", path, err)
+		default:
+			suspended.markReadable(name)
 		}
 	}
+	if hasLoss {
+		suspended, history, unreadableNames = suspension{}, nil, nil
+	}
 	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
+		return err
+	}
+	if history, err = s.updateSuspension(suspended, history, unreadableNames); err != nil {
 		return err
 	}
 	if err := s.recordBoot(history); err != nil {

@@ -16,7 +16,8 @@ const manifestFileName = "files"
 
 // listMissingFiles returns the files of the manifest that names lacks. It ignores a manifest
 // that the last process in history did not write, because older releases leave it outdated.
-func (s *Store) listMissingFiles(history bootHistory, names []string) ([]string, error) {
+// With isHistoryUnreadable that process is unknown, so any manifest counts.
+func (s *Store) listMissingFiles(history bootHistory, isHistoryUnreadable bool, names []string) ([]string, error) {
 	path := s.config.FS.PathJoin(s.config.Directory, manifestFileName)
 	var content []byte
 	err := s.retryMediaErrors(path, func() (err error) {
@@ -26,7 +27,7 @@ func (s *Store) listMissingFiles(history bootHistory, names []string) ([]string,
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) && !isMediaError(err) {
 		return nil, err
 	}
-	if len(content) < 8 || history.getIntegrity(id.Boot(byteOrder.Uint64(content))) != IntegrityComplete {
+	if len(content) < 8 || !isHistoryUnreadable && history.getIntegrity(id.Boot(byteOrder.Uint64(content))) != IntegrityComplete {
 		return nil, nil
 	}
 	return slices.DeleteFunc(strings.Fields(string(content[8:])), func(name string) bool {

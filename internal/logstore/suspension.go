@@ -1,0 +1,97 @@
+package logstore
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
+)
+
+const (
+	suspensionFileName = historyFileName + ".suspended"
+	// unreadHistoryFileName lacks unreadableSuffix, because it holds no data that an erasure must reach.
+	unreadHistoryFileName = historyFileName + ".unread"
+)
+
+// suspension holds the boots that left the history only because of I/O errors, which may be transient.
+// Field names are part of the stored format.
+type suspension struct {
+	Boots bootHistory
+	// Successor is the first boot of the history that follows Boots. A later loss replaces that history, which invalidates the suspension.
+	Successor id.Boot
+	// UnreadableNames are the files that a start must read before Boots count again.
+	UnreadableNames []string
+}
+
+// readSuspension returns the zero value unless the stored suspension precedes history, and names has all its files.
+func (s *Store) readSuspension(history bootHistory, names []string) (suspension, error) {
+	isMissing := func(name string) bool { return !slices.Contains(names, name) }
+	if len(history) == 0 || isMissing(suspensionFileName) {
+		return suspension{}, nil
+	}
+	path := s.config.FS.PathJoin(s.config.Directory, suspensionFileName)
+	var content []byte
+	err := s.retryMediaErrors(path, func() (err error) {
+		content, err = s.readEnvelope(suspensionMagic, path)
+		return err
+	})
+	if err != nil && !errors.Is(err, ErrCorrupt) && !isMediaError(err) {
+		return suspension{}, err
+	}
+	var stored suspension
+	isValid := json.Unmarshal(content, &stored) == nil && stored.Successor == history[0] && !slices.ContainsFunc(stored.UnreadableNames, isMissing)
+	if !isValid {
+		return suspension{}, nil
+	}
+	if slices.Contains(stored.UnreadableNames, unreadHistoryFileName) {
+		earlier, _, err := s.readHistory(unreadHistoryFileName)
+		if err != nil {
+			return suspension{}, err
+		}
+		if len(earlier) > 0 {
+			stored.Boots = slices.Concat(earlier, stored.Boots)
+			stored.markReadable(unreadHistoryFileName)
+		}
+	}
+	return stored, nil
+}
+
+func (p *suspension) markReadable(name string) {
+	p.UnreadableNames = slices.DeleteFunc(p.UnreadableNames, func(other string) bool { return other == name })
+}
+
+// updateSuspension adds the files that became unreadable at this start to suspended, stores it, and returns the history that counts.
+// If it cannot be stored, as on a full disk, its boots remain lost.
+func (s *Store) updateSuspension(suspended suspension, history bootHistory, unreadableNames []string) (bootHistory, error) {
+	fileSystem := s.config.FS
+	getPath := func(name string) string { return fileSystem.PathJoin(s.config.Directory, name) }
+	if len(unreadableNames) > 0 {
+		suspended = suspension{Boots: slices.Concat(suspended.Boots, history), Successor: s.config.Boot, UnreadableNames: slices.Concat(suspended.UnreadableNames, unreadableNames)}
+		history = nil
+	}
+	if len(suspended.UnreadableNames) == 0 {
+		history = slices.Concat(suspended.Boots, history)
+	} else {
+		content, err := json.Marshal(suspended)
+		if err == nil && slices.Contains(unreadableNames, unreadHistoryFileName) {
+			err = fileSystem.Rename(getPath(historyFileName), getPath(unreadHistoryFileName))
+		}
+		if err == nil {
+			err = fileio.ReplaceFile(fileSystem, getPath(suspensionFileName), encodeEnvelope(suspensionMagic, content))
+		}
+		if err == nil {
+			s.config.Logger.Warn("earlier segments count again after a restart at which these files are readable", "files", suspended.UnreadableNames)
+			return history, nil
+		}
+		s.config.Logger.Error("cannot store the suspended log boot history", "error", err)
+	}
+	for _, name := range []string{suspensionFileName, unreadHistoryFileName} {
+		if err := fileSystem.Remove(getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) { // recordBoot syncs the directory.
+			return nil, err
+		}
+	}
+	return history, nil
+}
