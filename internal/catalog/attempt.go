@@ -53,6 +53,12 @@ func (a Attempt) HasCreated(requestHash uint64, createdAt clock.Timestamp) bool 
 	return a.Number > 0 && isStamped && createdAt >= stamp
 }
 
+// RepeatsRequestBefore reports whether a is a repeated attempt of a request that is stamped with an earlier second than instant.
+func (a Attempt) RepeatsRequestBefore(instant clock.Timestamp) bool {
+	stamp, isStamped := parseRequestStamp(a.Request)
+	return a.Number > 0 && isStamped && stamp.Add(time.Second) <= instant
+}
+
 const (
 	attemptHorizonKey = "current"
 	// The record of a stamped request is kept while it is among the newest minAttemptRecordCount, or younger than minAttemptRecordAge.

@@ -2,12 +2,15 @@ package migration
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
@@ -61,5 +64,50 @@ func TestSpaceCheckReservesItsBytes(t *testing.T) {
 
 		time.Sleep(2 * time.Minute) // Cluster b refuses the first move, which a does not know, and the second never starts.
 		require.NoError(t, checkSpace("third", 100))
+	})
+}
+
+func TestAbortEndsAPrepareThatHasNotStoredItsMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
+		f.pairClusters(a, b)
+		f.createVolume(a)
+		var hasAborted atomic.Bool
+		a.database.SetBeforeCommit(func(ctx context.Context, writes []catalog.Write) {
+			if slices.ContainsFunc(writes, func(write catalog.Write) bool { return strings.HasPrefix(write.Key, "move-start/") }) && !hasAborted.Swap(true) {
+				assert.NoError(t, a.Abort(ctx, volumeName))
+			}
+		})
+		request := PrepareRequest{Names: []string{volumeName}, Peer: "b"}
+		_, err := a.Prepare(f.ctx, request)
+		require.ErrorIs(t, err, ErrWrongState)
+		moves, err := a.Registry.ListMoves(f.ctx, true)
+		require.NoError(t, err)
+		require.Empty(t, moves)
+
+		_, err = a.Prepare(f.ctx, request)
+		require.NoError(t, err)
+	})
+}
+
+func TestAbortEndsTheLaterAttemptsOfAnEarlierPrepare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Unix(1800000000, 0))) // A request stamp has 10 digits.
+		f := newFleet(t)
+		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
+		f.pairClusters(a, b)
+		f.createVolume(a)
+		repeatPrepare := func(requestTime time.Time) error {
+			ctx, err := a.Catalog.StartAttempt(f.ctx, catalog.Attempt{Request: fmt.Sprintf("time%dREQUEST", requestTime.Unix()), Number: 1})
+			require.NoError(t, err)
+			_, err = a.Prepare(ctx, PrepareRequest{Names: []string{volumeName}, Peer: "b"})
+			return err
+		}
+		requestTime := time.Now()
+		time.Sleep(2500 * time.Millisecond)
+		require.NoError(t, a.Abort(f.ctx, volumeName))
+		require.ErrorIs(t, repeatPrepare(requestTime), ErrWrongState)
+		require.NoError(t, repeatPrepare(time.Now()))
 	})
 }

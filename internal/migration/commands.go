@@ -97,6 +97,10 @@ func (s *Service) waitForOutcome(ctx context.Context, moveID id.Move) (registry.
 // Abort ends the outgoing move of a volume, if it has one, and returns once the volume can
 // be attached here. After the fence that needs the destination, which may have imported the volume.
 func (s *Service) Abort(ctx context.Context, name string) error {
+	// A concurrent Prepare either stores its move before the listing, or fails on this record.
+	if err := s.Registry.RecordAbort(ctx, name, s.readTime()); err != nil {
+		return err
+	}
 	moves, err := s.Registry.ListMoves(ctx, false)
 	if err != nil {
 		return err

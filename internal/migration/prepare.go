@@ -13,6 +13,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/migration/registry"
@@ -44,6 +45,8 @@ type PrepareRequest struct {
 type candidate struct {
 	volume catalog.Volume
 	move   registry.Move
+	// abortTime is that of the volume's last abort before the request.
+	abortTime clock.Timestamp
 }
 
 // Prepare starts the warm-up, and returns one move for each distinct name, sorted by name.
@@ -57,6 +60,13 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	}
 	if request.Peer == s.Cluster {
 		return nil, fmt.Errorf("%w: source and destination are both cluster %q; select the source with --cluster", volume.ErrInvalidArgument, s.Cluster)
+	}
+	abortTimes, err := mapConcurrently(names, func(name string) (abortTime clock.Timestamp, err error) {
+		_, err = s.Catalog.Transact(ctx, s.Registry.ReadAbortTime(name, &abortTime))
+		return abortTime, err
+	})
+	if err != nil {
+		return nil, err
 	}
 	if _, err := s.Registry.GetPeer(ctx, request.Peer); err != nil {
 		return nil, err
@@ -83,6 +93,9 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	})
 	if err != nil {
 		return nil, err
+	}
+	for index := range candidates {
+		candidates[index].abortTime = abortTimes[index]
 	}
 	if err := s.checkCandidates(ctx, request, candidates); err != nil {
 		return nil, err
@@ -205,11 +218,25 @@ func (s *Service) createMove(ctx context.Context, c candidate) (err error) {
 			return err
 		}),
 		s.Registry.AdmitMove(move.ID, move.Peer),
+		s.requireNoLaterAbort(ctx, c),
 		func(tx *catalog.Transaction) error {
 			heatPin.ID, heatPin.Purpose = move.Pins[1], catalog.PinMove
 			return cmp.Or(catalog.AddPin(newSourcePin(move, move.Pins[0], move.WarmRoot))(tx), catalog.AddPin(heatPin)(tx))
 		})
 	return ignoreUnchanged(err)
+}
+
+// requireNoLaterAbort fails a transaction if the volume of c was aborted during this attempt, or since the first attempt of its request.
+func (s *Service) requireNoLaterAbort(ctx context.Context, c candidate) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		var abortTime clock.Timestamp
+		err := s.Registry.ReadAbortTime(c.move.Name, &abortTime)(tx)
+		if err == nil && (abortTime > c.abortTime || catalog.GetAttempt(ctx).RepeatsRequestBefore(abortTime)) {
+			c.move.Reason = reasonAborted
+			return s.newAbortedError(c.move)
+		}
+		return err
+	}
 }
 
 func newSourcePin(move registry.Move, pinID id.Pin, root block.Hash) catalog.Pin {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -18,6 +20,9 @@ const (
 	// reservationTimeout ends a reservation whose command has failed before it started its moves.
 	reservationTimeout = time.Minute
 	reservationsKey    = "all"
+	// Each of abortBucketCount records keeps the maxAbortsPerBucket names that were aborted last.
+	abortBucketCount   = 1024
+	maxAbortsPerBucket = 32
 )
 
 // spaceReservation holds space from the check of a command until its moves exist. Field names are part of the stored format.
@@ -88,4 +93,44 @@ func (r *Registry) ReleaseSpace(ctx context.Context, peer, name string) error {
 		return r.openReservations().Write(tx, reservationsKey, slices.Delete(record.Value, index, index+1))
 	})
 	return err
+}
+
+// abortRecord is the last abort command of a volume name. Field names are part of the stored format.
+type abortRecord struct {
+	NameHash uint64
+	Time     clock.Timestamp
+}
+
+func (r *Registry) openAborts() *catalog.Collection[[]abortRecord] {
+	return catalog.NewCollection[[]abortRecord](r.catalog, "move-abort")
+}
+
+func getAbortKey(name string) string { return fmt.Sprint(xxhash.Sum64String(name) % abortBucketCount) }
+
+// RecordAbort changes the result of ReadAbortTime for the volume called name.
+func (r *Registry) RecordAbort(ctx context.Context, name string, now clock.Timestamp) error {
+	_, err := r.openAborts().Update(ctx, getAbortKey(name), func(records *[]abortRecord, _ bool) error {
+		latest := abortRecord{NameHash: xxhash.Sum64String(name), Time: now}
+		if index := slices.IndexFunc(*records, func(record abortRecord) bool { return record.NameHash == latest.NameHash }); index >= 0 {
+			latest.Time = max(now, (*records)[index].Time+1)
+			*records = slices.Delete(*records, index, index+1)
+		}
+		*records = append((*records)[max(0, len(*records)+1-maxAbortsPerBucket):], latest)
+		return nil
+	})
+	return err
+}
+
+// ReadAbortTime is a transaction step that sets abortTime to the time of the last RecordAbort of name, or to zero.
+func (r *Registry) ReadAbortTime(name string, abortTime *clock.Timestamp) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		bucket, _, err := r.openAborts().Read(tx, getAbortKey(name))
+		*abortTime = 0
+		for _, record := range bucket.Value {
+			if record.NameHash == xxhash.Sum64String(name) {
+				*abortTime = record.Time
+			}
+		}
+		return err
+	}
 }
