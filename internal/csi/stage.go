@@ -116,7 +116,7 @@ func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeSta
 		filesystem.ListMountOptions(), request.VolumeCapability.GetMount().GetMountFlags())
 	if err != nil {
 		return fmt.Errorf("cannot mount volume %q as %s, and a volume that has held data is never formatted; "+
-			"check fsType and mountOptions, or roll the volume back: %w", request.VolumeId, filesystem, err)
+			"if `varve cluster status` reports a full pool, free space; otherwise check fsType and mountOptions, or roll the volume back: %w", request.VolumeId, filesystem, err)
 	}
 	return nil
 }

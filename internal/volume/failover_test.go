@@ -1,12 +1,14 @@
 package volume_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -57,4 +59,21 @@ func TestUnansweredAttachHasNoLaterEffect(t *testing.T) {
 			require.NoError(t, sendAttempt(1))
 		})
 	}
+}
+
+// The client has abandoned attempt 0 at its deadline, so nothing ends it.
+func TestKnownIssueAbandonedAttachTakesEffectAfterADetach(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("data", volumeBytes)
+	before, err := f.manager.Get(f.ctx, "data")
+	require.NoError(t, err)
+	precondition := volume.Precondition{Volume: before.ID, Epoch: before.Epoch}
+	delayed := volume.AttachRequest{Name: "data", Node: f.Nodes[0].Name, Precondition: precondition, Attempt: catalog.Attempt{Request: "request"}}
+	require.NoError(t, f.manager.Detach(f.ctx, volume.DetachRequest{Name: "data", Precondition: precondition}))
+
+	var violation error
+	if _, err = f.manager.Attach(f.ctx, delayed); err == nil {
+		violation = errors.New("an attach that was sent before a detach took effect after it")
+	}
+	testenv.ExpectFailure(t, violation)
 }
