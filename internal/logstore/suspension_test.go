@@ -41,7 +41,7 @@ func TestHistoryIsRestoredOnceAllFilesAreReadable(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				disk, boot := createUsedDisk(t), id.Boot(firstBoot+1)
+				disk, boot := createUsedDisk(t), firstBoot+1
 				for _, paths := range failingPathsByStart {
 					store := openStore(t, failReadsWithPrefixes(disk, paths...), boot)
 					require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
