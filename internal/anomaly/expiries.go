@@ -57,3 +57,13 @@ func (reader seriesReader) findInstantBeforeExpiries(instant clock.Timestamp, ma
 		}
 	}
 }
+
+// findInstantAfterExpiries returns the first instant from instant on that no expired range contains.
+func (reader seriesReader) findInstantAfterExpiries(instant clock.Timestamp) clock.Timestamp {
+	for _, e := range reader.expiries {
+		if e.times.From < instant && instant < e.times.To {
+			return reader.findInstantAfterExpiries(e.times.To)
+		}
+	}
+	return instant
+}

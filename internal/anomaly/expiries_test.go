@@ -22,12 +22,13 @@ func TestOfferedInstantsPrecedeExpiredRanges(t *testing.T) {
 		events         events
 		expectedOffset time.Duration
 	}{
-		"adjacent range":  {events{newExpiry(-time.Hour, 0)}, -time.Hour},
-		"pause":           {events{newExpiry(-time.Hour, -time.Minute)}, -time.Hour},
-		"two ranges":      {events{newExpiry(-2*time.Hour, -time.Hour), newExpiry(-time.Hour, 0)}, -2 * time.Hour},
-		"unrelated range": {events{newExpiry(-time.Hour, -3*time.Minute)}, 0},
-		"restore within":  {events{anomalytest.NewRestoreEvent(onset-time.Minute, onset-3*time.Hour), newExpiry(-time.Hour, 0)}, -3 * time.Hour},
-		"restore after":   {events{anomalytest.NewRestoreEvent(onset-time.Second, onset-3*time.Hour), newExpiry(-time.Hour, -time.Minute)}, 0},
+		"adjacent range":     {events{newExpiry(-time.Hour, 0)}, -time.Hour},
+		"pause":              {events{newExpiry(-time.Hour, -time.Minute)}, -time.Hour},
+		"two ranges":         {events{newExpiry(-2*time.Hour, -time.Hour), newExpiry(-time.Hour, 0)}, -2 * time.Hour},
+		"start not retained": {events{newExpiry(-onset-time.Hour, -time.Minute)}, 0},
+		"unrelated range":    {events{newExpiry(-time.Hour, -3*time.Minute)}, 0},
+		"restore within":     {events{anomalytest.NewRestoreEvent(onset-time.Minute, onset-3*time.Hour), newExpiry(-time.Hour, 0)}, -3 * time.Hour},
+		"restore after":      {events{anomalytest.NewRestoreEvent(onset-time.Second, onset-3*time.Hour), newExpiry(-time.Hour, -time.Minute)}, 0},
 	} {
 		source := &anomalytest.Source{Loads: []load{steadyLoad, newEncryption(onset, time.Minute)}, Events: test.events}
 		timeline := remoteTimeline{source: source}

@@ -25,10 +25,13 @@ func (reader seriesReader) newIncident(r run, firstChange, earliestTime clock.Ti
 	}
 	// The run may have begun among the writes that an expiry has removed.
 	restoreTime := reader.findInstantBeforeExpiries(max(firstChange-1, minTime), maxRunGap)
+	if restoreTime < earliestTime {
+		restoreTime = reader.findInstantAfterExpiries(max(firstChange-1, minTime))
+	}
 	incident := Incident{
 		Kind: r.kind, Start: r.start, End: r.end, WrittenBytes: uint64(r.WrittenBytes),
 		IncompressibleShare: r.getIncompressibleShare(), OverwrittenShare: r.getOverwrittenShare(),
-		RestoreTime: max(restoreTime, earliestTime), RevertedTime: reader.findRevertingRestore(r),
+		RestoreTime: restoreTime, RevertedTime: reader.findRevertingRestore(r),
 	}
 	if fallbackTime := reader.findInstantBeforeExpiries(incident.RestoreTime.Add(-writebackDelay), 0); fallbackTime > minTime {
 		incident.FallbackTime = fallbackTime
