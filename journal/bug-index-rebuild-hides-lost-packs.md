@@ -12,7 +12,8 @@ The index is the only evidence of a missing pack, and a rebuild recorded no loss
 
 ## Fix
 
-A recovery with a missing, corrupt or outdated index counts as a loss.
+A recovery with a missing, corrupt or outdated index counts as a loss. A second tester showed that the first version missed a store without a label, and an index from an earlier run.
+A clean stop now records its checkpoint in the labels.
 
 ## Cost
 
@@ -20,4 +21,4 @@ Three rebuilds before a repair has completed cause a check of all retained block
 
 ## Test
 
-`TestRebuiltIndexDoesNotHideAMissingPack` in `internal/blockstore`.
+`TestRebuiltIndexDoesNotHideAMissingPack` and `TestIndexFromBeforeTheLastStopIsALoss` in `internal/blockstore`.

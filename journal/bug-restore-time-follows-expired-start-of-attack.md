@@ -14,6 +14,7 @@ An expiry removes the records of its range but keeps their effect. The analysis 
 
 The analysis reads the ranges from the history's events. A finding that starts within 2 minutes after one, the longest pause of a finding, offers the start of the range,
 or the target of a restore within it. A fallback within a range moves likewise.
+A tester showed that the first version offered a refused instant if the range itself began before the retention. Such a finding now keeps its instant after the range.
 
 If the start has left the retention instead, every retained instant has ciphertext. That was seen too, and no choice of instant can fix it.
 

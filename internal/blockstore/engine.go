@@ -154,7 +154,9 @@ func (e *engine) close() (err error) {
 	}
 	if e.index != nil {
 		if e.isReplayed && errors.Is(context.Cause(e.lifetime), ErrClosed) {
-			err = e.writeFinalCheckpoint()
+			if err = e.writeFinalCheckpoint(); err == nil {
+				_ = e.raiseLabels(fileHeader{checkpointNumber: e.checkpointNumber}) // They only reveal an older index.
+			}
 		}
 		e.index.Close()
 	}

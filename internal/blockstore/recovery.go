@@ -51,8 +51,8 @@ func (e *engine) recoverState(discardIndex bool) error {
 			return err
 		}
 	}
-	// Only a current index reveals a missing pack. A new store has no label yet.
-	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels) > 0 && e.isIndexOutdated(metadata)
+	// Only a current index reveals a missing pack. A new store has neither a label nor a pack.
+	e.recoveredWithLoss = e.recoveredWithLoss || len(found.labels)+len(found.packs) > 0 && e.isIndexOutdated(metadata)
 	e.restoreStamps(metadata)
 	e.isReplayed = true
 	e.resumeSparePacks()

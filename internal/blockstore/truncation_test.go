@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -38,4 +39,20 @@ func TestRebuiltIndexDoesNotHideAMissingPack(t *testing.T) {
 	require.NoError(t, fs.Remove(listFiles(t, fs, "/disk0", ".pack")[0]))
 	require.NoError(t, fs.RemoveAll(fs.PathJoin("/disk0", indexName)))
 	require.NotZero(t, openStore(t, makeConfig(fs)).CountLosses())
+}
+
+func TestIndexFromBeforeTheLastStopIsALoss(t *testing.T) {
+	t.Parallel()
+	fs, indexPath := vfs.NewMem(), "/disk0/"+indexName
+	require.NoError(t, openStore(t, makeConfig(fs)).Close())
+	_, err := vfs.Clone(fs, fs, indexPath, "/saved")
+	require.NoError(t, err)
+	store := openStore(t, makeConfig(fs))
+	putBlocks(t, store, makeBlocks(0, 8), 1)
+	require.Zero(t, store.CountLosses())
+	require.NoError(t, errors.Join(store.Close(), fs.RemoveAll(indexPath), fs.Rename("/saved", indexPath)))
+	store = openStore(t, makeConfig(fs))
+	require.NotZero(t, store.CountLosses(), "older index")
+	require.NoError(t, errors.Join(store.Close(), fs.RemoveAll(indexPath), fs.Remove("/disk0/"+labelName)))
+	require.NotZero(t, openStore(t, makeConfig(fs)).CountLosses(), "neither index nor label")
 }
