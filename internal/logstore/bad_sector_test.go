@@ -2,12 +2,16 @@ package logstore
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // badSectorFS fails each read that includes content.
@@ -46,5 +50,22 @@ func TestBadSectorFailsOnlyItsOwnBatch(t *testing.T) {
 		batches, err = store.ReadBatches(testSegment, 4, 5, readWindowSize)
 		require.NoError(t, err)
 		require.Len(t, batches, 1)
+	})
+}
+
+func TestKnownIssueStartSkipsTheBatchesAroundABadSector(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := badSectorFS{vfs.NewMem(), newBatch(3, 100).Body}
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 5, 100)
+		require.NoError(t, store.Close())
+		state, err := openStore(t, disk, firstBoot+1).Seal(t.Context(), testSegment, firstBoot)
+		require.NoError(t, err)
+		require.NotEqual(t, IntegrityComplete, state.Integrity)
+		var violation error
+		if expected := []Run{{1, 3, 3}, {4, 5, 5}}; !slices.Equal(expected, state.Runs) {
+			violation = fmt.Errorf("the store has the runs %v, expected %v", state.Runs, expected)
+		}
+		testenv.ExpectFailure(t, violation)
 	})
 }
