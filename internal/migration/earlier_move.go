@@ -31,8 +31,7 @@ func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, late
 	recorded, _, recordedErr := m.Registry.GetRecordedMove(ctx, earlierID)
 	moves, movesErr := m.Registry.ListMoves(ctx, true)
 	isRepetition := func(move registry.Move) bool { // A merge has stored it under another ID.
-		return move.Direction == registry.Incoming && move.State.IsImported() &&
-			(move.ID == m.deriveMoveID(earlierID) || move.Root == recorded.Move.Root && move.StartedAt == recorded.Move.StartedAt)
+		return move.ID == m.deriveMoveID(earlierID) && move.Direction == registry.Incoming && move.State.IsImported() || recorded.Move.IsRepeatedBy(move)
 	}
 	if err := errors.Join(recordedErr, movesErr); err != nil || slices.ContainsFunc(moves, isRepetition) {
 		return err
@@ -166,10 +165,15 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 // It fails while the merge has yet to repeat that import. An import waits only for earlier ones, so the clusters cannot deadlock.
 func (m *merger) findRepeatedImport(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	recorded, isMerged, err := m.Registry.GetRecordedMove(ctx, moveID)
-	if err != nil {
+	moves, movesErr := m.Registry.ListMoves(ctx, true)
+	if err := errors.Join(err, movesErr); err != nil {
 		return registry.Move{}, err
 	}
-	for _, candidateID := range []id.Move{moveID, m.deriveMoveID(moveID), deriveAbortedMoveID(recorded.Move)} {
+	candidateIDs := []id.Move{moveID, m.deriveMoveID(moveID), deriveAbortedMoveID(recorded.Move)}
+	if index := slices.IndexFunc(moves, recorded.Move.IsRepeatedBy); index >= 0 {
+		candidateIDs = append(candidateIDs, moves[index].ID)
+	}
+	for _, candidateID := range candidateIDs {
 		// A transaction that stores an import also stores its loss, so the move is read first.
 		move, moveErr := m.Registry.GetMove(ctx, candidateID)
 		if errors.Is(moveErr, registry.ErrUnknownMove) {

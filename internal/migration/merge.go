@@ -124,7 +124,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	}
 	handedOver, err := m.fetchManifest(ctx, remote)
 	recorded := m.recorded[remote.ID]
-	if recorded.Manifest != nil && recorded.Move.ID != remote.ID { // A source that has reopened a move describes the volume as of its own backup.
+	if recorded.Manifest != nil && (recorded.Move.ID != remote.ID || remote.IsAdopted) { // A source that has reopened a move describes the volume as of its own backup.
 		handedOver = recorded.Manifest
 	}
 	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil || handedOver == nil && remote.State.NeedsSource() {

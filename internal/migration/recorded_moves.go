@@ -24,10 +24,15 @@ func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, m
 	}
 	m.recorded, m.unknownToPeer = map[id.Move]registry.RecordedMove{}, map[id.Move]bool{}
 	var deriveErr error
+	reopened := slices.DeleteFunc(slices.Clone(remote), func(move registry.Move) bool { return !move.IsAdopted })
 	for _, recorded := range recordedMoves {
 		move := recorded.Move
 		m.recorded[move.ID] = recorded
 		if isListed[move.ID] || !move.State.IsImported() || m.local[move.ID].ImportedAt != 0 || slices.Contains(missingPeers, move.Peer) {
+			continue
+		}
+		if index := slices.IndexFunc(reopened, move.HasSameCutOver); index >= 0 && move.Direction == registry.Incoming {
+			m.recorded[reopened[index].ID] = recorded // An earlier restore has replaced it, and the source still lists that move.
 			continue
 		}
 		derived, isKnown, err := m.derivePeerRecord(ctx, recorded, m.isPaired(move.Peer) && !move.IsPeerReplaced(peers))

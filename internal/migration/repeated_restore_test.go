@@ -262,3 +262,61 @@ func TestRepeatedMergeOfAChainOpensNoFurtherMove(t *testing.T) {
 		})
 	}
 }
+
+// restoreHydrationTwice restores both ends of an open hydration, and then restoredNames again from the same backups.
+// Those lack writeCount writes.
+func (m *volumeModel) restoreHydrationTwice(a, b *testCluster, restoredNames string, writeCount int) {
+	r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}}
+	for range writeCount {
+		m.writeAndSnapshot(a)
+	}
+	require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
+	for _, names := range []string{"ab", restoredNames} {
+		time.Sleep(time.Minute)
+		r.restartClusters(names)
+	}
+	time.Sleep(time.Minute)
+	b.isHydrationDisabled = false
+	r.restartClusters("")
+	m.waitUntilSettled()
+}
+
+func TestRepeatedRestoreReportsNoLossOfAReplacedMove(t *testing.T) {
+	for writeCount := range 2 {
+		t.Run(fmt.Sprint(writeCount), func(t *testing.T) {
+			runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
+				m.restoreHydrationTwice(a, b, "b", writeCount)
+				m.requireExactHistory(m.getOnlyCopy(), m.getLastWriteNumber())
+				warning, err := b.DescribeRestoreWait(m.ctx)
+				require.NoError(m.t, err)
+				require.Empty(m.t, warning)
+			})
+		})
+	}
+}
+
+func TestRepeatedRestoreIgnoresTheManifestOfARestoredSource(t *testing.T) {
+	runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
+		r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}}
+		recordInBackup := m.getOnlyCopy().record
+		m.writeAndSnapshot(a)
+		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
+		time.Sleep(time.Minute)
+		r.restartClusters("ab")
+		time.Sleep(time.Minute)
+		moves, err := a.Registry.ListMoves(m.ctx, false)
+		require.NoError(m.t, err)
+		// The source has this state if its merge ends before the destination's.
+		require.NoError(m.t, catalog.NewCollection[*registry.Manifest](a.Catalog, "move-manifest").Delete(m.ctx, moves[0].ID.String()))
+		_, err = a.Registry.UpdateMove(m.ctx, moves[0].ID, func(move *registry.Move) error {
+			move.Departed = &recordInBackup
+			return nil
+		})
+		require.NoError(m.t, err)
+
+		b.isHydrationDisabled = false
+		r.restartClusters("b")
+		m.waitUntilSettled()
+		m.requireExactHistory(m.getOnlyCopy(), 2)
+	})
+}

@@ -123,6 +123,16 @@ type Move struct {
 	IsIncomplete bool `cbor:",omitempty"`
 }
 
+// IsRepeatedBy reports whether other is an import of what m has handed over. A merge can store that under another ID.
+func (m Move) IsRepeatedBy(other Move) bool {
+	return other.Direction == Incoming && m.HasSameCutOver(other)
+}
+
+// HasSameCutOver reports whether other is imported, and is either cluster's record of m or of a move that replaces it.
+func (m Move) HasSameCutOver(other Move) bool {
+	return other.State.IsImported() && other.Root == m.Root && other.StartedAt == m.StartedAt && other.Name == m.Name
+}
+
 // Proposal is the part of a Move that both clusters share from the start.
 type Proposal struct {
 	ID id.Move
