@@ -48,7 +48,7 @@ func (s *Store) RaiseStamps(ctx context.Context, entries []Entry) (missing []blo
 	for i, entry := range entries {
 		items[i].Entry = entry
 	}
-	return s.putItems(ctx, items, PutOptions{Reserve: BackgroundReserve})
+	return s.putItems(ctx, items, PutOptions{Reserve: stampReserve})
 }
 
 // putItem has no payload if it only raises a stamp.
@@ -145,7 +145,7 @@ func (e *engine) putBatch(items []putItem, current []indexEntry, options PutOpti
 			}
 		}
 	}
-	if storedCount == 0 && options.Reserve != BackgroundReserve {
+	if storedCount == 0 && options.Reserve < IndexReserve {
 		options.Reserve = IndexReserve
 	}
 	e.discardEntries(corrupt)

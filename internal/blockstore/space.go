@@ -46,7 +46,7 @@ func (l spaceLimits) getKeepFreeBytes(reserve Reserve) uint64 {
 	switch reserve {
 	case TailReserve:
 		return l.reserveBytes * 5 / 8
-	case IndexReserve:
+	case IndexReserve, stampReserve:
 		return l.reserveBytes / 2
 	case BackgroundReserve:
 		return l.reserveBytes * 3 / 8

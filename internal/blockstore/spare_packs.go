@@ -68,7 +68,7 @@ func (e *engine) countIndexSpares() int {
 // countKeptSpares returns the spare packs of a disk that a put with access to reserve must not use.
 func (e *engine) countKeptSpares(reserve Reserve) int {
 	switch reserve {
-	case TailReserve, BackgroundReserve:
+	case TailReserve, BackgroundReserve, stampReserve:
 		return e.countIndexSpares() / 2
 	case IndexReserve:
 		return 0

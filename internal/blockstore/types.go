@@ -73,6 +73,8 @@ const (
 	// BackgroundReserve is for the work that frees space, such as trimming. It exceeds IndexReserve, which restores
 	// can use up. That work repeats by itself, so it leaves the last spare packs.
 	BackgroundReserve
+	// stampReserve is for Store.RaiseStamps: IndexReserve without the last spare packs.
+	stampReserve
 )
 
 // StampedBlock is a block with the GC stamp to store it under.
