@@ -4,7 +4,7 @@ Found by a model testing the core under faults, from the code. Three nodes could
 
 **Cause.** The start treated an I/O error like corruption, and emptied `boots`. A later start loaded the records again, but nothing showed that they were complete.
 
-**Fix.** If I/O errors are the only cause, the start keeps the history and the names of those files in `boots.suspended`. The start that has read the last of them restores the history. Corruption, a deleted file or any other loss of `boots` in between discards it.
+**Fix.** If I/O errors are the only cause, the start keeps the history and the names of those files in `boots.suspended`. The start that has read the last of them restores the history. Corruption, a [bad sector](bug-zeroed-bad-sectors-restore-boot-history.md), a deleted file or any other loss of `boots` in between discards it.
 
 **Open.** The node must restart. Loading a file into a running store was rejected, because the loader assumes that nothing else uses the index. Failing the start would let one bad sector keep a node down. The history also stays lost if `boots` or `boots.suspended` is unreadable at a further start, or if the disk is full or the node crashes at that step.
 

@@ -72,9 +72,13 @@ func (s *Store) loadDirectory() error {
 			hasLoss = true
 		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
 			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
+			if slices.Contains(suspended.UnreadableNames, name) && s.hasBadSector(path) {
+				suspended = suspension{}
+			}
 		case isMediaError(err):
 			s.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node", "file", path, "error", err)
 			unreadablePaths, unreadableNames = append(unreadablePaths, path), append(unreadableNames, name+unreadableSuffix)
+			hasLoss = hasLoss || s.hasBadSector(path)
 		case err != nil:
 			return fmt.Errorf("%s: %w", path, err)
 		default:

@@ -59,6 +59,17 @@ func (s *Store) readSuspension(history bootHistory, names []string) (suspension,
 	return stored, nil
 }
 
+// hasBadSector reports whether the header of the unreadable log file at path is readable. Such a file permits
+// no suspension: a repaired sector reads as zeros, which at the end of the entries look like unwritten space.
+func (s *Store) hasBadSector(path string) bool {
+	handle, err := s.openHandle(path)
+	if err == nil {
+		_, err = handle.ReadAt(fileio.AllocateAligned(pageSize), 0)
+		_ = handle.Close()
+	}
+	return !isMediaError(err)
+}
+
 func (p *suspension) markReadable(name string) {
 	p.UnreadableNames = slices.DeleteFunc(p.UnreadableNames, func(other string) bool { return other == name })
 }

@@ -118,3 +118,47 @@ func TestKnownIssueFileThatWasUnreadableAtTheStartCountsAsLostUntilARestart(t *t
 		testenv.ExpectFailure(t, violation)
 	})
 }
+
+// zeroLastPage overwrites the last used page of the first log file, as the repair of a bad sector does, after beforeWrite has returned.
+func zeroLastPage(t *testing.T, disk vfs.FS, beforeWrite func(page []byte)) {
+	file, err := disk.OpenReadWrite(firstFilePath, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	content, err := (&logFile{handle: file}).readContent()
+	require.NoError(t, err)
+	offset := int64(measureUsedSize(content) - pageSize)
+	require.Positive(t, offset)
+	beforeWrite(content[offset:][:pageSize])
+	_, err = file.WriteAt(make([]byte, pageSize), offset)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func TestHistoryIsNotRestoredAfterABadSectorIsZeroed(t *testing.T) {
+	for name, failsCompletelyFirst := range map[string]bool{"bad sector": false, "unreadable file, then bad sector": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := createUsedDisk(t)
+				zeroLastPage(t, disk, func(page []byte) {
+					if failsCompletelyFirst {
+						require.NoError(t, openStore(t, failReadsWithPrefixes(disk, firstFilePath), firstBoot+1).Close())
+					}
+					require.NoError(t, openStore(t, badSectorFS{disk, page}, firstBoot+2).Close())
+				})
+				require.Equal(t, IntegrityLost, openStore(t, disk, firstBoot+3).sealAndVerify(testSegment).Integrity)
+			})
+		})
+	}
+}
+
+func TestKnownIssueZeroedEndOfALogFileIsNotDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		zeroLastPage(t, disk, func([]byte) {})
+		state := openStore(t, disk, firstBoot+1).sealAndVerify(testSegment)
+		require.Equal(t, []Run{{1, 2, 2}}, state.Runs)
+		var violation error
+		if state.Integrity != IntegrityLost {
+			violation = errors.New("a synced batch is missing, and the segment does not count as lost")
+		}
+		testenv.ExpectFailure(t, violation)
+	})
+}
