@@ -14,3 +14,12 @@ volume followed each run. The two commits ran alternately, three times each. Not
 The two slower runs of the new code also waited most for the host, so the medians (+51% and +41%) probably overstate the cost. The first pair, which waited equally, differs by
 12% in commit p99 and 13% in CPU. The causes were not profiled. New work on the write path includes a `stat` per log commit and a `statfs` per space check.
 The check of each pack write and the stall timers of reads came after this measurement.
+
+A later series ran on a much busier host, whose noise hides any difference in latency and CPU. Restores remain slower. Forced attaches were not timed.
+
+| Measure | `d6f845c` | `c6f4d40` |
+| --- | --- | --- |
+| Commit p99 of the busiest volume, ms | 25.0, 10.6, 13.4 | 7.0, 8.4, 24.6 |
+| CPU per write, µs | 1,483, 1,370, 1,309 | 1,220, 1,267, 1,363 |
+| Restore, ms | 119 to 175 | 128 to 280 |
+| Time that the machine's CPUs waited for their host, s | 135, 41, 41 | 32, 47, 57 |

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -119,13 +120,13 @@ func TestKnownIssueFileThatWasUnreadableAtTheStartCountsAsLostUntilARestart(t *t
 	})
 }
 
-// zeroLastPage overwrites the last used page of the first log file, as the repair of a bad sector does, after beforeWrite has returned.
+// zeroLastPage overwrites the page with the last batch of createUsedDisk, as the repair of a bad sector does, after beforeWrite has returned.
 func zeroLastPage(t *testing.T, disk vfs.FS, beforeWrite func(page []byte)) {
 	file, err := disk.OpenReadWrite(firstFilePath, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	content, err := (&logFile{handle: file}).readContent()
 	require.NoError(t, err)
-	offset := int64(measureUsedSize(content) - pageSize)
+	offset := int64(bytes.Index(content, newBatch(2, 100).Body) / pageSize * pageSize)
 	require.Positive(t, offset)
 	beforeWrite(content[offset:][:pageSize])
 	_, err = file.WriteAt(make([]byte, pageSize), offset)
