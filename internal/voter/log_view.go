@@ -8,9 +8,12 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/atomicfile"
 )
 
 // logViewDirectoryName is created at every start, because a full disk has no space for a directory.
@@ -19,7 +22,9 @@ const logViewDirectoryName = "wal.view"
 // logView is a directory of symbolic links from which etcd opens its log on a full disk. etcd frees the unused part of the
 // last segment and allocates it again, and another program could take it in between. That link thus leads to a copy in memory.
 type logView struct {
-	directory, logDirectory string
+	directory, logDirectory, replicaDirectory string
+	// temporaryDirectory contains directory, and replaces replicaDirectory during the start. It is empty if none could be created.
+	temporaryDirectory string
 	// segment is the real last segment, positioned after its last record.
 	segment *fileutil.LockedFile
 	copy    *os.File
@@ -27,28 +32,90 @@ type logView struct {
 
 // openLogView returns nil if the replica has no log yet, or if its disk has free space.
 func openLogView(replicaDirectory string) (view *logView, err error) {
-	view = &logView{directory: filepath.Join(replicaDirectory, logViewDirectoryName), logDirectory: datadir.ToWALDir(replicaDirectory)}
+	view = &logView{directory: filepath.Join(replicaDirectory, logViewDirectoryName), logDirectory: datadir.ToWALDir(replicaDirectory), replicaDirectory: replicaDirectory}
 	names, _ := fileutil.ReadDir(view.logDirectory, fileutil.WithExt(".wal")) // etcd reports an unreadable directory.
-	if os.MkdirAll(view.directory, 0o700) != nil || len(names) == 0 || !isOutOfSpace(checkFreeSpace(replicaDirectory)) {
+	if err := os.MkdirAll(view.directory, 0o700); err != nil && !isOutOfSpace(err) || len(names) == 0 || !isDiskFull(replicaDirectory) {
 		return nil, nil
 	}
 	lastName := names[len(names)-1]
 	if view.segment, err = fileutil.TryLockFile(filepath.Join(view.logDirectory, lastName), os.O_RDWR, fileutil.PrivateFileMode); err != nil {
 		return nil, err
 	}
-	err = errors.Join(view.removeLinks(), view.copyLastSegment(replicaDirectory))
-	for _, name := range names {
-		target := filepath.Join("..", "member", "wal", name) // A short target needs no block.
-		if name == lastName {
-			target = fmt.Sprintf("/proc/self/fd/%d", view.copy.Fd())
-		}
-		err = errors.Join(err, os.Symlink(target, filepath.Join(view.directory, name)))
+	if err = view.copyLastSegment(replicaDirectory); err == nil {
+		err = view.createLinks(names)
 	}
 	if err != nil {
 		view.close()
 		return nil, err
 	}
 	return view, nil
+}
+
+// createLinks prefers another file system to that of the replica, which may be unable to create a file.
+func (v *logView) createLinks(segmentNames []string) error {
+	localDirectory := v.directory
+	for _, parent := range []string{"/dev/shm", os.TempDir()} {
+		if v.linkReplica(parent, segmentNames) == nil {
+			return nil
+		}
+		v.removeView()
+		v.directory, v.temporaryDirectory = localDirectory, ""
+	}
+	err := v.linkSegments(filepath.Join("..", "member", "wal"), segmentNames) // A short target needs no block.
+	return errors.Join(err, fileutil.IsDirWriteable(v.directory))
+}
+
+func (v *logView) linkSegments(targetDirectory string, names []string) error {
+	if err := errors.Join(os.MkdirAll(v.directory, 0o700), v.removeLinks()); err != nil {
+		return err
+	}
+	for index, name := range names {
+		target := filepath.Join(targetDirectory, name)
+		if index == len(names)-1 {
+			target = fmt.Sprintf("/proc/self/fd/%d", v.copy.Fd())
+		}
+		if err := os.Symlink(target, filepath.Join(v.directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// linkReplica moves the view to a new directory in parent, and adds links to the databases. etcd tests each
+// of its directories by creating a file, which fails without a free inode, and on XFS without a free block.
+func (v *logView) linkReplica(parent string, segmentNames []string) error {
+	replicaDirectory, err := filepath.Abs(v.replicaDirectory)
+	if err != nil {
+		return err
+	}
+	directory, err := os.MkdirTemp(parent, "varve-replica-view-")
+	if err != nil {
+		return err
+	}
+	v.temporaryDirectory, v.directory = directory, datadir.ToWALDir(directory)
+	source, destination := datadir.ToSnapDir(replicaDirectory), datadir.ToSnapDir(v.temporaryDirectory)
+	names, err := fileutil.ReadDir(source)
+	err = errors.Join(err, os.MkdirAll(destination, 0o700))
+	for _, name := range names {
+		err = errors.Join(err, os.Symlink(filepath.Join(source, name), filepath.Join(destination, name)))
+	}
+	return errors.Join(err, v.linkSegments(datadir.ToWALDir(replicaDirectory), segmentNames))
+}
+
+// redirectDatabase makes etcd, which has not started yet, use the real directory of its database and snapshots.
+func (v *logView) redirectDatabase(etcd *etcdserver.EtcdServer) error {
+	if v.temporaryDirectory == "" {
+		return nil
+	}
+	path := datadir.ToBackendFileName(v.replicaDirectory)
+	etcd.Cfg.DataDir = v.replicaDirectory
+	*getPrivateField[string](etcd, "snapshotter", "dir") = datadir.ToSnapDir(v.replicaDirectory)
+	*getPrivateField[string](etcd.Backend(), "db", "path") = path
+	target, err := os.Readlink(datadir.ToBackendFileName(v.temporaryDirectory))
+	if err != nil || filepath.Base(target) == filepath.Base(path) {
+		return err
+	}
+	return atomicfile.Rename(target, path) // etcd has completed the installation of a snapshot by renaming its link.
 }
 
 // copyLastSegment also zeroes the remains of a torn write in the real segment, as etcd would.
@@ -100,5 +167,17 @@ func (v *logView) removeLinks() error {
 	return err
 }
 
-// close ignores errors: the files have no unsynced data, and the next view removes remaining links.
-func (v *logView) close() { _, _, _ = v.segment.Close(), v.copy.Close(), v.removeLinks() }
+// removeView ignores errors, because remaining links are never used.
+func (v *logView) removeView() {
+	if v.temporaryDirectory == "" {
+		_ = v.removeLinks()
+	} else {
+		_ = os.RemoveAll(v.temporaryDirectory)
+	}
+}
+
+// close ignores errors, because the files have no unsynced data.
+func (v *logView) close() {
+	_, _ = v.segment.Close(), v.copy.Close()
+	v.removeView()
+}

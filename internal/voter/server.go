@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -117,13 +118,14 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	if err != nil && !etcdConfig.NewCluster { // A new group has no log yet.
 		return nil, err
 	}
-	view, err := openLogView(etcdConfig.DataDir)
+	replicaDirectory := etcdConfig.DataDir
+	view, err := openLogView(replicaDirectory)
 	if err != nil {
 		return nil, err
 	}
 	if view != nil {
 		defer view.close()
-		etcdConfig.DedicatedWALDir = view.directory
+		etcdConfig.DedicatedWALDir, etcdConfig.DataDir = view.directory, cmp.Or(view.temporaryDirectory, replicaDirectory)
 	}
 	etcd, err := etcdserver.NewServer(etcdConfig)
 	if err != nil {
@@ -135,9 +137,9 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
 		verificationRequests: make(chan struct{}, 1), failure: failure,
 	}
-	running.replaceLogStorage(etcdConfig.DataDir)
+	running.replaceLogStorage(replicaDirectory)
 	if view != nil {
-		err = view.redirectLog(running.log.log)
+		err = errors.Join(view.redirectLog(running.log.log), view.redirectDatabase(etcd))
 	}
 	s.setPhase(PhaseJoining, etcd.MemberID())
 	if err := errors.Join(err, raiseHardState(etcd, bounds), s.connectPeers(running)); err != nil {

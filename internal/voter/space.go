@@ -24,6 +24,7 @@ const (
 	logReserveBytes = 2 << 20
 	// minSegmentFreeBytes is the unused part of the last log segment that lets a member run without a next one.
 	minSegmentFreeBytes = 1 << 20
+	minFreeInodeCount   = 32
 	// spareSegmentName is the file that becomes the next log segment. It differs from the names that etcd deletes.
 	spareSegmentName = "spare.tmp"
 )
@@ -34,7 +35,7 @@ var errNoLogReserve = errors.New("the log has no space beyond its last segment")
 func prepareForWrites(directory string, databaseBytes int64) error {
 	logDirectory := datadir.ToWALDir(directory)
 	for _, path := range []string{directory, datadir.ToMemberDir(directory), logDirectory} {
-		if err := fileutil.IsDirWriteable(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := fileutil.IsDirWriteable(path); err != nil && !errors.Is(err, fs.ErrNotExist) && !isOutOfSpace(err) {
 			return err
 		}
 	}
@@ -72,6 +73,13 @@ func allocateSpareSegment(directory string) error {
 		return os.Rename(existingPath, sparePath)
 	}
 	return allocateFile(sparePath, wal.SegmentSizeBytes)
+}
+
+// isDiskFull reports whether etcd may lack the blocks or the inodes for new files in directory.
+func isDiskFull(directory string) bool {
+	var usage unix.Statfs_t
+	lacksInodes := unix.Statfs(directory, &usage) == nil && usage.Files > 0 && usage.Ffree < minFreeInodeCount
+	return lacksInodes || isOutOfSpace(checkFreeSpace(directory))
 }
 
 // checkFreeSpace fails unless etcd can allocate its two log segments. It allocates a file,

@@ -336,17 +336,25 @@ func TestKnownIssueCommitsUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
 	testenv.ExpectFailure(t, violation)
 }
 
+// exhaustInodes makes the tmpfs at disk refuse new files until freeInodes is called. No process may create or remove one meanwhile.
+func exhaustInodes(t *testing.T, disk string) (freeInodes func()) {
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(disk, &usage))
+	require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files-usage.Ffree+1)))
+	require.NoError(t, os.WriteFile(filepath.Join(disk, "last-inode"), nil, 0o600))
+	return func() {
+		require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files)))
+	}
+}
+
 // XFS creates no file without a free block either.
-func TestKnownIssueVotersDoNotStartOnDisksThatCreateNoFile(t *testing.T) {
+func TestVotersStartOnDisksThatCreateNoFile(t *testing.T) {
 	t.Parallel()
 	c, disk := startClusterOnSmallDisk(t)
 	c.createVolume("before")
 	c.waitUntilFollowing(0, 1, 2)
 	c.killNodes(0, 1, 2)
-	var usage unix.Statfs_t
-	require.NoError(t, unix.Statfs(disk, &usage))
-	require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files-usage.Ffree+1)))
-	require.NoError(t, os.WriteFile(filepath.Join(disk, "last-inode"), nil, 0o600))
+	freeInodes := exhaustInodes(t, disk)
 	c.startNodes(0, 1, 2)
 	var violation error
 	c.waitUntil("the catalog is available or reports the full disk", func() bool {
@@ -356,8 +364,40 @@ func TestKnownIssueVotersDoNotStartOnDisksThatCreateNoFile(t *testing.T) {
 		}
 		return status.Available || violation != nil
 	})
-	testenv.ExpectFailure(t, violation)
+	require.NoError(t, violation)
+	c.waitUntilFollowing(0, 1, 2)
+	c.createVolume("during")
 
-	require.NoError(t, unix.Mount("", disk, "", unix.MS_REMOUNT, fmt.Sprint("nr_inodes=", usage.Files)))
-	c.requireVolumes("before")
+	freeInodes()
+	c.requireVolumes("before", "during")
+	c.killNodes(0, 1, 2)
+	c.startNodes(0, 1, 2)
+	c.requireVolumes("before", "during")
+}
+
+func TestVoterCompletesASnapshotInstallationOnADiskThatCreatesNoFile(t *testing.T) {
+	t.Parallel()
+	c, disk := startClusterOnSmallDisk(t)
+	c.waitUntilFollowing(0, 1, 2)
+	c.signalNodes(syscall.SIGTERM, 0)
+	require.Zero(t, c.waitForExit(0))
+	databasePath := datadir.ToBackendFileName(c.getReplicaPath(0))
+	olderDatabase, err := os.ReadFile(databasePath)
+	require.NoError(t, err)
+	c.createVolume("in-snapshot")
+	c.startNodes(0) // The log of a copied replica starts with a snapshot.
+	c.waitUntilUp(0)
+	c.waitUntilFollowing(0)
+	c.killNodes(0, 1, 2)
+	snapshot, err := readLastSnapshot(c.getReplicaPath(0))
+	require.NoError(t, err)
+	receivedPath := filepath.Join(filepath.Dir(databasePath), fmt.Sprintf("%016x.snap.db", snapshot.GetIndex()))
+	require.NoError(t, errors.Join(os.Rename(databasePath, receivedPath), os.WriteFile(databasePath, olderDatabase, 0o600)))
+
+	exhaustInodes(t, disk)
+	c.startNodes(0, 1, 2)
+	c.waitUntilFollowing(0, 1, 2)
+	require.NoFileExists(t, receivedPath)
+	c.killNodes(1)
+	c.requireVolumes("in-snapshot")
 }
