@@ -157,3 +157,19 @@ func readPrecondition(t *testing.T, cluster *nodetest.Cluster, name string) *var
 	require.NoError(t, err)
 	return &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
 }
+
+func TestDetachEndsAnAbandonedAttach(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), nodetest.StartCluster(t, 5)
+	volume, err := cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: block.Size})
+	require.NoError(t, err)
+	for _, instant := range []*varvev1.Instant{{}, nil} {
+		precondition := &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch, DetachCount: volume.DetachCount}
+		volume, err = cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: "data", Views: instant != nil})
+		require.NoError(t, err)
+		_, err = cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: "data", At: instant, Precondition: precondition})
+		assert.Equal(t, codes.Aborted, status.Code(err), "view: %t, error: %v", instant != nil, err)
+		_, err = cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: "data", At: instant})
+		require.NoError(t, err)
+	}
+}

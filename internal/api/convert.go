@@ -101,7 +101,7 @@ func formatVolume(info volume.Info) *varvev1.Volume {
 	return &varvev1.Volume{
 		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes, SectorSize: uint32(info.SectorSize),
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated, HasMoved: info.HasMoved,
-		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), LogNodes: FormatNodes(info.LogNodes),
+		AttachedNode: string(info.AttachedNode), Epoch: uint64(info.Epoch), DetachCount: &info.DetachCount, LogNodes: FormatNodes(info.LogNodes),
 		MaxWritesPerSecond: info.WriteLimits.WritesPerSecond, MaxWriteBytesPerSecond: info.WriteLimits.BytesPerSecond,
 		LiveBytes: info.Usage.LiveBytes, HistoryBytes: info.Usage.HistoryBytes, WrittenBytesPerSecond: info.Usage.WrittenBytesPerSecond,
 		ExpiredRanges: formatExpiredRanges(info.ExpiredTimes), LastExpiry: formatExpiry(info.LastExpiry),

@@ -27,14 +27,18 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 	}
 	var attachment volume.Attachment
 	attempt, _ := ParseAttempt(ctx) // startAttempt has validated it.
+	var detachCount *uint64
+	if request.Precondition != nil {
+		detachCount = request.Precondition.DetachCount
+	}
 	if request.At != nil {
 		attachment, err = s.Volumes.AttachAt(ctx, volume.AttachAtRequest{
-			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At), Attempt: attempt,
+			Name: request.Name, Node: node, Device: request.Device, At: parseInstant(request.At), DetachCount: detachCount, Attempt: attempt,
 		})
 	} else {
 		attachment, err = s.Volumes.Attach(ctx, volume.AttachRequest{
 			Name: request.Name, Node: node, Device: request.Device, Force: request.Force, Precondition: precondition,
-			TakeoverDelay: request.TakeoverDelay.AsDuration(), ForFormat: request.ForFormat, Attempt: attempt,
+			TakeoverDelay: request.TakeoverDelay.AsDuration(), ForFormat: request.ForFormat, DetachCount: detachCount, Attempt: attempt,
 		})
 	}
 	if err != nil {
@@ -90,25 +94,15 @@ func (s *volumeService) DetachVolume(ctx context.Context, request *varvev1.Detac
 		return nil, err
 	}
 	if request.Views {
-		err = s.detachViews(ctx, request.Name, id.Node(request.Node))
+		err = s.Volumes.DetachViews(ctx, request.Name, id.Node(request.Node))
 	} else {
 		err = s.Volumes.Detach(ctx, volume.DetachRequest{
 			Name: request.Name, Node: id.Node(request.Node), TakeoverDelay: request.TakeoverDelay.AsDuration(), Precondition: precondition,
+			SkipFenceResumption: request.SkipFenceResumption,
 		})
 	}
 	if err != nil {
 		return nil, err
 	}
 	return formatVolumeResult(s.Volumes.Get(ctx, request.Name))
-}
-
-// detachViews ends the read-only views of a volume on node or, if that is empty, on all nodes.
-func (s *volumeService) detachViews(ctx context.Context, name string, node id.Node) error {
-	views, err := s.Volumes.ListViews(ctx, name)
-	for _, view := range views {
-		if err == nil && (node == "" || view.Node == node) {
-			err = s.Volumes.DetachView(ctx, name, view.ID)
-		}
-	}
-	return err
 }

@@ -85,7 +85,7 @@ func callWithPrecondition[Response any](ctx context.Context, c *Client, name str
 			if isRenewal && (volume.Id != (*precondition).VolumeId || !canResume(volume, hasUnknownOutcome)) {
 				return retry.Permanent(err)
 			}
-			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
+			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch, DetachCount: volume.DetachCount}
 		}
 		if response, err = call(callCtx); status.Code(err) == codes.Aborted && (isAutomatic || hasUnknownOutcome) {
 			return err

@@ -41,12 +41,13 @@ func (d *driver) attachVolume(ctx context.Context, volumeID string, filesystem F
 	}
 }
 
-// detachVolume ends this node's attachment of a volume, if it has one. A volume that was
+// detachVolume ends this node's attachment of a volume, if it has one, and any delayed attach. A volume that was
 // deleted or moved away is no error, because its pod could otherwise never terminate.
 func (d *driver) detachVolume(ctx context.Context, volumeID string) error {
 	volume, err := d.getVolume(ctx, volumeID)
-	if err == nil && volume.AttachedNode == string(d.Node) {
-		_, err = d.Cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: volume.Name, Node: string(d.Node)})
+	// A node without DetachCount would cancel no attach, and ignore SkipFenceResumption.
+	if isAttached := volume.GetAttachedNode() == string(d.Node); err == nil && (isAttached || volume.DetachCount != nil) {
+		_, err = d.Cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: volume.Name, Node: string(d.Node), SkipFenceResumption: !isAttached})
 	}
 	return ignoreNotFound(err)
 }
@@ -76,5 +77,5 @@ func (d *driver) selectTakeoverDelay(ctx context.Context, volume *varvev1.Volume
 }
 
 func newPrecondition(volume *varvev1.Volume) *varvev1.Precondition {
-	return &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch}
+	return &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch, DetachCount: volume.DetachCount}
 }

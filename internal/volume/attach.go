@@ -38,11 +38,32 @@ func (a *Attachments) Attach(ctx context.Context, request AttachRequest) (Attach
 		if request, err = a.applyTakeoverDelay(ctx, volume, request); err != nil {
 			return Attachment{}, err
 		}
-		if err := cmp.Or(a.peers.checkTargetNode(request.Node), checkTakeover(volume, request.Precondition, request.Force)); err != nil {
+		if err := cmp.Or(a.peers.checkTargetNode(request.Node), request.checkVolume(volume)); err != nil {
 			return Attachment{}, err
 		}
 	}
 	return callAttachTarget(ctx, a.peers, a.pins.tasks, request.Node, request.Attempt, attachMethod, request)
+}
+
+func (r AttachRequest) checkVolume(volume catalog.Volume) error {
+	return cmp.Or(checkTakeover(volume, r.Precondition, r.Force), checkDetachCount(volume, r.DetachCount))
+}
+
+// checkDetachCount accepts any volume if expected is nil.
+func checkDetachCount(volume catalog.Volume, expected *uint64) error {
+	if expected != nil && *expected != volume.DetachCount {
+		return newDetachedError(volume.Name)
+	}
+	return nil
+}
+
+// cancelPendingAttaches fails the attach requests that carry the present DetachCount of volume, and returns its new record.
+func (r *Registry) cancelPendingAttaches(ctx context.Context, volume catalog.Volume) (_ catalog.Volume, err error) {
+	defer translateError(&err)
+	return r.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
+		current.DetachCount++
+		return nil
+	})
 }
 
 // callAttachTarget is callTarget, but ends attempt if node has not answered. A paused node would otherwise attach after the call has failed.
@@ -97,7 +118,7 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 			if volume.Attachment != nil && volume.Attachment.ID == record.ID {
 				return nil // The reply to this transaction was lost.
 			}
-			err := checkTakeover(*volume, request.Precondition, request.Force)
+			err := request.checkVolume(*volume)
 			volume.Attachment, volume.Formatting = &record, volume.Formatting && request.ForFormat
 			return err
 		}, a.requireActiveNode, a.config.Catalog.RequireLatestAttempt(request.Attempt))
@@ -130,17 +151,27 @@ func newDetachedError(name string) error {
 	return fmt.Errorf("%w: another command detached volume %q; run the command again", ErrPreconditionFailed, name)
 }
 
-// Detach ends the attachment of a volume, if it has one. A writer that does not answer is fenced,
+func (r DetachRequest) matchesAttachment(volume catalog.Volume) bool {
+	return volume.Attachment != nil && (r.Node == "" || r.Node == volume.Attachment.Node)
+}
+
+// Detach ends the attachment of a volume, if it has one, and its pending attach requests. A writer that does not answer is fenced,
 // but one with a block device only if its node is down or reports that the device is unused.
 func (a *Attachments) Detach(ctx context.Context, request DetachRequest) error {
 	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
 		return err
 	}
-	if volume.Attachment == nil {
+	if !request.matchesAttachment(volume) {
+		// The new record has the attachment of a request that has committed since the read.
+		if volume, err = a.registry.cancelPendingAttaches(ctx, volume); err != nil {
+			return err
+		}
+	}
+	if volume.Attachment == nil && !request.SkipFenceResumption {
 		return a.fencer.resumeFence(ctx, volume)
 	}
-	if request.Node != "" && request.Node != volume.Attachment.Node {
+	if !request.matchesAttachment(volume) {
 		return nil
 	}
 	if err := checkMutable(volume, request.Precondition); err != nil {

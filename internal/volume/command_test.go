@@ -85,6 +85,7 @@ func TestRejectedCommandsFenceNobody(t *testing.T) {
 		}
 	}
 	require.NoError(t, m.Detach(ctx, volume.DetachRequest{Name: "data", Node: f.Nodes[1].Name}))
+	before[0].DetachCount++
 	after, err := m.List(ctx, volume.ListRequest{IncludeDeleted: true})
 	require.NoError(t, err)
 	before[0].LogNodes, before[0].Usage = after[0].LogNodes, after[0].Usage // The writer may replace its segment and publish at any time.

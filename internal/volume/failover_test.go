@@ -1,14 +1,14 @@
 package volume_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -61,19 +61,26 @@ func TestUnansweredAttachHasNoLaterEffect(t *testing.T) {
 	}
 }
 
-// The client has abandoned attempt 0 at its deadline, so nothing ends it.
-func TestKnownIssueAbandonedAttachTakesEffectAfterADetach(t *testing.T) {
+// The client has abandoned attempt 0 at its deadline, so no later attempt ends it.
+func TestAbandonedAttachHasNoEffectAfterADetach(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	f.createVolume("data", volumeBytes)
-	before, err := f.manager.Get(f.ctx, "data")
-	require.NoError(t, err)
-	precondition := volume.Precondition{Volume: before.ID, Epoch: before.Epoch}
-	delayed := volume.AttachRequest{Name: "data", Node: f.Nodes[0].Name, Precondition: precondition, Attempt: catalog.Attempt{Request: "request"}}
-	require.NoError(t, f.manager.Detach(f.ctx, volume.DetachRequest{Name: "data", Precondition: precondition}))
+	node, otherNode := f.Nodes[0].Name, f.Nodes[1].Name
+	for _, attachedNode := range []id.Node{"", node, otherNode} {
+		if attachedNode != "" {
+			_, err := f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Node: attachedNode, Force: true})
+			require.NoError(t, err)
+		}
+		before, err := f.manager.Get(f.ctx, "data")
+		require.NoError(t, err)
+		precondition := volume.Precondition{Volume: before.ID, Epoch: before.Epoch}
+		delayed := volume.AttachRequest{
+			Name: "data", Node: node, Force: attachedNode == otherNode,
+			Precondition: precondition, DetachCount: &before.DetachCount, Attempt: catalog.Attempt{Request: "request"},
+		}
+		require.NoError(t, f.manager.Detach(f.ctx, volume.DetachRequest{Name: "data", Node: node, Precondition: precondition}))
 
-	var violation error
-	if _, err = f.manager.Attach(f.ctx, delayed); err == nil {
-		violation = errors.New("an attach that was sent before a detach took effect after it")
+		_, err = f.manager.Attach(f.ctx, delayed)
+		assert.ErrorIs(t, err, volume.ErrPreconditionFailed, "attached to %q before the detach", attachedNode)
 	}
-	testenv.ExpectFailure(t, violation)
 }

@@ -22,7 +22,7 @@ func (r *Registry) DescribeRecord(volume catalog.Volume) Info {
 		ID: volume.ID, Name: volume.Name, SizeBytes: volume.SizeBytes, SectorSize: volume.GetSectorSize(), Retention: volume.Retention, Labels: volume.Labels,
 		Hold: volume.Hold, CreatedAt: volume.CreatedAt, EarliestTime: volume.EarliestTime, DeletedAt: volume.DeletedAt,
 		Epoch: volume.Epoch, Hydrated: len(volume.Imports) == 0, WriteLimits: volume.WriteLimits, SourceInstant: getSourceInstant(volume),
-		HasMoved: len(volume.FormerIDs) > 0,
+		HasMoved: len(volume.FormerIDs) > 0, DetachCount: volume.DetachCount,
 	}
 	info.ExpiredTimes, info.LastExpiry, info.Usage = volume.ExpiredTimes, volume.LastExpiry, r.getUsage(volume)
 	info.EarliestTime = max(info.EarliestTime, volume.FindExpiredTimes(volume.EarliestTime).To)

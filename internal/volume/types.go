@@ -64,8 +64,9 @@ type Info struct {
 	// LastExpiry is the last expiry that had an age as a bound, or nil.
 	LastExpiry *catalog.VolumeExpiry `cbor:",omitempty"`
 	// DeletedAt is zero unless the volume is deleted and still recoverable.
-	DeletedAt clock.Timestamp
-	Epoch     id.Epoch
+	DeletedAt   clock.Timestamp
+	Epoch       id.Epoch
+	DetachCount uint64 `cbor:",omitempty"`
 	// AttachedNode is empty for a detached volume.
 	AttachedNode id.Node
 	// LogNodes are the members of the newest open log segment.
@@ -142,6 +143,8 @@ type AttachRequest struct {
 	ForFormat    bool
 	Device       bool
 	Precondition Precondition
+	// DetachCount, if set, must be that of the volume, so a request that a detach has overtaken attaches nothing.
+	DetachCount *uint64
 	// Attempt, if set, attaches nothing once a later one has started, or Attach has stopped waiting for Node.
 	Attempt catalog.Attempt
 }
@@ -153,6 +156,8 @@ type AttachAtRequest struct {
 	// Node defaults to the node that receives the request.
 	Node   id.Node
 	Device bool
+	// DetachCount is that of AttachRequest.
+	DetachCount *uint64
 	// Attempt, if set, creates no view once a later one has started.
 	Attempt catalog.Attempt
 }
@@ -176,6 +181,8 @@ type DetachRequest struct {
 	// TakeoverDelay, if positive, makes the request fail unless the writer's node has been down for that long.
 	TakeoverDelay time.Duration
 	Precondition  Precondition
+	// SkipFenceResumption leaves an interrupted fence of a detached volume incomplete.
+	SkipFenceResumption bool
 }
 
 // DeleteRequest holds the parameters of Lifecycle.Delete.

@@ -55,6 +55,24 @@ func (v *Views) DetachView(ctx context.Context, name string, view id.Attachment)
 	return v.removeViews(ctx, volume.ID, view)
 }
 
+// DetachViews ends the pending attach requests of a volume, and its views on node or, if that is empty, on all nodes.
+func (v *Views) DetachViews(ctx context.Context, name string, node id.Node) error {
+	volume, err := v.registry.getVolume(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := v.registry.cancelPendingAttaches(ctx, volume); err != nil {
+		return err
+	}
+	views, err := v.ListViews(ctx, name)
+	for _, view := range views {
+		if err == nil && (node == "" || view.Node == node) {
+			err = v.DetachView(ctx, name, view.ID)
+		}
+	}
+	return err
+}
+
 // removeEndedViews removes the views of a volume that may have none.
 func (v *Views) removeEndedViews(ctx context.Context, volume catalog.Volume) error {
 	if checkViewable(volume) == nil {

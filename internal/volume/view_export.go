@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -186,7 +187,7 @@ func (s *viewSet) attachViewLocally(ctx context.Context, request AttachAtRequest
 		if err != nil || existing.ID != 0 {
 			return existing, err
 		}
-		created, err := s.createView(ctx, record, state, request.Attempt)
+		created, err := s.createView(ctx, record, state, request)
 		if !errors.Is(err, errIdenticalView) {
 			return created, err
 		}
@@ -230,7 +231,7 @@ func (s *viewSet) restoreSocket(ctx context.Context, view *localView) (Attachmen
 }
 
 // createView exports a view and then stores its record and pin.
-func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState, attempt catalog.Attempt) (_ Attachment, err error) {
+func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinnedState, request AttachAtRequest) (_ Attachment, err error) {
 	exported, err := s.exportView(ctx, s.tasks.ctx, record, state)
 	if err != nil {
 		return Attachment{}, err
@@ -251,8 +252,11 @@ func (s *viewSet) createView(ctx context.Context, record viewRecord, state pinne
 	record.Attachment.URI = exported.info.URI // The device is not recorded, because it changes with a reboot.
 	pin := state.pin
 	pin.ID, pin.Owner = record.Pin, catalog.Member{}
-	_, err = s.config.Catalog.Transact(s.tasks.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkViewable),
-		s.config.Catalog.RequireLatestAttempt(attempt), catalog.AddPin(pin), s.records.PutRecord(record.getKey(), record))
+	checkVolume := func(volume catalog.Volume) error {
+		return cmp.Or(checkViewable(volume), checkDetachCount(volume, request.DetachCount))
+	}
+	_, err = s.config.Catalog.Transact(s.tasks.ctx, catalog.RequirePin(state.pin.ID), catalog.RequireVolume(state.volume, checkVolume),
+		s.config.Catalog.RequireLatestAttempt(request.Attempt), catalog.AddPin(pin), s.records.PutRecord(record.getKey(), record))
 	if err != nil {
 		return Attachment{}, err
 	}

@@ -146,6 +146,7 @@ func (w *Writers) detachLocally(ctx context.Context, target writerID) error {
 		Index: timeindex.Change{Events: w.config.newEvents(timeindex.EventDetach, "node "+string(w.config.Self))},
 		Mutate: func(volume *catalog.Volume) error {
 			volume.Attachment = nil
+			volume.DetachCount++
 			return nil
 		},
 	})

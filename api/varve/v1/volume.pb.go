@@ -64,7 +64,9 @@ type Volume struct {
 	// The logical sector size of the block device. Release 0.1.0, which has only 4,096, leaves it zero.
 	SectorSize uint32 `protobuf:"varint,17,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
 	// The volume has arrived by a move, which gave it a new id. Releases before this field leave it false.
-	HasMoved      bool `protobuf:"varint,25,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	HasMoved bool `protobuf:"varint,25,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
+	// Changes with every DetachVolume that keeps the epoch, even if it finds nothing to detach. Releases before this field leave it unset.
+	DetachCount   *uint64 `protobuf:"varint,26,opt,name=detach_count,json=detachCount,proto3,oneof" json:"detach_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Volume) GetHasMoved() bool {
 		return x.HasMoved
 	}
 	return false
+}
+
+func (x *Volume) GetDetachCount() uint64 {
+	if x != nil && x.DetachCount != nil {
+		return *x.DetachCount
+	}
+	return 0
 }
 
 // TimeRange is the instants strictly between two times. Neither is a snapshot.
@@ -480,9 +489,11 @@ func (*Instant_Snapshot) isInstant_Kind() {}
 // fails with ABORTED unless the volume still has this ID and epoch. A request that can fence a writer,
 // restore or delete fails with INVALID_ARGUMENT without one.
 type Precondition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VolumeId      string                 `protobuf:"bytes,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	VolumeId string                 `protobuf:"bytes,1,opt,name=volume_id,json=volumeId,proto3" json:"volume_id,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If set, AttachVolume creates an attachment or a view only if the volume still has this detach_count. Other methods ignore it.
+	DetachCount   *uint64 `protobuf:"varint,3,opt,name=detach_count,json=detachCount,proto3,oneof" json:"detach_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +538,13 @@ func (x *Precondition) GetVolumeId() string {
 func (x *Precondition) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Precondition) GetDetachCount() uint64 {
+	if x != nil && x.DetachCount != nil {
+		return *x.DetachCount
 	}
 	return 0
 }
@@ -1018,8 +1036,10 @@ type DetachVolumeRequest struct {
 	Views bool `protobuf:"varint,4,opt,name=views,proto3" json:"views,omitempty"`
 	// If set, fail unless the writer's node has been down for this long and does not answer.
 	TakeoverDelay *durationpb.Duration `protobuf:"bytes,5,opt,name=takeover_delay,json=takeoverDelay,proto3" json:"takeover_delay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If the volume is detached, do not complete an interrupted fence, which needs the write log.
+	SkipFenceResumption bool `protobuf:"varint,6,opt,name=skip_fence_resumption,json=skipFenceResumption,proto3" json:"skip_fence_resumption,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DetachVolumeRequest) Reset() {
@@ -1085,6 +1105,13 @@ func (x *DetachVolumeRequest) GetTakeoverDelay() *durationpb.Duration {
 		return x.TakeoverDelay
 	}
 	return nil
+}
+
+func (x *DetachVolumeRequest) GetSkipFenceResumption() bool {
+	if x != nil {
+		return x.SkipFenceResumption
+	}
+	return false
 }
 
 type ListViewsRequest struct {
@@ -2869,7 +2896,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\b\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf8\b\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2898,12 +2925,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\x18written_bytes_per_second\x18\x18 \x01(\x04R\x15writtenBytesPerSecond\x12\x1f\n" +
 	"\vsector_size\x18\x11 \x01(\rR\n" +
 	"sectorSize\x12\x1b\n" +
-	"\thas_moved\x18\x19 \x01(\bR\bhasMoved\x1a9\n" +
+	"\thas_moved\x18\x19 \x01(\bR\bhasMoved\x12&\n" +
+	"\fdetach_count\x18\x1a \x01(\x04H\x02R\vdetachCount\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
 	"\x0f_source_instantB\x0e\n" +
-	"\f_last_expiry\"\x94\x01\n" +
+	"\f_last_expiryB\x0f\n" +
+	"\r_detach_count\"\x94\x01\n" +
 	"\tTimeRange\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.varve.v1.InstantR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12*\n" +
@@ -2918,10 +2947,12 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\tH\x00R\bsnapshot\x120\n" +
 	"\x03age\x18\x03 \x01(\v2\x19.google.protobuf.DurationH\x01R\x03age\x88\x01\x01B\x06\n" +
 	"\x04kindB\x06\n" +
-	"\x04_age\"A\n" +
+	"\x04_age\"z\n" +
 	"\fPrecondition\x12\x1b\n" +
 	"\tvolume_id\x18\x01 \x01(\tR\bvolumeId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xad\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12&\n" +
+	"\fdetach_count\x18\x03 \x01(\x04H\x00R\vdetachCount\x88\x01\x01B\x0f\n" +
+	"\r_detach_count\"\xad\x03\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -2970,13 +3001,14 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\tview_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampH\x01R\bviewTime\x88\x01\x01B\t\n" +
 	"\a_deviceB\f\n" +
 	"\n" +
-	"_view_time\"\xd1\x01\n" +
+	"_view_time\"\x85\x02\n" +
 	"\x13DetachVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\fprecondition\x18\x02 \x01(\v2\x16.varve.v1.PreconditionR\fprecondition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
 	"\x05views\x18\x04 \x01(\bR\x05views\x12@\n" +
-	"\x0etakeover_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\"I\n" +
+	"\x0etakeover_delay\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\rtakeoverDelay\x122\n" +
+	"\x15skip_fence_resumption\x18\x06 \x01(\bR\x13skipFenceResumption\"I\n" +
 	"\x10ListViewsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1d\n" +
 	"\n" +
@@ -3319,6 +3351,7 @@ func file_varve_v1_volume_proto_init() {
 		(*Instant_Time)(nil),
 		(*Instant_Snapshot)(nil),
 	}
+	file_varve_v1_volume_proto_msgTypes[4].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[10].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[28].OneofWrappers = []any{}
 	file_varve_v1_volume_proto_msgTypes[39].OneofWrappers = []any{}
