@@ -2,7 +2,10 @@ package logstore
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,9 +32,24 @@ func (s testStore) requireRecords(segmentID id.Segment, last id.Sequence) {
 	require.Equal(s.t, []Run{{First: 1, End: last + 1, RequestEnd: last + 1}}, s.sealAndVerify(segmentID).Runs)
 }
 
+// waitForIdleCommitters prevents that a committer, on its return from the previous group, takes the next one before StartCommit.
+func (s testStore) waitForIdleCommitters() {
+	frame, stacks := fmt.Sprintf("waitForGroup(%p", s.Store), make([]byte, 4<<20)
+	require.Eventually(s.t, func() bool {
+		idleCount := 0
+		for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+			if strings.Contains(stack, frame) && strings.Contains(stack, "[sync.Cond.Wait") {
+				idleCount++
+			}
+		}
+		return idleCount == committerCount
+	}, time.Minute, time.Millisecond)
+}
+
 // stallAppends blocks the submission of sequence 1 and queues 2 and 3. resume continues it on the descriptor that
 // selectDescriptor returns. results receives the outcome of each append.
 func (s testStore) stallAppends(disk *fileiotest.FS, selectDescriptor func(uintptr) uintptr) (results [3]chan error, resume func()) {
+	s.waitForIdleCommitters()
 	stalled, resumed := make(chan struct{}), make(chan struct{})
 	disk.SetHook(func(descriptor uintptr) uintptr {
 		disk.SetHook(keepDescriptor)
