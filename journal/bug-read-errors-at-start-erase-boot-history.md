@@ -6,8 +6,10 @@ Found by a model testing the core under faults, from the code. Three nodes could
 
 **Fix.** If I/O errors are the only cause, the start keeps the history and the names of those files in `boots.suspended`. The start that has read the last of them restores the history. Corruption, a [bad sector](bug-zeroed-bad-sectors-restore-boot-history.md), a deleted file or any other loss of `boots` in between discards it.
 
-**Open.** The node must restart. Loading a file into a running store was rejected, because the loader assumes that nothing else uses the index. Failing the start would let one bad sector keep a node down. The history also stays lost if `boots` or `boots.suspended` is unreadable at a further start, or if the disk is full or the node crashes at that step.
+At first that needed a restart. Now the running node repeats the reads. It indexes a file that has become readable, copies its batches to other files, updates the suspension or the history, and only then deletes the file, so a crash at any step loses nothing. Renaming the file back was rejected: a crash between that and the history's write would lose the history. Failing the start would let one bad sector keep a node down.
+
+**Open.** The history stays lost if `boots` or `boots.suspended` is unreadable at a further start, or if the disk is full or the node crashes while a start stores or restores it.
 
 **Cost:** two more file names, which older releases ignore.
 
-**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestKnownIssueFileThatWasUnreadableAtTheStartCountsAsLostUntilARestart`.
+**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -52,7 +53,7 @@ func (s *Store) HasDamagedFile() bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(s.unreadableFiles, func(file *unreadableFile) bool { return file.loaded != nil && file.loaded.liveBytes > 0 })
 }
 
 func (s *Store) isFileDamaged(file *logFile) bool {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -27,14 +26,7 @@ func (s *Store) EraseDiscarded(ctx context.Context) error {
 }
 
 func (s *Store) eraseAllFiles(ctx context.Context) error {
-	if err := s.eraseFiles(ctx, func(*logFile) bool { return true }); err != nil {
-		return err
-	}
-	names, err := s.config.FS.List(s.config.Directory)
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, unreadableSuffix) }); index >= 0 {
-		return fmt.Errorf("%s in %s was not erased; delete it once the cluster is healthy", names[index], s.config.Directory)
-	}
-	return err
+	return errors.Join(s.checkUnreadableNames(ctx), s.eraseFiles(ctx, func(*logFile) bool { return true }))
 }
 
 func (s *Store) eraseFiles(ctx context.Context, isSelected func(*logFile) bool) error {

@@ -54,10 +54,14 @@ func (s *Store) readHistory(name string) (history bootHistory, hasMediaError boo
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
+	return decodeHistory(content), false, nil
+}
+
+func decodeHistory(content []byte) (history bootHistory) {
 	for ; len(content) >= 8; content = content[8:] {
 		history = append(history, id.Boot(byteOrder.Uint64(content)))
 	}
-	return history, false, nil
+	return history
 }
 
 func (s *Store) readEnvelope(magic, path string) ([]byte, error) {

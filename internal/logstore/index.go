@@ -46,6 +46,12 @@ func (g *segment) findLocation(sequence id.Sequence) int {
 	return sort.Search(len(g.locations), func(index int) bool { return g.locations[index].end > sequence })
 }
 
+// hasIntactCopy reports whether the batch of other is indexed in a file without damage.
+func (g *segment) hasIntactCopy(other location) bool {
+	index := g.findLocation(other.first)
+	return index < len(g.locations) && g.locations[index].first == other.first && !g.locations[index].file.isDamaged
+}
+
 // selectRun returns the consecutive locations that start with the one containing from. It stops
 // at a gap, at the exclusive sequence end, or once their sizes reach maxBytes. The result aliases g.locations.
 func (g *segment) selectRun(from, end id.Sequence, maxBytes int, getSize func(*location) int) []location {

@@ -48,7 +48,7 @@ func (s *Store) loadDirectory() error {
 	if hasLoss {
 		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
 	}
-	var unreadablePaths, unreadableNames []string
+	var unreadablePaths, unreadableNames, skippedPaths []string
 	if isHistoryUnreadable {
 		unreadableNames = []string{unreadHistoryFileName}
 	}
@@ -72,6 +72,7 @@ func (s *Store) loadDirectory() error {
 			hasLoss = true
 		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
 			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
+			skippedPaths = append(skippedPaths, path)
 			if slices.Contains(suspended.UnreadableNames, name) && s.hasBadSector(path) {
 				suspended = suspension{}
 			}
@@ -100,8 +101,12 @@ func (s *Store) loadDirectory() error {
 	for _, path := range unreadablePaths {
 		if err := fileSystem.Rename(path, path+unreadableSuffix); err != nil {
 			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
+		} else {
+			path += unreadableSuffix
 		}
+		skippedPaths = append(skippedPaths, path)
 	}
+	s.addUnreadableFiles(skippedPaths)
 	return s.writeManifest()
 }
 
@@ -174,37 +179,70 @@ func (s *Store) loadFile(path string) error {
 	s.files, s.retiredFiles = append(s.files, file), append(s.retiredFiles, file)
 	s.fileBytes += file.size
 	file.usedSize = int64(measureUsedSize(content))
-	if file.salt, err = decodeFileHeader(content); err != nil {
-		file.isDamaged = true
-		return err
-	}
-	isCorrupt := scanEntries(content, file.salt, func(offset int, stored entry) {
-		file.synced = syncedEntries{salt: file.salt, count: file.synced.count + 1}
-		if stored.batch.Count > 0 {
-			target := s.ensureSegmentLocked(stored.volume, stored.segment)
-			target.isUsed = true
-			s.insertLocationLocked(target, s.locateBatch(stored.batch, file, offset))
-		}
-	})
-	if isCorrupt || file.isTruncated() {
-		file.isDamaged = true
-		return ErrCorrupt
-	}
-	return nil
+	err = s.scanFile(file, content, s.indexEntryLocked)
+	file.isDamaged = err != nil
+	return err
 }
 
-// readContent sets f.size and f.identity, and returns the synced content of the file.
-func (f *logFile) readContent() ([]byte, error) {
+func (s *Store) indexEntryLocked(stored entry, located location) {
+	target := s.ensureSegmentLocked(stored.volume, stored.segment)
+	target.isUsed = true
+	s.insertLocationLocked(target, located)
+}
+
+// scanFile sets file.salt and file.synced, and visits the valid batches of content, also if it then returns ErrCorrupt.
+func (s *Store) scanFile(file *logFile, content []byte, visit func(entry, location)) (err error) {
+	if file.salt, err = decodeFileHeader(content); errors.Is(err, ErrUnknownFormat) {
+		return err
+	} else if err != nil {
+		var isFound bool
+		if file.salt, isFound = findEntrySalt(content); !isFound {
+			return err
+		}
+	}
+	hasGap := scanEntries(content, file.salt, func(offset int, stored entry) {
+		file.synced = syncedEntries{salt: file.salt, count: file.synced.count + 1}
+		if stored.batch.Count > 0 {
+			visit(stored, s.locateBatch(stored.batch, file, offset))
+		}
+	})
+	if hasGap || file.isTruncated() {
+		return ErrCorrupt
+	}
+	return err
+}
+
+// findEntrySalt returns the salt of the first entry, for a file without a valid header.
+// It may be from an earlier use of the file, whose batches the next sweep discards again.
+func findEntrySalt(content []byte) (_ salt, isFound bool) {
+	if len(content) < pageSize+entryHeaderSize {
+		return 0, false
+	}
+	candidate := salt(byteOrder.Uint64(content[pageSize:]))
+	_, isFound = decodeEntry(content[pageSize:], candidate)
+	return candidate, isFound
+}
+
+// prepareRead sets f.size and f.identity, and makes later reads return only synced content.
+func (f *logFile) prepareRead() error {
 	info, err := f.handle.Stat()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	f.size, f.identity = info.Size(), info
 	// A killed process can leave unsynced entries, which a recovery would count as copies.
 	if err := f.handle.SyncData(); err != nil {
-		return nil, err
+		return err
 	}
 	fileio.EvictRange(f.handle, 0, 0) // Without direct I/O, a failed sync leaves clean pages that are not on the disk.
+	return nil
+}
+
+// readContent returns the synced content of the file.
+func (f *logFile) readContent() ([]byte, error) {
+	if err := f.prepareRead(); err != nil {
+		return nil, err
+	}
 	content := fileio.AllocateAligned(alignUp(int(f.size)))
 	count, err := f.handle.ReadAt(content, 0)
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -86,7 +86,10 @@ type Store struct {
 	closing       chan struct{}
 	wakeAllocator chan struct{}
 	wakeRelocator chan struct{}
-	history       bootHistory
+	// A change of history needs both historyMutex and mutex.
+	history bootHistory
+	// suspended is the stored suspension. After Open, it belongs to runUnreadableFileLoader.
+	suspended suspension
 	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
 	historyMutex    sync.Mutex
 	isHistoryErased bool
@@ -123,6 +126,8 @@ type Store struct {
 	activeFile   *logFile
 	spareFiles   []*logFile
 	retiredFiles []*logFile
+	// Only runUnreadableFileLoader changes unreadableFiles after Open.
+	unreadableFiles []*unreadableFile
 	// recycledFile is on its way from the retired files to the spare ones.
 	recycledFile *logFile
 	// erasedFile is the file that EraseDiscarded waits for. It is retired after its next commit, and not recycled.
@@ -167,6 +172,7 @@ func Open(config Config) (*Store, error) {
 	s.workers.Go(s.runRelocator)
 	s.workers.Go(s.runDiskMonitor)
 	s.workers.Go(s.runFileReplacer)
+	s.workers.Go(s.runUnreadableFileLoader)
 	return s, nil
 }
 
@@ -191,6 +197,11 @@ func (s *Store) closeFiles() error {
 	for _, files := range [][]*logFile{s.spareFiles, s.retiredFiles} {
 		for _, file := range files {
 			err = errors.Join(err, file.handle.Close())
+		}
+	}
+	for _, file := range s.unreadableFiles {
+		if file.loaded != nil {
+			err = errors.Join(err, file.loaded.handle.Close())
 		}
 	}
 	if s.activeFile != nil {

@@ -3,6 +3,7 @@ package logstore
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -22,7 +23,7 @@ type suspension struct {
 	Boots bootHistory
 	// Successor is the first boot of the history that follows Boots. A later loss replaces that history, which invalidates the suspension.
 	Successor id.Boot
-	// UnreadableNames are the files that a start must read before Boots count again.
+	// UnreadableNames are the files that must be read before Boots count again.
 	UnreadableNames []string
 }
 
@@ -62,12 +63,7 @@ func (s *Store) readSuspension(history bootHistory, names []string) (suspension,
 // hasBadSector reports whether the header of the unreadable log file at path is readable. Such a file permits
 // no suspension: a repaired sector reads as zeros, which at the end of the entries look like unwritten space.
 func (s *Store) hasBadSector(path string) bool {
-	handle, err := s.openHandle(path)
-	if err == nil {
-		_, err = handle.ReadAt(fileio.AllocateAligned(pageSize), 0)
-		_ = handle.Close()
-	}
-	return !isMediaError(err)
+	return !isMediaError(s.probePage(path, 0))
 }
 
 func (p *suspension) markReadable(name string) {
@@ -86,15 +82,16 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 	if len(suspended.UnreadableNames) == 0 {
 		history = slices.Concat(suspended.Boots, history)
 	} else {
-		content, err := json.Marshal(suspended)
-		if err == nil && slices.Contains(unreadableNames, unreadHistoryFileName) {
+		var err error
+		if slices.Contains(unreadableNames, unreadHistoryFileName) {
 			err = fileSystem.Rename(getPath(historyFileName), getPath(unreadHistoryFileName))
 		}
 		if err == nil {
-			err = fileio.ReplaceFile(fileSystem, getPath(suspensionFileName), encodeEnvelope(suspensionMagic, content))
+			err = s.writeSuspension(suspended)
 		}
 		if err == nil {
-			s.config.Logger.Warn("earlier segments count again after a restart at which these files are readable", "files", suspended.UnreadableNames)
+			s.suspended = suspended
+			s.config.Logger.Warn("earlier segments count again once these files are readable", "files", suspended.UnreadableNames)
 			return history, nil
 		}
 		s.config.Logger.Error("cannot store the suspended log boot history", "error", err)
@@ -105,4 +102,64 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 		}
 	}
 	return history, nil
+}
+
+func (s *Store) writeSuspension(suspended suspension) error {
+	content, err := json.Marshal(suspended)
+	if err != nil {
+		return err
+	}
+	return fileio.ReplaceFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, suspensionFileName), encodeEnvelope(suspensionMagic, content))
+}
+
+// reloadHistory reads the history that was unreadable at a start, if the suspension lists it.
+func (s *Store) reloadHistory() error {
+	if !slices.Contains(s.suspended.UnreadableNames, unreadHistoryFileName) {
+		return nil
+	}
+	content, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, unreadHistoryFileName))
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		s.suspended = suspension{}
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", unreadHistoryFileName, err)
+	}
+	return s.releaseSuspendedName(unreadHistoryFileName, decodeHistory(content))
+}
+
+// releaseSuspendedName removes name from the suspension of a running store, and prepends earlierBoots
+// to its boots. After the last name, those return to the history. The caller must repeat a failed call.
+func (s *Store) releaseSuspendedName(name string, earlierBoots bootHistory) error {
+	if !slices.Contains(s.suspended.UnreadableNames, name) {
+		return nil
+	}
+	next := suspension{Boots: slices.Concat(earlierBoots, s.suspended.Boots), Successor: s.suspended.Successor, UnreadableNames: slices.Clone(s.suspended.UnreadableNames)}
+	next.markReadable(name)
+	store := s.writeSuspension
+	if len(next.UnreadableNames) == 0 {
+		store = s.endSuspension
+	}
+	if err := store(next); err != nil {
+		return err
+	}
+	s.suspended = next
+	return nil
+}
+
+func (s *Store) endSuspension(ended suspension) error {
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	// The absence of the history file may be the only record of another loss.
+	if s.checkAllLinks(); s.isHistoryErased || s.HasDamagedFile() {
+		return errors.New("the boot history stays suspended while another log file is damaged")
+	}
+	history := slices.Concat(ended.Boots, s.history)
+	if err := s.writeHistory(history); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.history = history
+	s.mutex.Unlock()
+	_ = errors.Join(s.removeDurably(suspensionFileName), s.removeDurably(unreadHistoryFileName)) // The next start ignores and removes them.
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -101,22 +102,80 @@ func TestHistoryIsNotRestoredAfterALoss(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFileThatWasUnreadableAtTheStartCountsAsLostUntilARestart(t *testing.T) {
+// failReadsUntil returns a file system on which the operations of kinds give EIO until isReadable is set.
+func failReadsUntil(disk vfs.FS, isReadable *atomic.Bool, kinds ...errorfs.OpKind) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if slices.Contains(kinds, operation.Kind) && !isReadable.Load() {
+			return unix.EIO
+		}
+		return nil
+	}))
+}
+
+func TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart(t *testing.T) {
+	for name, kinds := range map[string][]errorfs.OpKind{
+		"log files": {errorfs.OpFileReadAt},
+		"history":   {errorfs.OpFileRead},
+		"all files": {errorfs.OpFileReadAt, errorfs.OpFileRead},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var isReadable atomic.Bool
+				store := openStore(t, failReadsUntil(createUsedDisk(t), &isReadable, kinds...), firstBoot+1)
+				time.Sleep(time.Minute)
+				require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
+				isReadable.Store(true)
+				time.Sleep(time.Minute)
+				require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}, store.sealAndVerify(testSegment))
+				store.requireRunAfterRestart(Run{1, 3, 3})
+			})
+		})
+	}
+}
+
+func TestFileThatBecomesReadableWithCorruptionRemainsALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isReadable atomic.Bool
-		store := openStore(t, errorfs.Wrap(createUsedDisk(t), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpFileReadAt && !isReadable.Load() {
-				return unix.EIO
-			}
-			return nil
-		})), firstBoot+1)
+		disk := createUsedDisk(t)
+		flipBit(t, disk, newBatch(1, 100).Body, 0)
+		store := openStore(t, failReadsUntil(disk, &isReadable, errorfs.OpFileReadAt), firstBoot+1)
 		isReadable.Store(true)
 		time.Sleep(time.Minute)
-		var violation error
-		if store.sealAndVerify(testSegment).Integrity == IntegrityLost {
-			violation = errors.New("the segment counts as lost although all files are readable")
+		expected := SealState{Runs: []Run{{2, 3, 3}}, Integrity: IntegrityLost}
+		require.Equal(t, expected, store.sealAndVerify(testSegment))
+		require.NoError(t, store.Close())
+		require.Equal(t, expected, openStore(t, disk, firstBoot+2).sealAndVerify(testSegment))
+	})
+}
+
+func TestPowerLossAtAnyStepOfAReloadLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		require.NoError(t, store.Close())
+		var isReadable atomic.Bool
+		var mutex sync.Mutex
+		var images []*vfs.MemFS
+		recorded := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if isReadable.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+				images = append(images, disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+			return nil
+		}))
+		store = openStore(t, failReadsUntil(recorded, &isReadable, errorfs.OpFileReadAt, errorfs.OpFileRead), firstBoot+1)
+		synctest.Wait()
+		isReadable.Store(true)
+		time.Sleep(replacementTimeout)
+		require.NoError(t, store.Close())
+		require.Greater(t, len(images), 10)
+		for index, image := range images {
+			expected := SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}
+			require.Equal(t, expected, openStore(t, image, firstBoot+2).sealAndVerify(testSegment), "image %d", index)
 		}
-		testenv.ExpectFailure(t, violation)
 	})
 }
 

@@ -1,9 +1,14 @@
 package writelog
 
-import "context"
+import (
+	"cmp"
+	"context"
+)
 
 // ErasePublished removes from this node's log files every record that the catalog no longer needs.
 func (s *Server) ErasePublished(ctx context.Context) error {
+	// A file that becomes readable after this check can add records that the sweep misses.
+	unreadableErr := s.store.CheckUnreadableFiles(ctx)
 	for _, info := range s.store.ListSegments() {
 		if info.Oldest == 0 {
 			continue
@@ -12,5 +17,5 @@ func (s *Server) ErasePublished(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.store.EraseDiscarded(ctx)
+	return cmp.Or(s.store.EraseDiscarded(ctx), unreadableErr)
 }

@@ -60,7 +60,7 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 		return nil, nil
 	}
 	if len(lost) >= quorumSize && !s.acceptsLoss {
-		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage; first restart any that had read errors at its start", ErrDataLost, lost, s.ID)
+		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage; first repair the disk of any that had read errors at its start", ErrDataLost, lost, s.ID)
 	}
 	return awaited, nil
 }
