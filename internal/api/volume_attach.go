@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"strings"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/volume"
@@ -55,7 +57,7 @@ func (s *volumeService) AttachVolume(ctx context.Context, request *varvev1.Attac
 }
 
 // selectNode prefers a node on the caller's machine, because only there is the
-// Unix socket of any use. The empty name leaves the choice to the volume manager.
+// Unix socket of any use, and then one that has the requested attachment. The empty name leaves the choice to the volume manager.
 func (s *volumeService) selectNode(ctx context.Context, request *varvev1.AttachVolumeRequest) (id.Node, error) {
 	if request.Node != "" {
 		return id.Node(request.Node), nil
@@ -66,6 +68,7 @@ func (s *volumeService) selectNode(ctx context.Context, request *varvev1.AttachV
 	}
 	callerIP := getHost(getCaller(ctx).address)
 	var selected id.Node
+	var localNodes []id.Node
 	for _, node := range s.Members.GetSnapshot().ListNodes() {
 		host := getHost(node.Address)
 		if !node.Up || node.State != membership.Active || host != callerIP && !strings.EqualFold(host, request.ClientHost) {
@@ -77,6 +80,13 @@ func (s *volumeService) selectNode(ctx context.Context, request *varvev1.AttachV
 		if selected == "" || node.Name == s.Endpoint.GetSelf() {
 			selected = node.Name
 		}
+		localNodes = append(localNodes, node.Name)
+	}
+	// A later attempt must not return to the node that the client has abandoned. AttachAt ends the view there.
+	if request.At != nil && len(localNodes) != 1 && catalog.GetAttempt(ctx).Number == 0 {
+		view := volume.AttachAtRequest{Name: request.Name, At: parseInstant(request.At), Device: request.Device}
+		viewNode, err := s.Volumes.FindViewNode(ctx, view, localNodes)
+		return cmp.Or(viewNode, selected), err
 	}
 	return selected, nil
 }

@@ -42,17 +42,14 @@ func (l *Lifecycle) Undelete(ctx context.Context, name string) (Info, error) {
 }
 
 // Purge destroys a deleted volume without waiting for its retention, and returns what still keeps
-// its data. Its snapshots remain, and the name is free once it has none.
+// its data. Its snapshots remain, and the name is free once it has none. A repeated attempt finishes the purge of an earlier one.
 func (l *Lifecycle) Purge(ctx context.Context, name string) (_ []Retainer, err error) {
 	defer translateError(&err)
-	volume, err := l.registry.getVolume(ctx, name)
+	volume, err := l.resumePurge(ctx, name)
+	if err == nil && volume.ID == 0 {
+		volume, err = l.purgeByName(ctx, name)
+	}
 	if err != nil {
-		return nil, err
-	}
-	if volume.DeletedAt == 0 {
-		return nil, fmt.Errorf("%w: volume %q is not deleted; run `varve volume delete %s` first", ErrInvalidArgument, name, name)
-	}
-	if err := l.purgeVolume(ctx, volume); err != nil {
 		return nil, err
 	}
 	if err := l.pins.releaseMappedBlocks(ctx, volume.ID); err != nil {
@@ -61,13 +58,49 @@ func (l *Lifecycle) Purge(ctx context.Context, name string) (_ []Retainer, err e
 	return l.listRetainers(ctx, volume)
 }
 
+// purgeByName returns the record from before the purge.
+func (l *Lifecycle) purgeByName(ctx context.Context, name string) (catalog.Volume, error) {
+	volume, err := l.registry.getVolume(ctx, name)
+	if err != nil {
+		return volume, err
+	}
+	if volume.DeletedAt == 0 {
+		return volume, fmt.Errorf("%w: volume %q is not deleted; run `varve volume delete %s` first", ErrInvalidArgument, name, name)
+	}
+	recordRequest := catalog.RecordPurgeRequest(catalog.GetAttempt(ctx), volume)
+	if isPurged(volume) {
+		if _, err := l.config.Catalog.Transact(ctx, recordRequest); err != nil {
+			return volume, err
+		}
+	}
+	return volume, l.purgeVolume(ctx, volume, recordRequest)
+}
+
+// resumePurge returns the result of Catalog.FindPurgedVolume for the attempt of ctx, and applies removeUnusedRecord to that volume.
+func (l *Lifecycle) resumePurge(ctx context.Context, name string) (catalog.Volume, error) {
+	purged, err := l.config.Catalog.FindPurgedVolume(ctx, catalog.GetAttempt(ctx), name)
+	if err != nil || purged.ID == 0 {
+		return purged, err
+	}
+	current, err := l.config.Catalog.GetVolume(ctx, purged.ID)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return purged, nil
+	case err != nil || !isPurged(current):
+		return catalog.Volume{}, err
+	}
+	return purged, l.removeUnusedRecord(ctx, current)
+}
+
 // isPurged reports whether the record of a volume remains only for its snapshots.
 func isPurged(volume catalog.Volume) bool { return volume.DeletedAt != 0 && volume.Root.IsZero() }
 
-func (l *Lifecycle) purgeVolume(ctx context.Context, volume catalog.Volume) error {
+// purgeVolume runs options in the transaction that drops the history, unless volume is purged already.
+func (l *Lifecycle) purgeVolume(ctx context.Context, volume catalog.Volume, options ...catalog.Option) error {
 	if isPurged(volume) {
 		return l.removeUnusedRecord(ctx, volume)
 	}
+	options = append(options, l.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volume.ID), catalog.RetireName(volume.Name))
 	purged, err := l.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
 		if current.DeletedAt != volume.DeletedAt {
 			return fmt.Errorf("%w: volume %q was undeleted", ErrPreconditionFailed, volume.Name)
@@ -76,7 +109,7 @@ func (l *Lifecycle) purgeVolume(ctx context.Context, volume catalog.Volume) erro
 		current.Epoch++
 		current.Root, current.Segments, current.GCHold, current.Imports = block.Hash{}, nil, nil, nil
 		return checkNotHeld(*current)
-	}, l.retention.RequireNoHold(errClusterHeld), catalog.RequestErasure(volume.ID), catalog.RetireName(volume.Name))
+	}, options...)
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil // Another purge has finished.
 	}

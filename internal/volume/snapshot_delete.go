@@ -17,6 +17,10 @@ var ErrDestroysInstant = errors.New("deleting it destroys that instant; ask an a
 // DeleteSnapshot destroys a snapshot, if it exists. A hold or an unfinished restore protects snapshots too.
 func (s *Snapshots) DeleteSnapshot(ctx context.Context, volumeName, name string) (err error) {
 	defer translateError(&err)
+	// The record of a purged volume is removed with its last snapshot.
+	if purged, err := s.lifecycle.resumePurge(ctx, volumeName); err != nil || purged.ID != 0 {
+		return err
+	}
 	volume, err := s.getSnapshotVolume(ctx, volumeName, name)
 	if err != nil {
 		return err
@@ -106,6 +110,9 @@ func (s *Snapshots) getSnapshotVolume(ctx context.Context, volumeName, snapshotN
 func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, name string, options ...catalog.Option) error {
 	options = append(options, s.retention.RequireNoHold(errClusterHeld),
 		catalog.RequireVolume(volume, checkNotHeld), catalog.RequireVolume(volume, checkNotLeaving))
+	if isPurged(volume) {
+		options = append(options, catalog.RecordPurgeRequest(catalog.GetAttempt(ctx), volume))
+	}
 	if err := s.config.Catalog.RemoveSnapshot(ctx, volume.ID, name, options...); err != nil || !isPurged(volume) {
 		return err
 	}

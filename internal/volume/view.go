@@ -26,13 +26,64 @@ type Views struct {
 
 // AttachAt exports a read-only view of an instant, beside the volume's writer. The view
 // keeps that instant beyond the retention, until DetachView, the deletion or move of the volume, or the
-// removal of its node. An identical view is reused.
-func (v *Views) AttachAt(ctx context.Context, request AttachAtRequest) (Attachment, error) {
+// removal of its node. An identical view on that node is reused. A repeated attempt ends any other view that its request has created.
+func (v *Views) AttachAt(ctx context.Context, request AttachAtRequest) (view Attachment, err error) {
+	defer func() { err = cmp.Or(err, v.removeSupersededViews(ctx, request.Attempt, view.ID)) }()
 	request.Node = cmp.Or(request.Node, v.config.Self)
 	if err := v.peers.checkTargetNode(request.Node); err != nil {
 		return Attachment{}, err
 	}
 	return callAttachTarget(ctx, v.peers, v.tasks, request.Node, request.Attempt, attachAtMethod, request)
+}
+
+// removeSupersededViews removes the views of the earlier attempts of a request, except result and those that another request has reused.
+func (v *Views) removeSupersededViews(ctx context.Context, attempt catalog.Attempt, result id.Attachment) error {
+	if attempt.Number == 0 {
+		return nil
+	}
+	records, err := v.records.listViewRecords(ctx, "", 0)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		if record.RequestHash != attempt.HashRequest() || record.Attachment.ID == result {
+			continue
+		}
+		err := v.removeView(ctx, record, v.config.Catalog.RequireLatestAttempt(attempt), v.records.requireRequestHash(record))
+		if err != nil && !errors.Is(err, errViewChanged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// FindViewNode returns a node that answers and has a view that AttachAt would reuse for request, or the empty name.
+// If candidates is not empty, the node is one of them.
+func (v *Views) FindViewNode(ctx context.Context, request AttachAtRequest, candidates []id.Node) (id.Node, error) {
+	volume, err := v.registry.getVolume(ctx, request.Name)
+	if err != nil {
+		return "", err
+	}
+	instant := request.At.Time
+	if request.At.Snapshot != "" {
+		snapshot, err := v.registry.getSnapshot(ctx, volume, request.At.Snapshot)
+		if err != nil {
+			return "", err
+		}
+		instant = snapshot.Time
+	}
+	records, err := v.records.listViewRecords(ctx, "", volume.ID)
+	for _, record := range records {
+		node := record.Attachment.Node
+		if record.Attachment.Time != instant || record.Device != request.Device || len(candidates) > 0 && !slices.Contains(candidates, node) {
+			continue
+		}
+		member, _ := v.config.Members.GetSnapshot().GetNode(node)
+		if member.CanOwnWork() && v.peers.checkTargetNode(node) == nil && v.peers.callOptionalNode(ctx, node, pingMethod, empty{}) == nil {
+			return node, nil
+		}
+	}
+	return "", err
 }
 
 // checkViewable accepts a volume that may have views: one that is not deleted, and that no move has fenced.
@@ -90,8 +141,8 @@ func (v *Views) removeViews(ctx context.Context, volumeID id.Volume, view id.Att
 	return runForEach(records, func(record viewRecord) error { return v.removeView(ctx, record) })
 }
 
-func (v *Views) removeView(ctx context.Context, record viewRecord) error {
-	if err := v.records.deleteViewRecord(ctx, record); err != nil {
+func (v *Views) removeView(ctx context.Context, record viewRecord, conditions ...catalog.Option) error {
+	if err := v.records.deleteViewRecord(ctx, record, conditions...); err != nil {
 		return err
 	}
 	// A node that does not answer, or that cannot read the catalog, learns of the change from its watch.

@@ -180,10 +180,15 @@ func (s *viewSet) attachViewLocally(ctx context.Context, request AttachAtRequest
 	record := viewRecord{
 		Attachment: Attachment{ID: id.NewRandom[id.Attachment](), Node: s.config.Self, Time: state.time},
 		Volume:     state.volume.ID, Name: request.Name, Device: request.Device, Pin: id.NewRandom[id.Pin](), IsNewest: state.isNewest,
-		SectorSize: state.volume.GetSectorSize(),
+		SectorSize: state.volume.GetSectorSize(), RequestHash: request.Attempt.HashRequest(),
 	}
 	for {
 		existing, err := s.findIdenticalView(ctx, record)
+		if err == nil && existing.ID != 0 {
+			if _, err = s.config.Catalog.Transact(ctx, s.records.markViewReused(existing, request.Attempt)); errors.Is(err, errViewChanged) {
+				continue
+			}
+		}
 		if err != nil || existing.ID != 0 {
 			return existing, err
 		}

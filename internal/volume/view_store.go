@@ -3,6 +3,7 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -21,6 +22,8 @@ type viewRecord struct {
 	// Pin has no owner, so that the view survives a restart of its node.
 	Pin      id.Pin
 	IsNewest bool
+	// RequestHash is Attempt.HashRequest of the request that created the view, and zero once another request has reused it.
+	RequestHash uint64 `cbor:",omitempty"`
 }
 
 func (r viewRecord) getKey() string {
@@ -38,8 +41,37 @@ type viewStore struct {
 	*catalog.Collection[viewRecord]
 }
 
-func (s viewStore) deleteViewRecord(ctx context.Context, record viewRecord) error {
-	return s.Delete(ctx, record.getKey(), catalog.DeletePin(record.Pin))
+func (s viewStore) deleteViewRecord(ctx context.Context, record viewRecord, conditions ...catalog.Option) error {
+	return s.Delete(ctx, record.getKey(), append(conditions, catalog.DeletePin(record.Pin))...)
+}
+
+// errViewChanged reports that the record of a view was removed or reused concurrently.
+var errViewChanged = errors.New("the view has changed")
+
+// markViewReused is a transaction step that clears RequestHash, unless it is that of attempt. It fails with errViewChanged if the view has ended.
+func (s viewStore) markViewReused(view Attachment, attempt catalog.Attempt) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		current, exists, err := s.Read(tx, viewRecord{Attachment: view}.getKey())
+		if !exists {
+			return cmp.Or(err, errViewChanged)
+		}
+		if hash := current.Value.RequestHash; hash == 0 || hash == attempt.HashRequest() {
+			return nil
+		}
+		current.Value.RequestHash = 0
+		return s.Write(tx, current.Key, current.Value)
+	}
+}
+
+// requireRequestHash fails a transaction with errViewChanged unless the view still has the RequestHash of record.
+func (s viewStore) requireRequestHash(record viewRecord) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		current, _, err := s.Read(tx, record.getKey())
+		if err == nil && current.Value.RequestHash != record.RequestHash {
+			return errViewChanged
+		}
+		return err
+	}
 }
 
 // listOrphanedViews returns, by pin, the views whose node was drained or declared destroyed.
