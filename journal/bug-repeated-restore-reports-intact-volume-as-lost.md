@@ -6,6 +6,6 @@ Found by a model testing the fixes of moves. Both ends of a hydration were resto
 
 **Fix.** The merge skips a recorded move whose replacement the source lists. A first attempt only filtered the status. Its test showed that the original can also be imported without its snapshots, and win over the replacement.
 
-**Open.** If both ends are restored again, both moves are reopened, and one copy remains as `NAME-MOVE_ID`. Merging only one of the two records was considered and rejected: a later move of a chain names the original, while only the replacement shows whether the source was released. A wrong choice would lose a volume, and the duplicate loses nothing.
+If both ends were restored again, both moves were reopened, and one copy remained as `NAME-MOVE_ID`. The merge now groups the records by name, root and start time, and repeats the one with the most progress, which shows whether the source was released. A later move of a chain can name any ID of the group, so a loss is recorded under all of them.
 
-**Test:** `TestRepeatedRestoreReportsNoLossOfAReplacedMove`, `TestKnownIssueRepeatedSimultaneousRestoreLeavesADuplicate`.
+**Test:** `TestRepeatedRestoreReportsNoLossOfAReplacedMove`, `TestRepeatedSimultaneousRestoreLeavesNoDuplicate`.

@@ -1,21 +1,13 @@
-# Repeated catalog restores lose the last arrival of a volume
+# Repeated catalog restores lost the last arrival of a volume
 
-Found by a model testing the fixes of moves, in one of 43 random runs on three clusters. **Open.**
+Found by a model testing the fixes of moves, in one of 43 random runs on three clusters. A volume moved from c to a, c, b and c without hydrating. Clusters a and c were restored together, and then b and c, all from backups before the moves. The volume attached in c with older content, while the status warned of a loss.
 
-**Steps.** All links are limited to 1 Mbit/s, and the volume has 4 MiB of random data.
+**Cause.** In the first restore, c had to ask a again for the second move, because a had not repeated the first. Meanwhile c adopted the third move, which reads through the second. `rebuildEarlierMove` found no import, and created a substitute under the ID of the pending one, with the root and time of the third move and without a manifest. That served every read. In the second restore, c could not match the substitute with its record of the second move, and took that for lost, and with it the later two.
 
-1. Create the volume in c, and back up a, b and c.
-2. Move it from c to a, c, b and c with `--warm 0s`. Overwrite 2 MiB before each move, and take a snapshot before the first and the third.
-3. After 2 s, restore the catalogs of a and c together. Run `cluster gc` in all clusters.
-4. Restore b and c together, from the backups of step 1.
+Garbage collection was a wrong guess: the direct script fails without it. An earlier attempt in the package's fixture had missed the order of the merges. Random sequences of moves, hydrations, backups and restores in that fixture showed it within 100 runs.
 
-Two other volumes moved over the same links meanwhile.
+**Fix.** While an attempt of the merge has unfinished imports, it creates no substitute for a move whose manifest the nodes have. [An older copy no longer gets the name](bug-older-copy-takes-name-of-lost-arrival.md) either.
 
-**Symptom.** The volume attaches in c with other content, and lacks one or both snapshots. In one run the content was that of the backup. Both b and c are healthy, and warn that the restore could not recover the volume.
-It failed in 7 of 8 runs, including both in which no cluster began on 0.2.0. One run with a single restore of b and c passed.
+**Cost:** such an adoption waits for the next attempt, about a second per move of the chain.
 
-**Cause.** Unknown. The warning suggests that `reopenRecordedMove` gets no source for the last two moves, so that an older copy takes the name.
-
-**Tried.** The same moves and restores in the package's fixture, with hydration enabled in five subsets of the clusters, kept every write. That fixture runs no garbage collection and no partial hydration. No fix was attempted.
-
-**Test:** none yet.
+**Test:** `TestRepeatedRestoresKeepAReturnedVolume`.

@@ -45,6 +45,10 @@ func (m *merger) storeAdoptedMove(ctx context.Context, remote registry.Move, man
 		// The root is not pinned: if the destination was restored too, this cluster may have collected it.
 		adopted.Pins = []id.Pin{id.Pin(adopted.ID)}
 		steps = append(steps, catalog.SetPin(catalog.Pin{ID: adopted.Pins[0], Volume: adopted.Volume, Purpose: catalog.PinAllBlocks}))
+	} else if local := m.local[remote.ID]; local.State == registry.Hydrating && checkParty(local, remote.Peer, registry.Outgoing) == nil {
+		if err := m.removeOrphanedSnapshots(ctx, local.Volume); err != nil { // The move skips finishRelease.
+			return err
+		}
 	}
 	_, err := m.Registry.UpdateMove(ctx, remote.ID, func(move *registry.Move) error {
 		restored := *move

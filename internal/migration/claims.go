@@ -33,7 +33,8 @@ const (
 	claimRestored claimKind = "restored"
 	// claimUndecided means that the volume is in a cut-over, or that a cluster which may own it does not answer.
 	claimUndecided claimKind = "undecided"
-	// claimUntraceable means that the volume left Cluster at Time, and that no cluster can tell its owner.
+	// claimUntraceable means that the volume left Cluster at Time, and that no cluster can tell its owner,
+	// or that Cluster has lost the state of Time, which had arrived there.
 	claimUntraceable claimKind = "untraceable"
 )
 
@@ -140,7 +141,8 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 	movesBefore, movesErr := s.Registry.ListMoves(ctx, true)
 	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
 	peers, peersErr := s.Registry.ListPeers(ctx)
-	if err := errors.Join(movesErr, volumesErr, peersErr); err != nil {
+	lostImports, lostErr := s.Registry.GroupLostImportsByName(ctx)
+	if err := errors.Join(movesErr, volumesErr, peersErr, lostErr); err != nil {
 		return nil, err
 	}
 	lastBefore := findLastMoves(movesBefore, peers)
@@ -156,6 +158,7 @@ func (s *Service) collectClaims(ctx context.Context, request claimsRequest) ([]c
 	remote, _ := mapConcurrently(targets, func(peer string) ([]claim, error) { return s.fetchClaims(ctx, peer, forwarded, lastBefore), nil })
 
 	claims := append(slices.Concat(remote...), s.listLocalClaims(request.Lineages, volumes, movesBefore)...)
+	claims = append(claims, s.listLossClaims(request.Lineages, lostImports)...)
 	// A volume that moved during the search may have been absent from each cluster when that was read.
 	movesAfter, err := s.Registry.ListMoves(ctx, true)
 	lastAfter := findLastMoves(movesAfter, peers)
@@ -198,6 +201,22 @@ func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, 
 	}
 	for _, volume := range lineages {
 		claims = append(claims, claimsByLineage[volume]...)
+	}
+	return claims
+}
+
+// listLossClaims returns the claims that deny a volume's name to every copy that is older than a lost arrival.
+func (s *Service) listLossClaims(lineages []lineage, lostImports map[string][]registry.LostImport) (claims []claim) {
+	for _, volume := range lineages {
+		loss := claim{Lineage: volume, Kind: claimUntraceable, Cluster: s.Cluster}
+		for _, lost := range lostImports[volume.Name] {
+			if lost.CreatedAt == 0 || lost.CreatedAt == volume.CreatedAt {
+				loss.Time = max(loss.Time, lost.CutOverTime)
+			}
+		}
+		if loss.Time != 0 {
+			claims = append(claims, loss)
+		}
 	}
 	return claims
 }

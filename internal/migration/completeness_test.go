@@ -2,7 +2,9 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +16,12 @@ import (
 
 // deleteBlock deletes all copies of the data of one write.
 func (c *testCluster) deleteBlock(writeNumber byte) {
+	c.deleteHash(block.New(bytes.Repeat([]byte{writeNumber}, block.Size)).Hash)
+}
+
+func (c *testCluster) deleteHash(hash block.Hash) {
 	for _, node := range c.nodes.ListNodes() {
-		entry, getErr := node.Store.GetEntry(block.New(bytes.Repeat([]byte{writeNumber}, block.Size)).Hash)
+		entry, getErr := node.Store.GetEntry(hash)
 		_, dropErr := node.Store.DropIfStampAtMost([]blockstore.Entry{entry})
 		require.NoError(c.fleet.t, errors.Join(getErr, dropErr, node.Store.EraseGarbage(c.fleet.ctx)))
 	}
@@ -35,9 +41,10 @@ func TestIncompleteImportReplacesNoIntactCopy(t *testing.T) {
 		m.collectGarbage()
 
 		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-		m.requireExactHistory(owners[0], 1)
-		writeNumber, err := m.readWriteNumber(renamed[0], volume.Instant{Time: m.instants[2]})
+		require.Equal(m.t, []int{0, 2}, []int{len(owners), len(renamed)})
+		slices.SortFunc(renamed, func(a, b volumeCopy) int { return cmp.Compare(a.record.PublishedTime, b.record.PublishedTime) })
+		m.requireExactHistory(renamed[0], 1)
+		writeNumber, err := m.readWriteNumber(renamed[1], volume.Instant{Time: m.instants[2]})
 		require.NoError(m.t, err)
 		require.Equal(m.t, 2, writeNumber)
 	})

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ func (m *merger) rebuildEarlierMove(ctx context.Context, earlierID id.Move, late
 	}
 	if err := errors.Join(recordedErr, movesErr); err != nil || slices.ContainsFunc(moves, isRepetition) {
 		return err
+	}
+	if recorded.Manifest != nil && m.importsErr != nil { // The move below has no volume, and would take the ID of that import.
+		return m.newPendingImportError(earlierID)
 	}
 	earlier := registry.Move{
 		Proposal: registry.Proposal{ID: earlierID, Name: later.Name}, State: registry.Hydrating, Root: later.Root,
@@ -145,11 +149,21 @@ func (s *Service) handleReopen(ctx context.Context, peer string, request reopenR
 		remote.ImportedAt = max(remote.ImportedAt, earlier.ImportedAt+1) // reopenHydration selects the imports by these times.
 	}
 	volumes, err := s.Catalog.ListVolumesByPrefix(ctx, request.Lineage.Name)
+	slices.SortFunc(volumes, func(a, b catalog.Volume) int { return cmp.Compare(b.PublishedTime, a.PublishedTime) })
+	hasLaterCopy := false
 	for _, record := range volumes {
-		if record.Leaving == catalog.UnconfirmedMove && getLineage(record) == request.Lineage {
+		switch {
+		case record.Leaving != catalog.UnconfirmedMove || getLineage(record) != request.Lineage:
+		case record.ID != remote.SourceVolume && record.PublishedTime > remote.ImportedAt:
+			hasLaterCopy = true
+		default:
 			remote.SourceVolume = record.ID
 			return record.ID, m.storeAdoptedMove(ctx, remote, nil)
 		}
+	}
+	if hasLaterCopy { // It has returned since, and could not leave again while a move has its ID.
+		remote.SourceVolume, m.isVolumeLost = id.Volume(remote.ID), true
+		return remote.SourceVolume, m.storeAdoptedMove(ctx, remote, nil)
 	}
 	lostMoves, listErr := s.listLostHydrations(ctx)
 	for _, lost := range lostMoves {
@@ -188,9 +202,13 @@ func (m *merger) findRepeatedImport(ctx context.Context, moveID id.Move) (regist
 		}
 	}
 	if m.restore.IsMerging() && !isMerged && recorded.Move.State.IsImported() && recorded.Manifest != nil {
-		return registry.Move{}, fmt.Errorf("%w: the restored cluster %q has yet to repeat the import of move %s", ErrWrongState, m.Cluster, moveID)
+		return registry.Move{}, m.newPendingImportError(moveID)
 	}
 	return registry.Move{}, nil
+}
+
+func (m *merger) newPendingImportError(moveID id.Move) error {
+	return fmt.Errorf("%w: the restored cluster %q has yet to repeat the import of move %s", ErrWrongState, m.Cluster, moveID)
 }
 
 // listLostHydrations returns the lost departures that the nodes have recorded as hydrating.

@@ -31,13 +31,28 @@ func (s *Service) listHydrationRoots(ctx context.Context, move registry.Move) (r
 	// collected in both clusters. So the hydration covers every root here that may need the source.
 	move.HeatRoot = block.Hash{}
 	local, err := s.pinAndListImportingRoots(ctx, move.ID)
-	roots := listSnapshotRoots(append(snapshots, local.Snapshots...))
+	forwarded, forwardedErr := s.listForwardedSnapshots(ctx, move.ID) // A restore removes their records only after it has adopted the later move.
+	roots := listSnapshotRoots(slices.Concat(snapshots, local.Snapshots, forwarded))
 	for _, pin := range local.Pins {
 		if pin.Root != move.Root && !slices.Contains(roots, pin.Root) {
 			roots = append(roots, pin.Root)
 		}
 	}
-	return move, roots, err
+	return move, roots, errors.Join(err, forwardedErr)
+}
+
+// listForwardedSnapshots returns the snapshots that arrived with moveID, if an adopted move reads through it.
+// The destination of that move needs them, although neither this cluster nor the source may have their records.
+func (s *Service) listForwardedSnapshots(ctx context.Context, moveID id.Move) ([]catalog.Snapshot, error) {
+	open, err := s.Registry.ListMoves(ctx, false)
+	if !slices.ContainsFunc(open, func(later registry.Move) bool { return later.IsAdopted && slices.Contains(later.Imports, moveID) }) {
+		return nil, err
+	}
+	manifest, err := s.Registry.GetManifest(ctx, moveID)
+	if manifest == nil {
+		return nil, err
+	}
+	return manifest.Snapshots, err
 }
 
 // listSnapshotRoots orders the roots by time, because a walk costs only the difference from the previous root.

@@ -52,17 +52,3 @@ func TestKnownIssueUnrecordedDepartureToAReplacedPeerGivesTwoOwners(t *testing.T
 		testenv.ExpectFailure(m.t, m.checkOneOwner())
 	})
 }
-
-func TestKnownIssueRepeatedSimultaneousRestoreLeavesADuplicate(t *testing.T) {
-	runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
-		m.restoreHydrationTwice(a, b, "ab", 0)
-		owners, renamed := m.listCopies()
-		require.Len(m.t, owners, 1)
-		m.requireExactHistory(owners[0], 1)
-		var violation error
-		if len(renamed) > 0 {
-			violation = fmt.Errorf("volume %q has the duplicate %q", volumeName, renamed[0].record.Name)
-		}
-		testenv.ExpectFailure(m.t, violation)
-	})
-}

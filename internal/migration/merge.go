@@ -27,6 +27,8 @@ type merger struct {
 	unknownToPeer map[id.Move]bool
 	// straysErr is the result of CheckNoStrays before the first read of the attempt. A block counts as absent only if it is nil.
 	straysErr error
+	// importsErr is not nil if the attempt has left imports to a later one.
+	importsErr error
 	// isVolumeLost means that the move to adopt is of a volume that was created after the backup, and that its destination has no report on it.
 	isVolumeLost bool
 }
@@ -58,7 +60,8 @@ func (s *Service) mergeMoves(ctx context.Context, restore catalog.Restore) error
 	}
 	m.straysErr = s.checkNoStraysInTime(ctx)
 	// An outgoing move reads through the incoming ones, so those come first.
-	if err := errors.Join(fetchErr, m.applyToMoves(ctx, remote, m.repeatImport), m.applyToMoves(ctx, remote, m.adoptImport)); err != nil {
+	m.importsErr = errors.Join(fetchErr, m.applyToMoves(ctx, remote, m.repeatImport))
+	if err := errors.Join(m.importsErr, m.applyToMoves(ctx, remote, m.adoptImport)); err != nil {
 		return err
 	}
 	if len(missingPeers) > 0 {
@@ -127,7 +130,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if recorded.Manifest != nil && (recorded.Move.ID != remote.ID || remote.IsAdopted) { // A source that has reopened a move describes the volume as of its own backup.
 		handedOver = recorded.Manifest
 	}
-	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil || handedOver == nil && remote.State.NeedsSource() {
+	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil {
 		return err
 	}
 	manifest, incompleteRoot := handedOver, block.Hash{}
@@ -142,7 +145,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	// A volume that was never hydrated would stop garbage collection, as in abandonHydration.
 	wasNeverHydrated := !m.isKnownToPeer(remote) && recorded.Move.State.NeedsSource()
 	if manifest == nil || !incompleteRoot.IsZero() && wasNeverHydrated {
-		return m.reportLostImport(ctx, remote)
+		return m.reportLostImport(ctx, remote, handedOver)
 	}
 	move, err := m.createIncomingMove(ctx, remote.Peer, remote.PeerIdentity, remote.Proposal, catalog.RequireRestore(m.restore))
 	if err != nil {
@@ -179,17 +182,46 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 			return newTransition(registry.Releasing, registry.Warming)(move)
 		})
 	}
-	_, err = m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), acceptMove,
-		m.Registry.SetImportLost(m.restore, move, isPartlyLost))
-	return err
+	setLoss := m.Registry.DeleteLostImport(move.ID)
+	if remote.IsAdopted && record.Root != remote.Root { // The manifest is of the source's backup. Later moves may still read through this one.
+		lost := m.newLostImport(remote, handedOver)
+		lost.CutOverTime = remote.StartedAt + 1 // It must exceed the ImportedAt of editMove.
+		setLoss = m.Registry.SetLostImport(move.ID, lost)
+	} else if isPartlyLost {
+		setLoss = m.Registry.SetLostImport(move.ID, m.newLostImport(remote, handedOver))
+	}
+	if _, err := m.Catalog.CreateVolume(ctx, record, catalog.RequireRestore(m.restore), m.Registry.SetManifest(move.ID, manifest), acceptMove, setLoss); err != nil {
+		return err
+	}
+	if move, err = m.Registry.GetMove(ctx, move.ID); err != nil || move.State != registry.Hydrating {
+		return err
+	}
+	return m.retainImportForBackups(ctx, move, catalog.RequireRestore(m.restore)) // selectOwners may remove the snapshots before the hydration starts.
 }
 
 // reportLostImport ignores a move that the catalog lacks only because its record had expired before the backup.
-func (m *merger) reportLostImport(ctx context.Context, remote registry.Move) error {
+func (m *merger) reportLostImport(ctx context.Context, remote registry.Move, handedOver *registry.Manifest) error {
 	backupTimes, err := m.Catalog.GetBackupTimes(ctx)
-	if err != nil || remote.EndedAt != 0 && remote.EndedAt < cmp.Or(backupTimes.Earliest, m.restore.Time) {
+	_, isRecorded := m.recorded[remote.ID]
+	if err != nil || !isRecorded && remote.EndedAt != 0 && remote.EndedAt < cmp.Or(backupTimes.Earliest, m.restore.Time) {
 		return err
 	}
-	_, err = m.Catalog.Transact(ctx, catalog.RequireRestore(m.restore), m.Registry.SetImportLost(m.restore, remote, true))
+	lost := m.newLostImport(remote, handedOver)
+	steps := []catalog.Option{catalog.RequireRestore(m.restore), m.Registry.SetLostImport(remote.ID, lost)}
+	for moveID, recorded := range m.recorded { // A later move of the volume may name any of these IDs.
+		if moveID != remote.ID && remote.IsRepeatedBy(recorded.Move) {
+			steps = append(steps, m.Registry.SetLostImport(moveID, lost))
+		}
+	}
+	_, err = m.Catalog.Transact(ctx, steps...)
 	return err
+}
+
+// newLostImport accepts a nil handedOver.
+func (m *merger) newLostImport(remote registry.Move, handedOver *registry.Manifest) registry.LostImport {
+	lost := registry.LostImport{Name: remote.Name, RestoreTime: m.restore.Time, CutOverTime: cmp.Or(remote.ImportedAt, remote.StartedAt)}
+	if handedOver != nil {
+		lost.CreatedAt, lost.CutOverTime = handedOver.Volume.CreatedAt, max(handedOver.Volume.PublishedTime, remote.StartedAt)
+	}
+	return lost
 }

@@ -13,9 +13,12 @@ import (
 // addRecordedMoves appends to remote the peers' side of the moves that only this cluster's nodes have recorded, and sets m.recorded and m.unknownToPeer.
 // A former peer lists no moves, release 0.1.0 no outgoing ones, and a restored peer none since its backup. missingPeers may still list theirs.
 func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, missingPeers []string) ([]registry.Move, error) {
-	isListed := map[id.Move]bool{}
+	isListed, listedIDs := map[id.Move]bool{}, map[registry.CutOver]id.Move{}
 	for _, move := range remote {
 		isListed[move.ID] = !move.Root.IsZero() && move.State != registry.Aborted
+		if move.IsAdopted && move.State.IsImported() {
+			listedIDs[move.GetCutOver()] = move.ID
+		}
 	}
 	recordedMoves, movesErr := m.Registry.ListRecordedMoves(ctx)
 	peers, peersErr := m.Registry.ListPeers(ctx) // The requests for their histories have recorded their catalog IDs.
@@ -24,16 +27,32 @@ func (m *merger) addRecordedMoves(ctx context.Context, remote []registry.Move, m
 	}
 	m.recorded, m.unknownToPeer = map[id.Move]registry.RecordedMove{}, map[id.Move]bool{}
 	var deriveErr error
-	reopened := slices.DeleteFunc(slices.Clone(remote), func(move registry.Move) bool { return !move.IsAdopted })
+	// Earlier restores can have recorded one arrival under several IDs. The record with the most progress represents them.
+	stateOrder := []registry.State{registry.Hydrating, registry.Releasing, registry.Completed}
+	slices.SortStableFunc(recordedMoves, func(a, b registry.RecordedMove) int {
+		return slices.Index(stateOrder, b.Move.State) - slices.Index(stateOrder, a.Move.State)
+	})
+	isSelected := map[registry.CutOver]bool{}
+	for _, move := range m.local {
+		if move.Direction == registry.Incoming && move.State.IsImported() {
+			isSelected[move.GetCutOver()] = true
+		}
+	}
 	for _, recorded := range recordedMoves {
 		move := recorded.Move
 		m.recorded[move.ID] = recorded
 		if isListed[move.ID] || !move.State.IsImported() || m.local[move.ID].ImportedAt != 0 || slices.Contains(missingPeers, move.Peer) {
 			continue
 		}
-		if index := slices.IndexFunc(reopened, move.HasSameCutOver); index >= 0 && move.Direction == registry.Incoming {
-			m.recorded[reopened[index].ID] = recorded // An earlier restore has replaced it, and the source still lists that move.
-			continue
+		if cutOver := move.GetCutOver(); move.Direction == registry.Incoming {
+			if listedID, isReplaced := listedIDs[cutOver]; isReplaced {
+				m.recorded[listedID] = recorded // An earlier restore has replaced it, and the source still lists that move.
+				continue
+			}
+			if isSelected[cutOver] {
+				continue
+			}
+			isSelected[cutOver] = true
 		}
 		derived, isKnown, err := m.derivePeerRecord(ctx, recorded, m.isPaired(move.Peer) && !move.IsPeerReplaced(peers))
 		if errors.Is(err, ErrWrongState) { // The peer may wait for another of these moves.

@@ -320,3 +320,12 @@ func TestRepeatedRestoreIgnoresTheManifestOfARestoredSource(t *testing.T) {
 		m.requireExactHistory(m.getOnlyCopy(), 2)
 	})
 }
+
+func TestRepeatedSimultaneousRestoreLeavesNoDuplicate(t *testing.T) {
+	runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
+		m.restoreHydrationTwice(a, b, "ab", 0)
+		owners, renamed := m.listCopies()
+		require.Equal(m.t, []int{1, 0}, []int{len(owners), len(renamed)})
+		m.requireExactHistory(owners[0], 1)
+	})
+}

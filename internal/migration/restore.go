@@ -57,8 +57,8 @@ func (s *Service) runRestoreStage(ctx context.Context, restore catalog.Restore) 
 	var steps []catalog.Option
 	if restore.IsMerging() {
 		next.HasMergedMoves, err = true, s.mergeMoves(ctx, restore)
-	} else {
-		next.IsUnconfirmed, err = false, errors.Join(s.selectOwners(ctx, restore), s.checkLostHydrationsMerged(ctx))
+	} else if err = s.checkLostHydrationsMerged(ctx); err == nil { // The decisions depend on the moves that those merges reopen.
+		next.IsUnconfirmed, err = false, s.selectOwners(ctx, restore)
 		steps = append(steps, s.Registry.SetRestoreConfirmed(restore))
 	}
 	if err == nil {

@@ -130,7 +130,19 @@ func (m Move) IsRepeatedBy(other Move) bool {
 
 // HasSameCutOver reports whether other is imported, and is either cluster's record of m or of a move that replaces it.
 func (m Move) HasSameCutOver(other Move) bool {
-	return other.State.IsImported() && other.Root == m.Root && other.StartedAt == m.StartedAt && other.Name == m.Name
+	return other.State.IsImported() && other.GetCutOver() == m.GetCutOver()
+}
+
+// CutOver is equal for a move and for those that replace it after a restore.
+type CutOver struct {
+	Name      string
+	Root      block.Hash
+	StartedAt clock.Timestamp
+}
+
+// GetCutOver requires that m is imported.
+func (m Move) GetCutOver() CutOver {
+	return CutOver{Name: m.Name, Root: m.Root, StartedAt: m.StartedAt}
 }
 
 // Proposal is the part of a Move that both clusters share from the start.

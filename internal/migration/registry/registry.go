@@ -49,7 +49,7 @@ type Registry struct {
 	manifestPages *catalog.Collection[[]catalog.Snapshot]
 	expiryCounts  *catalog.Collection[uint64]
 	recordedMoves *catalog.Collection[RecordedMove]
-	lostImports   *catalog.Collection[lostImport]
+	lostImports   *catalog.Collection[LostImport]
 	// confirmedRestores has the Time of the last restore that was confirmed, under confirmedRestoreKey.
 	confirmedRestores *catalog.Collection[clock.Timestamp]
 	// knownPeers is nil before UseKnownPeers.
@@ -76,7 +76,7 @@ func New(metadata *catalog.Catalog) *Registry {
 		manifestPages:   catalog.NewCollection[[]catalog.Snapshot](metadata, manifestPageCollection),
 		expiryCounts:    catalog.NewCollection[uint64](metadata, "move-expiries"),
 		recordedMoves:   catalog.NewCollection[RecordedMove](metadata, "restore-move"),
-		lostImports:     catalog.NewCollection[lostImport](metadata, "restore-lost-import"),
+		lostImports:     catalog.NewCollection[LostImport](metadata, "restore-lost-import"),
 		changed:         make(chan struct{}),
 		unrecordedMoves: map[id.Move]bool{},
 

@@ -1,0 +1,134 @@
+package migration
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/catalog"
+)
+
+// runWithThreeClusters pairs a, b and c, which do not hydrate, and backs them up while a has the volume.
+func runWithThreeClusters(t *testing.T, run func(*scenarioRun)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		for _, name := range []string{"a", "b", "c"} {
+			f.startCluster(&testCluster{name: name, isHydrationDisabled: true})
+		}
+		for index, c := range f.clusters {
+			f.pairClusters(c, f.clusters[(index+1)%len(f.clusters)])
+		}
+		r := &scenarioRun{volumeModel: f.createVolume(f.clusters[0]), owner: f.clusters[0], backups: map[*testCluster]catalog.Backup{}}
+		r.writeAndSnapshot(r.owner)
+		r.createBackups()
+		run(r)
+	})
+}
+
+func (r *scenarioRun) createBackups() {
+	for _, c := range r.clusters {
+		r.backups[c] = c.createBackup()
+	}
+}
+
+func (r *scenarioRun) moveAlongRoute(route string) {
+	for _, name := range route {
+		r.writeAndSnapshot(r.owner)
+		require.NoError(r.t, moveVolume(r.ctx, r.owner.Service, string(name)))
+		r.owner = r.getCluster(name)
+	}
+	time.Sleep(time.Second) // The nodes record the moves in the background.
+}
+
+func (r *scenarioRun) restoreGroups(groups ...string) {
+	for _, names := range groups {
+		r.restartClusters(names)
+		time.Sleep(20 * time.Second)
+	}
+}
+
+func (r *scenarioRun) enableHydration(names string) {
+	for _, name := range names {
+		r.getCluster(name).isHydrationDisabled = false
+	}
+	r.restoreGroups("")
+}
+
+func (r *scenarioRun) requireEveryWrite() {
+	r.enableHydration("abc")
+	r.waitUntilSettled()
+	for _, c := range r.clusters {
+		warning, err := c.DescribeRestoreWait(r.ctx)
+		require.NoError(r.t, err)
+		require.Empty(r.t, warning, "cluster %s", c.name)
+	}
+	r.requireNoLeftovers()
+	require.Equal(r.t, []string{r.owner.name, volumeName}, []string{r.getOnlyCopy().cluster.name, r.getOnlyCopy().record.Name})
+	r.requireExactHistory(r.getOnlyCopy(), r.getLastWriteNumber())
+}
+
+func TestRepeatedRestoresKeepAReturnedVolume(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("babaca")
+		r.restoreGroups("ab", "ac")
+		r.requireEveryWrite()
+	})
+}
+
+func TestReopenedMoveDoesNotBlockALaterArrival(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("bcbcbac")
+		r.restoreGroups("bc")
+		require.NoError(r.t, moveVolume(r.ctx, r.owner.Service, "a"))
+	})
+}
+
+func TestRestoredChainHydratesTheSnapshotsThatMovedOn(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("bc")
+		r.restoreGroups("a", "b")
+		_, err := r.getCluster('b').Catalog.ReleaseBackups(r.ctx, math.MaxInt64)
+		require.NoError(r.t, err)
+		r.enableHydration("b")
+		r.collectGarbage()
+		r.requireEveryWrite()
+	})
+}
+
+func TestRestoreRemovesTheSnapshotsOfACompletedAdoptedMove(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("b")
+		r.restoreGroups("a")
+		r.createBackups()
+		r.enableHydration("b")
+		r.restoreGroups("a")
+		r.requireEveryWrite()
+	})
+}
+
+func TestLostArrivalDeniesItsNameToAnOlderCopy(t *testing.T) {
+	for route, restoredNames := range map[string]string{"b": "ab", "ba": "a"} {
+		t.Run(route, func(t *testing.T) {
+			runWithThreeClusters(t, func(r *scenarioRun) {
+				r.moveAlongRoute(route)
+				r.enableHydration("abc")
+				moves, err := r.owner.Registry.ListMoves(r.ctx, true)
+				require.NoError(r.t, err)
+				for _, move := range moves {
+					if move.Volume == r.getOnlyCopy().record.ID {
+						r.owner.deleteHash(move.Root)
+					}
+				}
+				r.restoreGroups(restoredNames)
+				r.waitUntilSettled()
+				owners, renamed := r.listCopies()
+				require.Equal(r.t, []int{0, 1}, []int{len(owners), len(renamed)})
+				r.requireExactHistory(renamed[0], 1)
+			})
+		})
+	}
+}
