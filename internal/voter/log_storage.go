@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -34,6 +35,10 @@ type logStorage struct {
 	halt      func()
 	// snapshotIndex is the index of the last snapshot that etcd has tried to save.
 	snapshotIndex atomic.Uint64
+	// forcedSnapshotIndex is the index from which the log needs a snapshot to recycle a segment, or zero.
+	forcedSnapshotIndex atomic.Uint64
+	// savedBytes estimates the size of all entries that this member has saved.
+	savedBytes atomic.Int64
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -56,6 +61,8 @@ func (s *server) replaceLogStorage(directory string) {
 	}
 	*done, *errs, *getPrivateField[chan *fileutil.LockedFile](s.log.log, "fp", "filec") = make(chan struct{}), s.log.spareErrors, s.log.spares
 	*original = s.log
+	indexer := getPrivateField[cindex.ConsistentIndexer](s.etcd, "consistIndex")
+	*indexer = snapshotTrigger{*indexer, s}
 }
 
 // renewSpare allocates the next segment, if that is missing.
@@ -76,6 +83,9 @@ func (l *logStorage) supplySpare() error {
 	}
 	var file *fileutil.LockedFile
 	err := allocateSpareSegment(l.directory)
+	if isOutOfSpace(err) && l.recycleSegment() {
+		err = allocateSpareSegment(l.directory)
+	}
 	if err == nil {
 		file, err = fileutil.TryLockFile(filepath.Join(datadir.ToWALDir(l.directory), spareSegmentName), os.O_WRONLY, fileutil.PrivateFileMode)
 	}
@@ -107,6 +117,10 @@ func (l *logStorage) Save(state *raftpb.HardState, entries []*raftpb.Entry) erro
 		if len(l.spareErrors) == 0 { // Otherwise renewSpare retries.
 			_ = l.supplySpare()
 		}
+		if err := l.cutBeforeOverflow(entries); err != nil {
+			return err
+		}
+		l.savedBytes.Add(estimateEncodedBytes(entries))
 		return l.Storage.Save(state, entries)
 	})
 	if err != nil {
@@ -131,10 +145,10 @@ func (l *logStorage) isInstallingSnapshot(appliedIndex uint64) bool {
 
 func (l *logStorage) Sync() error { return l.runUnlessFailed(l.Storage.Sync) }
 
-// Release ignores errors, which leave obsolete files until the next snapshot.
+// Release ignores errors, which leave obsolete files until the next snapshot, or the log without a spare until renewSpare.
 func (l *logStorage) Release(snapshot *raftpb.Snapshot) error {
 	return l.runUnlessFailed(func() error {
-		_ = l.Storage.Release(snapshot)
+		_, _ = l.Storage.Release(snapshot), l.supplySpare()
 		return nil
 	})
 }

@@ -196,7 +196,7 @@ func (s *Service) buildReport() report {
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {
 		status := running.raftNode.Status()
-		result.Term = status.GetTerm()
+		result.Term, result.HasFullDisk = status.GetTerm(), running.hasFullDisk.Load()
 		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && running.isVerified.Load() && !running.isStalled.Load() && running.getLeader() != 0
 		if running.isLeader() {
 			result.Phase = PhaseLeader

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxReserveAge bounds the time until a reserve that got only half of its size is completed.
+// maxReserveAge bounds the time until a reserve that got only its minimum size is completed.
 const maxReserveAge = 10 * time.Second
 
 // reserveRenewer repeats reserveSpace only after a change of the replica's files.

@@ -79,6 +79,8 @@ type server struct {
 	verificationRequests chan struct{}
 	// hasFailedRequest means that a request to another member has failed since followPeers last polled.
 	hasFailedRequest atomic.Bool
+	// hasFullDisk is the result of the last check of limitDatabaseGrowth.
+	hasFullDisk atomic.Bool
 }
 
 func (s *Service) buildEtcdConfig() config.ServerConfig {

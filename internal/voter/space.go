@@ -19,7 +19,8 @@ import (
 
 // A member writes to space that is allocated in advance, and stops before it needs any that a full disk cannot supply.
 const (
-	databaseReserveBytes = 8 << 20
+	databaseReserveBytes    = 16 << 20
+	minDatabaseReserveBytes = 4 << 20
 	// logReserveBytes holds the entry that crosses the end of a preallocated log segment.
 	logReserveBytes = 2 << 20
 	// minSegmentFreeBytes is the unused part of the last log segment that lets a member run without a next one.
@@ -72,6 +73,12 @@ func allocateSpareSegment(directory string) error {
 	if existingPath, exists := findSpareSegment(directory); exists {
 		return os.Rename(existingPath, sparePath)
 	}
+	if path := filepath.Join(datadir.ToWALDir(directory), recycledSegmentName); fileutil.Exist(path) {
+		if err := zeroRecycledSegment(path); err != nil {
+			return errors.Join(err, os.Remove(path))
+		}
+		return os.Rename(path, sparePath)
+	}
 	return allocateFile(sparePath, wal.SegmentSizeBytes)
 }
 
@@ -106,24 +113,28 @@ func allocateFile(path string, sizeBytes int64) error {
 
 // reserveSpace allocates space after the last page of the sparse database file, and after the last log segment.
 func reserveSpace(directory string, databaseBytes int64) error {
-	err := allocateAfter(datadir.ToBackendFileName(directory), databaseBytes, databaseReserveBytes)
+	err := allocateAfter(datadir.ToBackendFileName(directory), databaseBytes, databaseReserveBytes, minDatabaseReserveBytes)
 	entries, _ := os.ReadDir(datadir.ToWALDir(directory)) // A new group has no log yet.
 	for _, entry := range slices.Backward(entries) {
 		if err == nil && filepath.Ext(entry.Name()) == ".wal" {
-			return markLogReserveError(allocateAfter(filepath.Join(datadir.ToWALDir(directory), entry.Name()), wal.SegmentSizeBytes, logReserveBytes))
+			err = allocateAfter(filepath.Join(datadir.ToWALDir(directory), entry.Name()), wal.SegmentSizeBytes, logReserveBytes, logReserveBytes)
+			if isOutOfSpace(err) {
+				return nil // See cutBeforeOverflow.
+			}
+			break
 		}
 	}
 	return err
 }
 
-// allocateAfter allocates reserveBytes, or at least half of that, at offset. It keeps the file's size.
-func allocateAfter(path string, offset, reserveBytes int64) error {
+// allocateAfter allocates reserveBytes, or at least minBytes, at offset. It keeps the file's size.
+func allocateAfter(path string, offset, reserveBytes, minBytes int64) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	for _, length := range []int64{reserveBytes, reserveBytes / 2} {
+	for _, length := range []int64{reserveBytes, minBytes} {
 		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
 		if !isOutOfSpace(err) {
 			return nil // Some file systems cannot allocate in advance.
@@ -132,7 +143,7 @@ func allocateAfter(path string, offset, reserveBytes int64) error {
 	// XFS requires free space for the whole range, even if that is already allocated.
 	var status unix.Stat_t
 	statErr := unix.Fstat(int(file.Fd()), &status)
-	if statErr == nil && status.Blocks*unix.S_BLKSIZE >= offset+reserveBytes/2 {
+	if statErr == nil && status.Blocks*unix.S_BLKSIZE >= offset+minBytes {
 		return nil
 	}
 	return fmt.Errorf("allocate space for %s: %w", path, err)

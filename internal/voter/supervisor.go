@@ -90,7 +90,7 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 	tasks.Go(func() { running.detectStalls(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
 	tasks.Go(func() { s.lockDatabasePages(ctx, running) })
-	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.purgeFiles, s.waitUntilFenced, s.verifyContinuously} {
+	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.limitDatabaseGrowth, s.purgeFiles, s.waitUntilFenced, s.verifyContinuously} {
 		tasks.Go(func() {
 			defer cancel()
 			task(ctx, running)

@@ -61,6 +61,8 @@ type report struct {
 	MovedNodeHints []string `json:",omitempty"`
 	// IsReplicaFaulty means that the node may give up its replica, so that no other node may rely on Log to do the same.
 	IsReplicaFaulty bool `json:",omitempty"`
+	// HasFullDisk means that the running member has only its allocated space.
+	HasFullDisk bool `json:",omitempty"`
 	// AwaitsRelease means that the replica is faulty, and may have commits that the intact quorum lacks.
 	AwaitsRelease bool `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.

@@ -263,11 +263,13 @@ func TestVotersOnFullDisksStopWithoutExitAndRecoverWithSpace(t *testing.T) {
 	c.createVolume("in-reserved-space")
 
 	records := catalog.NewCollection[[]byte](c.catalog, "padding")
-	for !strings.Contains(c.service.GetStatus(c.ctx).Message, unix.ENOSPC.Error()) {
+	for index := 0; !strings.Contains(c.service.GetStatus(c.ctx).Message, unix.ENOSPC.Error()); index++ {
 		require.NoError(t, retry.Sleep(c.ctx, manageInterval/2), "the reserves never ran low")
 		ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second)
 		// The commit fails once two voters have stopped.
-		_, _ = c.catalog.Transact(ctx, func(tx *catalog.Transaction) error { return records.Write(tx, "record", make([]byte, 256<<10)) })
+		_, _ = c.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
+			return records.Write(tx, fmt.Sprint(index), make([]byte, 256<<10))
+		})
 		cancel()
 	}
 	require.NotContains(t, c.waitForStatusMessage(unix.ENOSPC.Error()), "restore")
@@ -317,7 +319,7 @@ func TestVoterThatIsFarBehindOnAFullDiskCatchesUpWithSpace(t *testing.T) {
 	c.requireVolumes("missed")
 }
 
-func TestKnownIssueCommitsUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
+func TestCommitsDoNotUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
 	t.Parallel()
 	c, disk := startClusterOnSmallDisk(t)
 	fillDisk(t, disk)
@@ -333,7 +335,16 @@ func TestKnownIssueCommitsUseUpTheReserveOfVotersOnFullDisks(t *testing.T) {
 			violation = fmt.Errorf("commit %d of one record failed: %s", index, message)
 		}
 	}
-	testenv.ExpectFailure(t, violation)
+	require.NoError(t, violation)
+
+	c.createVolume("in-recycled-segment")
+	c.killNodes(0, 1, 2)
+	for index := range 3 {
+		_, err := inspectReplica(c.getReplicaPath(index), c.service.config.Logger)
+		require.NoError(t, err)
+	}
+	c.startNodes(0, 1, 2)
+	c.requireVolumes("in-reserved-space", "in-recycled-segment")
 }
 
 // exhaustInodes makes the tmpfs at disk refuse new files until freeInodes is called. No process may create or remove one meanwhile.
