@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration"
@@ -62,6 +63,27 @@ func (s *moveService) ListPeers(ctx context.Context, _ *varvev1.ListPeersRequest
 	return response, err
 }
 
+func (s *moveService) GetLastAborts(ctx context.Context, request *varvev1.GetLastAbortsRequest) (*varvev1.LastAborts, error) {
+	abortTimes, err := s.Moves.GetAbortTimes(ctx, request.Names)
+	response := &varvev1.LastAborts{Stamps: map[string]int64{}}
+	for name, abortTime := range abortTimes {
+		response.Stamps[name] = int64(abortTime)
+	}
+	return response, err
+}
+
+// parseAbortTimes returns nil only if aborts is nil.
+func parseAbortTimes(aborts *varvev1.LastAborts) map[string]clock.Timestamp {
+	if aborts == nil {
+		return nil
+	}
+	abortTimes := map[string]clock.Timestamp{}
+	for name, stamp := range aborts.Stamps {
+		abortTimes[name] = clock.Timestamp(stamp)
+	}
+	return abortTimes
+}
+
 func (s *moveService) PrepareMove(ctx context.Context, request *varvev1.PrepareMoveRequest) (*varvev1.MoveList, error) {
 	for _, name := range append([]string{request.Peer}, request.Names...) {
 		if err := id.ValidateName(name); err != nil {
@@ -70,6 +92,7 @@ func (s *moveService) PrepareMove(ctx context.Context, request *varvev1.PrepareM
 	}
 	moves, err := s.Moves.Prepare(ctx, migration.PrepareRequest{
 		Names: request.Names, Peer: request.Peer, WarmTime: request.WarmTime.AsDuration(), SkipSpaceCheck: request.SkipSpaceCheck,
+		AbortTimes: parseAbortTimes(request.LastAborts), CommandAge: request.CommandAge.AsDuration(),
 	})
 	return s.formatMoves(ctx, moves, err)
 }

@@ -34,7 +34,7 @@ const (
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +
-		"CheckPeer PrepareMove CommitMove AbortMove UndeleteSnapshot "
+		"CheckPeer GetLastAborts PrepareMove CommitMove AbortMove UndeleteSnapshot "
 )
 
 func listMethods() (methods []protoreflect.MethodDescriptor) {

@@ -50,7 +50,7 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 	command.MarkFlagsOneRequired("to", "abort")
 	command.MarkFlagsMutuallyExclusive("abort", "wait")
 	app.setClientAction(command, noTimeout, func(ctx context.Context, cluster *client.Client, names []string) (err error) {
-		isSingle := len(names) == 1
+		start, isSingle := time.Now(), len(names) == 1
 		if selector != "" {
 			if names, err = selectVolumesToMove(ctx, cluster, selector, request.Peer); err != nil {
 				return err
@@ -60,6 +60,7 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 		if request.Names, request.WarmTime = names, durationpb.New(warmTime); abort {
 			volumes, err = abortMoves(ctx, cluster, names)
 		} else {
+			request.CommandAge = durationpb.New(time.Since(start))
 			volumes, err = app.moveVolumes(ctx, cluster, &request, wait)
 		}
 		if err != nil {

@@ -7,7 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/config"
@@ -58,6 +62,20 @@ func PairClusters(ctx context.Context, first, second PairSide, bitsPerSecond uin
 		}
 	}
 	return peer, nil
+}
+
+// PrepareMove is the API method, with LastAborts added if request has none. The time for that adds to request.CommandAge.
+func (c *Client) PrepareMove(ctx context.Context, request *varvev1.PrepareMoveRequest, options ...grpc.CallOption) (*varvev1.MoveList, error) {
+	if request.LastAborts == nil {
+		start := time.Now()
+		aborts, err := c.GetLastAborts(ctx, &varvev1.GetLastAbortsRequest{Names: request.Names})
+		if err != nil && status.Code(err) != codes.Unimplemented {
+			return nil, err
+		}
+		request = proto.CloneOf(request)
+		request.LastAborts, request.CommandAge = aborts, durationpb.New(request.CommandAge.AsDuration()+time.Since(start))
+	}
+	return c.MoveServiceClient.PrepareMove(ctx, request, options...)
 }
 
 // MoveVolumes warms volumes for at most request.WarmTime, cuts them over, and returns once the

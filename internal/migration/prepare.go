@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ const (
 	// maxVolumeCount bounds one command, and commandConcurrency the volumes that it works on at once.
 	maxVolumeCount     = 1000
 	commandConcurrency = 32
+	// abortTimeTolerance exceeds the difference between the cluster times of two nodes.
+	abortTimeTolerance = time.Second
 )
 
 // PrepareRequest starts the moves of several volumes to one peer.
@@ -39,6 +42,10 @@ type PrepareRequest struct {
 	// WarmTime is the longest time until the caller commits.
 	WarmTime       time.Duration
 	SkipSpaceCheck bool
+	// AbortTimes, unless it is nil, is what GetAbortTimes has returned to the caller. Any later abort ends the request.
+	AbortTimes map[string]clock.Timestamp
+	// CommandAge is how long the caller had run when it received AbortTimes.
+	CommandAge time.Duration
 }
 
 // candidate is one volume of a PrepareRequest. move.State is empty until the move exists.
@@ -47,6 +54,38 @@ type candidate struct {
 	move   registry.Move
 	// abortTime is that of the volume's last abort before the request.
 	abortTime clock.Timestamp
+	// isAbortTimeOfAttempt means that abortTime was read for this attempt, so it may be later than the request.
+	isAbortTimeOfAttempt bool
+}
+
+// GetAbortTimes returns the time of the last abort for each of names, or zero. It rises with each abort, whatever the clocks do.
+func (s *Service) GetAbortTimes(ctx context.Context, names []string) (map[string]clock.Timestamp, error) {
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	if len(names) > maxVolumeCount {
+		return nil, fmt.Errorf("%w: a move takes 1 to %d volumes, not %d", volume.ErrInvalidArgument, maxVolumeCount, len(names))
+	}
+	times, err := mapConcurrently(names, func(name string) (abortTime clock.Timestamp, err error) {
+		_, err = s.Catalog.Transact(ctx, s.Registry.ReadAbortTime(name, &abortTime))
+		return abortTime, err
+	})
+	abortTimes := map[string]clock.Timestamp{}
+	for index, name := range names {
+		abortTimes[name] = times[index]
+	}
+	return abortTimes, err
+}
+
+// getEarlierAbortTimes returns the times of the aborts that precede request.
+func (s *Service) getEarlierAbortTimes(ctx context.Context, request PrepareRequest) (map[string]clock.Timestamp, error) {
+	if request.AbortTimes == nil {
+		return s.GetAbortTimes(ctx, request.Names)
+	}
+	// An abort can overtake the caller's GetAbortTimes too.
+	now, abortTimes := s.readTime(), maps.Clone(request.AbortTimes)
+	maps.DeleteFunc(abortTimes, func(_ string, abortTime clock.Timestamp) bool {
+		return now.Sub(abortTime).Abs() < request.CommandAge-abortTimeTolerance
+	})
+	return abortTimes, nil
 }
 
 // Prepare starts the warm-up, and returns one move for each distinct name, sorted by name.
@@ -61,10 +100,7 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if request.Peer == s.Cluster {
 		return nil, fmt.Errorf("%w: source and destination are both cluster %q; select the source with --cluster", volume.ErrInvalidArgument, s.Cluster)
 	}
-	abortTimes, err := mapConcurrently(names, func(name string) (abortTime clock.Timestamp, err error) {
-		_, err = s.Catalog.Transact(ctx, s.Registry.ReadAbortTime(name, &abortTime))
-		return abortTime, err
-	})
+	abortTimes, err := s.getEarlierAbortTimes(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +130,8 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if err != nil {
 		return nil, err
 	}
-	for index := range candidates {
-		candidates[index].abortTime = abortTimes[index]
+	for index, name := range names {
+		candidates[index].abortTime, candidates[index].isAbortTimeOfAttempt = abortTimes[name], request.AbortTimes == nil
 	}
 	if err := s.checkCandidates(ctx, request, candidates); err != nil {
 		return nil, err
@@ -231,7 +267,7 @@ func (s *Service) requireNoLaterAbort(ctx context.Context, c candidate) catalog.
 	return func(tx *catalog.Transaction) error {
 		var abortTime clock.Timestamp
 		err := s.Registry.ReadAbortTime(c.move.Name, &abortTime)(tx)
-		if err == nil && (abortTime > c.abortTime || catalog.GetAttempt(ctx).RepeatsRequestBefore(abortTime)) {
+		if err == nil && (abortTime > c.abortTime || c.isAbortTimeOfAttempt && catalog.GetAttempt(ctx).RepeatsRequestBefore(abortTime)) {
 			c.move.Reason = reasonAborted
 			return s.newAbortedError(c.move)
 		}

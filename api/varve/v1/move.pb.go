@@ -488,8 +488,12 @@ type PrepareMoveRequest struct {
 	// The move is aborted unless CommitMove follows within this time plus ten minutes.
 	WarmTime       *durationpb.Duration `protobuf:"bytes,3,opt,name=warm_time,json=warmTime,proto3" json:"warm_time,omitempty"`
 	SkipSpaceCheck bool                 `protobuf:"varint,4,opt,name=skip_space_check,json=skipSpaceCheck,proto3" json:"skip_space_check,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The result of GetLastAborts for names. A volume that was aborted since then starts no move.
+	LastAborts *LastAborts `protobuf:"bytes,5,opt,name=last_aborts,json=lastAborts,proto3" json:"last_aborts,omitempty"`
+	// With last_aborts, the time for which the command has run. An abort in that time, but for its first second, ends it too.
+	CommandAge    *durationpb.Duration `protobuf:"bytes,6,opt,name=command_age,json=commandAge,proto3" json:"command_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareMoveRequest) Reset() {
@@ -550,6 +554,109 @@ func (x *PrepareMoveRequest) GetSkipSpaceCheck() bool {
 	return false
 }
 
+func (x *PrepareMoveRequest) GetLastAborts() *LastAborts {
+	if x != nil {
+		return x.LastAborts
+	}
+	return nil
+}
+
+func (x *PrepareMoveRequest) GetCommandAge() *durationpb.Duration {
+	if x != nil {
+		return x.CommandAge
+	}
+	return nil
+}
+
+type GetLastAbortsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLastAbortsRequest) Reset() {
+	*x = GetLastAbortsRequest{}
+	mi := &file_varve_v1_move_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLastAbortsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLastAbortsRequest) ProtoMessage() {}
+
+func (x *GetLastAbortsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_move_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLastAbortsRequest.ProtoReflect.Descriptor instead.
+func (*GetLastAbortsRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetLastAbortsRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type LastAborts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By volume name, a value that rises with each AbortMove.
+	Stamps        map[string]int64 `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastAborts) Reset() {
+	*x = LastAborts{}
+	mi := &file_varve_v1_move_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastAborts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastAborts) ProtoMessage() {}
+
+func (x *LastAborts) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_move_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastAborts.ProtoReflect.Descriptor instead.
+func (*LastAborts) Descriptor() ([]byte, []int) {
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LastAborts) GetStamps() map[string]int64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
 type CommitMoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []string               `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
@@ -559,7 +666,7 @@ type CommitMoveRequest struct {
 
 func (x *CommitMoveRequest) Reset() {
 	*x = CommitMoveRequest{}
-	mi := &file_varve_v1_move_proto_msgTypes[10]
+	mi := &file_varve_v1_move_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +678,7 @@ func (x *CommitMoveRequest) String() string {
 func (*CommitMoveRequest) ProtoMessage() {}
 
 func (x *CommitMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_move_proto_msgTypes[10]
+	mi := &file_varve_v1_move_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +691,7 @@ func (x *CommitMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMoveRequest.ProtoReflect.Descriptor instead.
 func (*CommitMoveRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_move_proto_rawDescGZIP(), []int{10}
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitMoveRequest) GetIds() []string {
@@ -603,7 +710,7 @@ type AbortMoveRequest struct {
 
 func (x *AbortMoveRequest) Reset() {
 	*x = AbortMoveRequest{}
-	mi := &file_varve_v1_move_proto_msgTypes[11]
+	mi := &file_varve_v1_move_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +722,7 @@ func (x *AbortMoveRequest) String() string {
 func (*AbortMoveRequest) ProtoMessage() {}
 
 func (x *AbortMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_move_proto_msgTypes[11]
+	mi := &file_varve_v1_move_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +735,7 @@ func (x *AbortMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMoveRequest.ProtoReflect.Descriptor instead.
 func (*AbortMoveRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_move_proto_rawDescGZIP(), []int{11}
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AbortMoveRequest) GetName() string {
@@ -655,7 +762,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_varve_v1_move_proto_msgTypes[12]
+	mi := &file_varve_v1_move_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +774,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_move_proto_msgTypes[12]
+	mi := &file_varve_v1_move_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +787,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_move_proto_rawDescGZIP(), []int{12}
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListMovesRequest) GetIds() []string {
@@ -728,7 +835,7 @@ type MoveList struct {
 
 func (x *MoveList) Reset() {
 	*x = MoveList{}
-	mi := &file_varve_v1_move_proto_msgTypes[13]
+	mi := &file_varve_v1_move_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +847,7 @@ func (x *MoveList) String() string {
 func (*MoveList) ProtoMessage() {}
 
 func (x *MoveList) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_move_proto_msgTypes[13]
+	mi := &file_varve_v1_move_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +860,7 @@ func (x *MoveList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveList.ProtoReflect.Descriptor instead.
 func (*MoveList) Descriptor() ([]byte, []int) {
-	return file_varve_v1_move_proto_rawDescGZIP(), []int{13}
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MoveList) GetMoves() []*Move {
@@ -806,7 +913,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_varve_v1_move_proto_msgTypes[14]
+	mi := &file_varve_v1_move_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +925,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_move_proto_msgTypes[14]
+	mi := &file_varve_v1_move_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +938,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_varve_v1_move_proto_rawDescGZIP(), []int{14}
+	return file_varve_v1_move_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetId() string {
@@ -984,12 +1091,24 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\x12RemovePeerResponse\"\x12\n" +
 	"\x10ListPeersRequest\"9\n" +
 	"\x11ListPeersResponse\x12$\n" +
-	"\x05peers\x18\x01 \x03(\v2\x0e.varve.v1.PeerR\x05peers\"\xa0\x01\n" +
+	"\x05peers\x18\x01 \x03(\v2\x0e.varve.v1.PeerR\x05peers\"\x93\x02\n" +
 	"\x12PrepareMoveRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x126\n" +
 	"\twarm_time\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bwarmTime\x12(\n" +
-	"\x10skip_space_check\x18\x04 \x01(\bR\x0eskipSpaceCheck\"%\n" +
+	"\x10skip_space_check\x18\x04 \x01(\bR\x0eskipSpaceCheck\x125\n" +
+	"\vlast_aborts\x18\x05 \x01(\v2\x14.varve.v1.LastAbortsR\n" +
+	"lastAborts\x12:\n" +
+	"\vcommand_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"commandAge\",\n" +
+	"\x14GetLastAbortsRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x81\x01\n" +
+	"\n" +
+	"LastAborts\x128\n" +
+	"\x06stamps\x18\x01 \x03(\v2 .varve.v1.LastAborts.StampsEntryR\x06stamps\x1a9\n" +
+	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"%\n" +
 	"\x11CommitMoveRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"&\n" +
 	"\x10AbortMoveRequest\x12\x12\n" +
@@ -1023,13 +1142,14 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\rimported_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\fimportedTime\x129\n" +
 	"\n" +
 	"ended_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tendedTime\x12?\n" +
-	"\x12destination_volume\x18\x11 \x01(\v2\x10.varve.v1.VolumeR\x11destinationVolume2\x8f\x04\n" +
+	"\x12destination_volume\x18\x11 \x01(\v2\x10.varve.v1.VolumeR\x11destinationVolume2\xd6\x04\n" +
 	"\vMoveService\x123\n" +
 	"\aSetPeer\x12\x18.varve.v1.SetPeerRequest\x1a\x0e.varve.v1.Peer\x12D\n" +
 	"\tCheckPeer\x12\x1a.varve.v1.CheckPeerRequest\x1a\x1b.varve.v1.CheckPeerResponse\x12G\n" +
 	"\n" +
 	"RemovePeer\x12\x1b.varve.v1.RemovePeerRequest\x1a\x1c.varve.v1.RemovePeerResponse\x12D\n" +
-	"\tListPeers\x12\x1a.varve.v1.ListPeersRequest\x1a\x1b.varve.v1.ListPeersResponse\x12?\n" +
+	"\tListPeers\x12\x1a.varve.v1.ListPeersRequest\x1a\x1b.varve.v1.ListPeersResponse\x12E\n" +
+	"\rGetLastAborts\x12\x1e.varve.v1.GetLastAbortsRequest\x1a\x14.varve.v1.LastAborts\x12?\n" +
 	"\vPrepareMove\x12\x1c.varve.v1.PrepareMoveRequest\x1a\x12.varve.v1.MoveList\x12=\n" +
 	"\n" +
 	"CommitMove\x12\x1b.varve.v1.CommitMoveRequest\x1a\x12.varve.v1.MoveList\x129\n" +
@@ -1048,7 +1168,7 @@ func file_varve_v1_move_proto_rawDescGZIP() []byte {
 	return file_varve_v1_move_proto_rawDescData
 }
 
-var file_varve_v1_move_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_varve_v1_move_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_varve_v1_move_proto_goTypes = []any{
 	(*Peer)(nil),                  // 0: varve.v1.Peer
 	(*SetPeerRequest)(nil),        // 1: varve.v1.SetPeerRequest
@@ -1060,47 +1180,55 @@ var file_varve_v1_move_proto_goTypes = []any{
 	(*ListPeersRequest)(nil),      // 7: varve.v1.ListPeersRequest
 	(*ListPeersResponse)(nil),     // 8: varve.v1.ListPeersResponse
 	(*PrepareMoveRequest)(nil),    // 9: varve.v1.PrepareMoveRequest
-	(*CommitMoveRequest)(nil),     // 10: varve.v1.CommitMoveRequest
-	(*AbortMoveRequest)(nil),      // 11: varve.v1.AbortMoveRequest
-	(*ListMovesRequest)(nil),      // 12: varve.v1.ListMovesRequest
-	(*MoveList)(nil),              // 13: varve.v1.MoveList
-	(*Move)(nil),                  // 14: varve.v1.Move
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*Volume)(nil),                // 17: varve.v1.Volume
+	(*GetLastAbortsRequest)(nil),  // 10: varve.v1.GetLastAbortsRequest
+	(*LastAborts)(nil),            // 11: varve.v1.LastAborts
+	(*CommitMoveRequest)(nil),     // 12: varve.v1.CommitMoveRequest
+	(*AbortMoveRequest)(nil),      // 13: varve.v1.AbortMoveRequest
+	(*ListMovesRequest)(nil),      // 14: varve.v1.ListMovesRequest
+	(*MoveList)(nil),              // 15: varve.v1.MoveList
+	(*Move)(nil),                  // 16: varve.v1.Move
+	nil,                           // 17: varve.v1.LastAborts.StampsEntry
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*Volume)(nil),                // 20: varve.v1.Volume
 }
 var file_varve_v1_move_proto_depIdxs = []int32{
-	15, // 0: varve.v1.Peer.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	18, // 0: varve.v1.Peer.credential_expiry_time:type_name -> google.protobuf.Timestamp
 	2,  // 1: varve.v1.SetPeerRequest.credential:type_name -> varve.v1.PeerCredential
 	0,  // 2: varve.v1.ListPeersResponse.peers:type_name -> varve.v1.Peer
-	16, // 3: varve.v1.PrepareMoveRequest.warm_time:type_name -> google.protobuf.Duration
-	14, // 4: varve.v1.MoveList.moves:type_name -> varve.v1.Move
-	16, // 5: varve.v1.Move.remaining_time:type_name -> google.protobuf.Duration
-	15, // 6: varve.v1.Move.started_time:type_name -> google.protobuf.Timestamp
-	15, // 7: varve.v1.Move.imported_time:type_name -> google.protobuf.Timestamp
-	15, // 8: varve.v1.Move.ended_time:type_name -> google.protobuf.Timestamp
-	17, // 9: varve.v1.Move.destination_volume:type_name -> varve.v1.Volume
-	1,  // 10: varve.v1.MoveService.SetPeer:input_type -> varve.v1.SetPeerRequest
-	3,  // 11: varve.v1.MoveService.CheckPeer:input_type -> varve.v1.CheckPeerRequest
-	5,  // 12: varve.v1.MoveService.RemovePeer:input_type -> varve.v1.RemovePeerRequest
-	7,  // 13: varve.v1.MoveService.ListPeers:input_type -> varve.v1.ListPeersRequest
-	9,  // 14: varve.v1.MoveService.PrepareMove:input_type -> varve.v1.PrepareMoveRequest
-	10, // 15: varve.v1.MoveService.CommitMove:input_type -> varve.v1.CommitMoveRequest
-	11, // 16: varve.v1.MoveService.AbortMove:input_type -> varve.v1.AbortMoveRequest
-	12, // 17: varve.v1.MoveService.ListMoves:input_type -> varve.v1.ListMovesRequest
-	0,  // 18: varve.v1.MoveService.SetPeer:output_type -> varve.v1.Peer
-	4,  // 19: varve.v1.MoveService.CheckPeer:output_type -> varve.v1.CheckPeerResponse
-	6,  // 20: varve.v1.MoveService.RemovePeer:output_type -> varve.v1.RemovePeerResponse
-	8,  // 21: varve.v1.MoveService.ListPeers:output_type -> varve.v1.ListPeersResponse
-	13, // 22: varve.v1.MoveService.PrepareMove:output_type -> varve.v1.MoveList
-	13, // 23: varve.v1.MoveService.CommitMove:output_type -> varve.v1.MoveList
-	17, // 24: varve.v1.MoveService.AbortMove:output_type -> varve.v1.Volume
-	13, // 25: varve.v1.MoveService.ListMoves:output_type -> varve.v1.MoveList
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	19, // 3: varve.v1.PrepareMoveRequest.warm_time:type_name -> google.protobuf.Duration
+	11, // 4: varve.v1.PrepareMoveRequest.last_aborts:type_name -> varve.v1.LastAborts
+	19, // 5: varve.v1.PrepareMoveRequest.command_age:type_name -> google.protobuf.Duration
+	17, // 6: varve.v1.LastAborts.stamps:type_name -> varve.v1.LastAborts.StampsEntry
+	16, // 7: varve.v1.MoveList.moves:type_name -> varve.v1.Move
+	19, // 8: varve.v1.Move.remaining_time:type_name -> google.protobuf.Duration
+	18, // 9: varve.v1.Move.started_time:type_name -> google.protobuf.Timestamp
+	18, // 10: varve.v1.Move.imported_time:type_name -> google.protobuf.Timestamp
+	18, // 11: varve.v1.Move.ended_time:type_name -> google.protobuf.Timestamp
+	20, // 12: varve.v1.Move.destination_volume:type_name -> varve.v1.Volume
+	1,  // 13: varve.v1.MoveService.SetPeer:input_type -> varve.v1.SetPeerRequest
+	3,  // 14: varve.v1.MoveService.CheckPeer:input_type -> varve.v1.CheckPeerRequest
+	5,  // 15: varve.v1.MoveService.RemovePeer:input_type -> varve.v1.RemovePeerRequest
+	7,  // 16: varve.v1.MoveService.ListPeers:input_type -> varve.v1.ListPeersRequest
+	10, // 17: varve.v1.MoveService.GetLastAborts:input_type -> varve.v1.GetLastAbortsRequest
+	9,  // 18: varve.v1.MoveService.PrepareMove:input_type -> varve.v1.PrepareMoveRequest
+	12, // 19: varve.v1.MoveService.CommitMove:input_type -> varve.v1.CommitMoveRequest
+	13, // 20: varve.v1.MoveService.AbortMove:input_type -> varve.v1.AbortMoveRequest
+	14, // 21: varve.v1.MoveService.ListMoves:input_type -> varve.v1.ListMovesRequest
+	0,  // 22: varve.v1.MoveService.SetPeer:output_type -> varve.v1.Peer
+	4,  // 23: varve.v1.MoveService.CheckPeer:output_type -> varve.v1.CheckPeerResponse
+	6,  // 24: varve.v1.MoveService.RemovePeer:output_type -> varve.v1.RemovePeerResponse
+	8,  // 25: varve.v1.MoveService.ListPeers:output_type -> varve.v1.ListPeersResponse
+	11, // 26: varve.v1.MoveService.GetLastAborts:output_type -> varve.v1.LastAborts
+	15, // 27: varve.v1.MoveService.PrepareMove:output_type -> varve.v1.MoveList
+	15, // 28: varve.v1.MoveService.CommitMove:output_type -> varve.v1.MoveList
+	20, // 29: varve.v1.MoveService.AbortMove:output_type -> varve.v1.Volume
+	15, // 30: varve.v1.MoveService.ListMoves:output_type -> varve.v1.MoveList
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_move_proto_init() }
@@ -1115,7 +1243,7 @@ func file_varve_v1_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_move_proto_rawDesc), len(file_varve_v1_move_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

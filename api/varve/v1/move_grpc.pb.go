@@ -19,14 +19,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	MoveService_SetPeer_FullMethodName     = "/varve.v1.MoveService/SetPeer"
-	MoveService_CheckPeer_FullMethodName   = "/varve.v1.MoveService/CheckPeer"
-	MoveService_RemovePeer_FullMethodName  = "/varve.v1.MoveService/RemovePeer"
-	MoveService_ListPeers_FullMethodName   = "/varve.v1.MoveService/ListPeers"
-	MoveService_PrepareMove_FullMethodName = "/varve.v1.MoveService/PrepareMove"
-	MoveService_CommitMove_FullMethodName  = "/varve.v1.MoveService/CommitMove"
-	MoveService_AbortMove_FullMethodName   = "/varve.v1.MoveService/AbortMove"
-	MoveService_ListMoves_FullMethodName   = "/varve.v1.MoveService/ListMoves"
+	MoveService_SetPeer_FullMethodName       = "/varve.v1.MoveService/SetPeer"
+	MoveService_CheckPeer_FullMethodName     = "/varve.v1.MoveService/CheckPeer"
+	MoveService_RemovePeer_FullMethodName    = "/varve.v1.MoveService/RemovePeer"
+	MoveService_ListPeers_FullMethodName     = "/varve.v1.MoveService/ListPeers"
+	MoveService_GetLastAborts_FullMethodName = "/varve.v1.MoveService/GetLastAborts"
+	MoveService_PrepareMove_FullMethodName   = "/varve.v1.MoveService/PrepareMove"
+	MoveService_CommitMove_FullMethodName    = "/varve.v1.MoveService/CommitMove"
+	MoveService_AbortMove_FullMethodName     = "/varve.v1.MoveService/AbortMove"
+	MoveService_ListMoves_FullMethodName     = "/varve.v1.MoveService/ListMoves"
 )
 
 // MoveServiceClient is the client API for MoveService service.
@@ -42,6 +43,8 @@ type MoveServiceClient interface {
 	// RemovePeer deletes this cluster's half of a pairing. It fails while a move needs the link.
 	RemovePeer(ctx context.Context, in *RemovePeerRequest, opts ...grpc.CallOption) (*RemovePeerResponse, error)
 	ListPeers(ctx context.Context, in *ListPeersRequest, opts ...grpc.CallOption) (*ListPeersResponse, error)
+	// GetLastAborts returns the precondition of a PrepareMove. Earlier releases do not implement it.
+	GetLastAborts(ctx context.Context, in *GetLastAbortsRequest, opts ...grpc.CallOption) (*LastAborts, error)
 	// PrepareMove checks the volumes and starts their warm-up. It fences nobody.
 	// For a volume that is moving or has moved to the peer, it returns that move.
 	PrepareMove(ctx context.Context, in *PrepareMoveRequest, opts ...grpc.CallOption) (*MoveList, error)
@@ -101,6 +104,16 @@ func (c *moveServiceClient) ListPeers(ctx context.Context, in *ListPeersRequest,
 	return out, nil
 }
 
+func (c *moveServiceClient) GetLastAborts(ctx context.Context, in *GetLastAbortsRequest, opts ...grpc.CallOption) (*LastAborts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LastAborts)
+	err := c.cc.Invoke(ctx, MoveService_GetLastAborts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *moveServiceClient) PrepareMove(ctx context.Context, in *PrepareMoveRequest, opts ...grpc.CallOption) (*MoveList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MoveList)
@@ -154,6 +167,8 @@ type MoveServiceServer interface {
 	// RemovePeer deletes this cluster's half of a pairing. It fails while a move needs the link.
 	RemovePeer(context.Context, *RemovePeerRequest) (*RemovePeerResponse, error)
 	ListPeers(context.Context, *ListPeersRequest) (*ListPeersResponse, error)
+	// GetLastAborts returns the precondition of a PrepareMove. Earlier releases do not implement it.
+	GetLastAborts(context.Context, *GetLastAbortsRequest) (*LastAborts, error)
 	// PrepareMove checks the volumes and starts their warm-up. It fences nobody.
 	// For a volume that is moving or has moved to the peer, it returns that move.
 	PrepareMove(context.Context, *PrepareMoveRequest) (*MoveList, error)
@@ -184,6 +199,9 @@ func (UnimplementedMoveServiceServer) RemovePeer(context.Context, *RemovePeerReq
 }
 func (UnimplementedMoveServiceServer) ListPeers(context.Context, *ListPeersRequest) (*ListPeersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPeers not implemented")
+}
+func (UnimplementedMoveServiceServer) GetLastAborts(context.Context, *GetLastAbortsRequest) (*LastAborts, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetLastAborts not implemented")
 }
 func (UnimplementedMoveServiceServer) PrepareMove(context.Context, *PrepareMoveRequest) (*MoveList, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareMove not implemented")
@@ -290,6 +308,24 @@ func _MoveService_ListPeers_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _MoveService_GetLastAborts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetLastAbortsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MoveServiceServer).GetLastAborts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: MoveService_GetLastAborts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MoveServiceServer).GetLastAborts(ctx, req.(*GetLastAbortsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _MoveService_PrepareMove_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PrepareMoveRequest)
 	if err := dec(in); err != nil {
@@ -384,6 +420,10 @@ var MoveService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPeers",
 			Handler:    _MoveService_ListPeers_Handler,
+		},
+		{
+			MethodName: "GetLastAborts",
+			Handler:    _MoveService_GetLastAborts_Handler,
 		},
 		{
 			MethodName: "PrepareMove",
