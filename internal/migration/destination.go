@@ -211,5 +211,6 @@ func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) cat
 	record.ChangeID(volumeID)
 	record.Name, record.ClaimedName, record.Leaving = name, "", 0
 	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
+	record.LastRestore.RequestRevision = 0 // It orders restores only within one catalog.
 	return record
 }
