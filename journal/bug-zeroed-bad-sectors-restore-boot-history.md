@@ -8,6 +8,6 @@ Found by a model testing the last fixes of logs, voters and the full pool. Two h
 
 **Cost.** A bad sector that later returns its data still counts as a loss. The file is then loaded, and the volume needs `volume salvage` if two other members have lost their logs too.
 
-**Open.** Zeros that arrive before any start has seen the bad sector are not detected, nor are those in a file that was entirely unreadable. The last group of a file can be torn by a power loss, so only a second synced write per commit could prove that it existed. That was not built.
+Zeros that arrive before any start has seen the bad sector are [another bug](bug-zeroed-end-of-log-file-is-not-detected.md).
 
-**Test:** `TestHistoryIsNotRestoredAfterABadSectorIsZeroed`, `TestKnownIssueZeroedEndOfALogFileIsNotDetected`.
+**Test:** `TestHistoryIsNotRestoredAfterABadSectorIsZeroed`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -198,4 +199,5 @@ func (s *Store) indexGroupLocked(synced *group) {
 	file.writeOffset += int64(alignUp(len(synced.buffer)))
 	file.entryCount += uint32(len(synced.entries))
 	file.synced = syncedEntries{salt: file.salt, count: file.entryCount}
+	notify.Send(s.wakeCountRecorder)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,14 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
+	var counts entryCounts
+	err = s.retryMediaErrors(s.getCountsPath(), func() (err error) {
+		counts, err = s.readCounts()
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isMediaError(err) {
+		return err
+	}
 	hasLoss := len(missingNames) > 0
 	if hasLoss {
 		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
@@ -65,7 +74,7 @@ func (s *Store) loadDirectory() error {
 			continue
 		}
 		s.lastFileNumber = max(s.lastFileNumber, number)
-		err = s.retryMediaErrors(path, func() error { return s.loadFile(path) })
+		err = s.retryMediaErrors(path, func() error { return s.loadFile(path, counts) })
 		switch {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
@@ -166,7 +175,7 @@ func (s *Store) lockDirectory() (err error) {
 }
 
 // loadFile retires a file and indexes its valid entries, also if it then returns ErrCorrupt.
-func (s *Store) loadFile(path string) error {
+func (s *Store) loadFile(path string, counts entryCounts) error {
 	handle, err := s.openHandle(path)
 	if err != nil {
 		return err
@@ -179,7 +188,7 @@ func (s *Store) loadFile(path string) error {
 	s.files, s.retiredFiles = append(s.files, file), append(s.retiredFiles, file)
 	s.fileBytes += file.size
 	file.usedSize = int64(measureUsedSize(content))
-	err = s.scanFile(file, content, s.indexEntryLocked)
+	err = s.scanFile(file, content, counts, s.indexEntryLocked)
 	file.isDamaged = err != nil
 	return err
 }
@@ -191,12 +200,12 @@ func (s *Store) indexEntryLocked(stored entry, located location) {
 }
 
 // scanFile sets file.salt and file.synced, and visits the valid batches of content, also if it then returns ErrCorrupt.
-func (s *Store) scanFile(file *logFile, content []byte, visit func(entry, location)) (err error) {
+func (s *Store) scanFile(file *logFile, content []byte, counts entryCounts, visit func(entry, location)) (err error) {
 	if file.salt, err = decodeFileHeader(content); errors.Is(err, ErrUnknownFormat) {
 		return err
 	} else if err != nil {
 		var isFound bool
-		if file.salt, isFound = findEntrySalt(content); !isFound {
+		if file.salt, isFound = findEntrySalt(content, counts); !isFound {
 			return err
 		}
 	}
@@ -206,21 +215,23 @@ func (s *Store) scanFile(file *logFile, content []byte, visit func(entry, locati
 			visit(stored, s.locateBatch(stored.batch, file, offset))
 		}
 	})
-	if hasGap || file.isTruncated() {
+	if hasGap || file.synced.count < counts[file.salt] || file.isTruncated() {
 		return ErrCorrupt
 	}
 	return err
 }
 
-// findEntrySalt returns the salt of the first entry, for a file without a valid header.
-// It may be from an earlier use of the file, whose batches the next sweep discards again.
-func findEntrySalt(content []byte) (_ salt, isFound bool) {
-	if len(content) < pageSize+entryHeaderSize {
-		return 0, false
+// findEntrySalt returns the salt of the first valid group, for a file without a valid header. Payload can imitate a group on any page but the
+// first, so the salt of a later one must be in counts. It may be from an earlier use of the file, whose batches the next sweep discards again.
+func findEntrySalt(content []byte, counts entryCounts) (_ salt, isFound bool) {
+	for offset := pageSize; offset+entryHeaderSize <= len(content); offset += pageSize {
+		if candidate := salt(byteOrder.Uint64(content[offset:])); offset == pageSize || counts[candidate] > 0 {
+			if _, isValid := decodeEntry(content[offset:], candidate); isValid {
+				return candidate, true
+			}
+		}
 	}
-	candidate := salt(byteOrder.Uint64(content[pageSize:]))
-	_, isFound = decodeEntry(content[pageSize:], candidate)
-	return candidate, isFound
+	return 0, false
 }
 
 // prepareRead sets f.size and f.identity, and makes later reads return only synced content.

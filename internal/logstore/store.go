@@ -27,6 +27,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -86,6 +87,10 @@ type Store struct {
 	closing       chan struct{}
 	wakeAllocator chan struct{}
 	wakeRelocator chan struct{}
+	// wakeCountRecorder follows each commit.
+	wakeCountRecorder chan struct{}
+	// countsOffset is where this process writes in the counts file.
+	countsOffset int64
 	// A change of history needs both historyMutex and mutex.
 	history bootHistory
 	// suspended is the stored suspension. After Open, it belongs to runUnreadableFileLoader.
@@ -149,21 +154,23 @@ func Open(config Config) (*Store, error) {
 	config.MaxFileSize = cmp.Or(config.MaxFileSize, defaultMaxFileSize)
 
 	s := &Store{
-		config:        config,
-		targetBytes:   math.MaxInt64,
-		closing:       make(chan struct{}),
-		wakeAllocator: make(chan struct{}, 1),
-		wakeRelocator: make(chan struct{}, 1),
-		eraseLock:     semaphore.NewWeighted(1),
-		maintenance:   config.Scheduler.NewFlow(scheduling.ClassMaintenance),
-		segments:      make(map[id.Segment]*segment),
+		config:            config,
+		targetBytes:       math.MaxInt64,
+		closing:           make(chan struct{}),
+		wakeAllocator:     make(chan struct{}, 1),
+		wakeRelocator:     make(chan struct{}, 1),
+		wakeCountRecorder: make(chan struct{}, 1),
+		eraseLock:         semaphore.NewWeighted(1),
+		maintenance:       config.Scheduler.NewFlow(scheduling.ClassMaintenance),
+		segments:          make(map[id.Segment]*segment),
 	}
 	s.groupQueued.L = &s.mutex
 	s.fileAllocated.L = &s.mutex
 	if err := s.loadDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log store %s: %w", config.Directory, err), s.closeFiles())
 	}
-	s.minFileBytes = s.limitPreallocation()
+	s.minFileBytes, s.countsOffset = s.limitPreallocation(), s.selectCountsOffset()
+	notify.Send(s.wakeCountRecorder) // The previous process may not have recorded its last commits.
 	s.metrics = newMetrics(config.Registerer, s)
 	for range committerCount {
 		s.workers.Go(s.runCommitter)
@@ -172,6 +179,7 @@ func Open(config Config) (*Store, error) {
 	s.workers.Go(s.runRelocator)
 	s.workers.Go(s.runDiskMonitor)
 	s.workers.Go(s.runFileReplacer)
+	s.workers.Go(s.runCountRecorder)
 	s.workers.Go(s.runUnreadableFileLoader)
 	return s, nil
 }
@@ -189,6 +197,7 @@ func (s *Store) Close() error {
 	s.groupQueued.Broadcast()
 	s.fileAllocated.Broadcast()
 	s.workers.Wait()
+	_ = s.recordCounts() // After a failure, the earlier counts remain valid.
 	return s.closeFiles()
 }
 

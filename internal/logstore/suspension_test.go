@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func failReadsWithPrefixes(disk vfs.FS, pathPrefixes ...string) vfs.FS {
@@ -209,16 +208,12 @@ func TestHistoryIsNotRestoredAfterABadSectorIsZeroed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueZeroedEndOfALogFileIsNotDetected(t *testing.T) {
+func TestZeroedEndOfALogFileCountsAsALoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := createUsedDisk(t)
 		zeroLastPage(t, disk, func([]byte) {})
 		state := openStore(t, disk, firstBoot+1).sealAndVerify(testSegment)
 		require.Equal(t, []Run{{1, 2, 2}}, state.Runs)
-		var violation error
-		if state.Integrity != IntegrityLost {
-			violation = errors.New("a synced batch is missing, and the segment does not count as lost")
-		}
-		testenv.ExpectFailure(t, violation)
+		require.Equal(t, IntegrityLost, state.Integrity)
 	})
 }

@@ -59,7 +59,8 @@ func (s *Store) loadReadablePages(ctx context.Context, target *unreadableFile) e
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	err = s.scanFile(file, content, func(stored entry, located location) {
+	counts, _ := s.readCounts() // As at a start, unreadable counts prove no loss.
+	err = s.scanFile(file, content, counts, func(stored entry, located location) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if known := s.segments[stored.segment]; known == nil || !known.hasIntactCopy(located) {
