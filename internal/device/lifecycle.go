@@ -99,7 +99,19 @@ func (s *Set) loadEntries() error {
 	}
 	entries := map[Key]*entry{}
 	var intactDevices []kernel.Device
+	deviceCounts := map[Key]int{}
+	for _, key := range keys {
+		deviceCounts[key]++
+	}
 	for device, key := range keys {
+		// A removed NBD device that is still open has the key of its successor.
+		if deviceCounts[key] > 1 && device.Driver == kernel.DriverNBD {
+			if isDisconnected, err := device.IsDisconnected(s.ctx); err != nil {
+				return err
+			} else if isDisconnected {
+				continue
+			}
+		}
 		switch _, isConnected := s.connections.Get(device.GetName()); {
 		case !isConnected && device.Driver == kernel.DriverLoop:
 			s.config.Logger.Error("block device has failed, because the node and its holder both exited", "device", device.GetPath())
@@ -181,6 +193,7 @@ func (s *Set) startSession(e *entry, device kernel.Device, backend blockio.Backe
 	return err
 }
 
+// resumeDevice leaves e without a device if that was disconnected.
 func (s *Set) resumeDevice(ctx context.Context, e *entry, backend blockio.Backend) error {
 	needsSession := e.backend != backend
 	if needsSession {
@@ -196,6 +209,9 @@ func (s *Set) resumeDevice(ctx context.Context, e *entry, backend blockio.Backen
 			e.stopSession()
 			return err
 		}
+	}
+	if e.session.isDisconnected.Load() {
+		return s.removeDevice(e)
 	}
 	return e.session.resizeDevice()
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,4 +107,23 @@ func TestDeviceSurvivesDeletionOfHolderSocketDuringRestart(t *testing.T) {
 	s = restartSet(t, s, func() { require.NoError(t, os.Remove(s.getHolderConfig().SocketPath)) })
 	require.Equal(t, file.Name(), attachAndOpen(t, s, testKey, backend).Name())
 	require.NoError(t, getError(file.WriteAt(generateBlocks(t, 1), 0)))
+}
+
+func TestRemovedDeviceIsReplacedWhileItIsOpen(t *testing.T) {
+	s, backend := newTestSet(t), newTestBackend()
+	removed := attachAndOpen(t, s, testKey, backend)
+	s = restartSet(t, s, func() { require.NoError(t, RemoveAll(s.config)) })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	_, err := s.Attach(ctx, testKey, backend, backend.sectorSize)
+	require.NoError(t, err)
+	successor := attachAndOpen(t, s, testKey, backend)
+	require.NotEqual(t, removed.Name(), successor.Name())
+
+	for range 3 { // Both devices have one label, and are listed in random order.
+		s = restartSet(t, s, func() {})
+		require.Equal(t, successor.Name(), attachAndOpen(t, s, testKey, backend).Name())
+		require.NoError(t, getError(successor.WriteAt(generateBlocks(t, 1), 0)))
+	}
+	require.Error(t, getError(removed.WriteAt(generateBlocks(t, 1), 0)))
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -40,6 +41,8 @@ type session struct {
 	deferredStop sync.Once
 	// resendIntervalMutex limits the reconnections to one child process that may wait for the requests in flight.
 	resendIntervalMutex sync.Mutex
+	// isDisconnected means that another process has removed the NBD device.
+	isDisconnected atomic.Bool
 
 	mutex  sync.Mutex
 	server io.Closer
@@ -189,6 +192,11 @@ func (s *session) reconnectNBDDevice() {
 		if err == nil {
 			s.restoreResendInterval()
 		} else if s.ctx.Err() == nil {
+			if isDisconnected, _ := s.device.IsDisconnected(s.ctx); isDisconnected { // The next attempt repeats a failed query.
+				s.logger.Error("block device has failed, because another process has disconnected it")
+				s.isDisconnected.Store(true)
+				return nil
+			}
 			s.logger.Warn("cannot reconnect the block device; retrying", "error", err)
 		}
 		return err

@@ -133,12 +133,11 @@ func (s *Set) attachEntry(
 	if err = cmp.Or(s.ctx.Err(), ctx.Err()); err == nil {
 		err = s.removeFailedDevice(e, backend)
 	}
-	switch {
-	case err != nil:
-	case e.hasDevice():
+	if err == nil && e.hasDevice() {
 		e.device.SectorSize = sectorSize
 		err = s.resumeDevice(ctx, e, backend)
-	default:
+	}
+	if err == nil && !e.hasDevice() {
 		err = s.createDevice(ctx, e, key, backend, sectorSize)
 	}
 	if ctx.Err() != nil {

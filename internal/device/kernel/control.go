@@ -30,6 +30,8 @@ const (
 	operationDeleteWhenClosed operation = "delete-when-closed"
 	// operationSetResendInterval is for an NBD device.
 	operationSetResendInterval operation = "set-resend-interval"
+	// operationQueryDisconnected is for an NBD device. It prints a boolean.
+	operationQueryDisconnected operation = "query-disconnected"
 	// operationQueryBacking is for controlRequest.LoopPaths, and has no Device.
 	operationQueryBacking operation = "query-backing"
 )
@@ -61,6 +63,12 @@ func (d Device) Create(ctx context.Context, source *os.File, sizeBytes uint64, r
 func (d Device) Reconnect(ctx context.Context, socket *os.File, readOnly bool) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect, ReadOnly: readOnly}, socket)
 	return err
+}
+
+// IsDisconnected reports whether an NBD device was removed. It keeps its label until its last close, but accepts no socket.
+func (d Device) IsDisconnected(ctx context.Context) (bool, error) {
+	output, err := runChild(ctx, controlRequest{Device: d, Operation: operationQueryDisconnected})
+	return output == "true", err
 }
 
 // DrainRequests waits for the requests in flight, if the kernel's Resize would. Unlike Resize, it does not block Reconnect.
@@ -161,6 +169,10 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 		return request.deleteLoopNodeWhenClosed(ctx)
 	case request.Operation == operationQueryBacking:
 		return queryBackingNumbers(request.LoopPaths, stdout)
+	case request.Operation == operationQueryDisconnected:
+		isDisconnected, err := request.queryDisconnected()
+		fmt.Fprint(stdout, isDisconnected)
+		return err
 	case isMissing && (request.Operation == operationRemove || request.Operation == operationFindUser):
 		return nil
 	case isMissing:

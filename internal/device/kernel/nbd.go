@@ -8,6 +8,7 @@ import (
 
 	"github.com/mdlayher/genetlink"
 	"github.com/mdlayher/netlink"
+	"golang.org/x/sys/unix"
 )
 
 // Values from include/uapi/linux/nbd-netlink.h and nbd.h.
@@ -112,6 +113,16 @@ func controlNBD(request controlRequest) error {
 	default:
 		return fmt.Errorf("an NBD device has no operation %q", request.Operation)
 	}
+}
+
+// queryDisconnected sends a reconfiguration that changes nothing. The driver
+// answers EINVAL only if no configured device has this index and label.
+func (d Device) queryDisconnected() (bool, error) {
+	err := sendNBDCommand(nbdCommandReconfigure, newNBDAttributes(d))
+	if errors.Is(err, unix.EINVAL) {
+		return true, nil
+	}
+	return false, err
 }
 
 func createNBDDevice(request controlRequest) error {
