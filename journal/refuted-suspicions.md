@@ -8,6 +8,7 @@ Most of the evidence below is reading, which is weaker than a run.
 | Suspicion | Evidence |
 | --- | --- |
 | The abort of one volume of a group move leaves the others `warming`. | It does, in a run with a paused destination. The command fails and names the aborted volume, and fences no writer. The others are in the documented state of an interrupted command, and its repetition moved all three with their content. |
+| A detach hangs beside a hung loop device of another program. | In a guest, a loop device's FUSE server was stopped: when idle, with writes in flight, and with two blocked `losetup` commands. Each detach succeeded in about 3.5 s instead of 1.4 to 1.8 s, which is [the bounded cost of the query](bug-detach-ignores-loop-device-of-container.md). |
 | The `csi` role destroys history by deleting a snapshot that is older than the retention. | It can delete only a snapshot named `csi-...`, which Kubernetes requires. That stays recoverable for the retention, counted from the deletion, and a hold keeps it. `TestSnapshotDeletedByCSIIsRecoverableForTheRetention` shows both. |
 | A forced attach renews its precondition and fences a successor. | By reading. It has not returned a writer yet, so it is concurrent with the attach that it fences. The same suspicion was [real for a detach and a delete](bug-detach-renews-precondition-against-successor.md). |
 | An attach checks for an unfinished restore outside its transaction. | By reading. The result equals an attach just before the first volume was restored. A restore of the same volume in between raises the epoch, and the attach is checked again. |

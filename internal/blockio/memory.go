@@ -22,6 +22,10 @@ type Memory struct {
 	// first, so that they leave some repeatQuota to the exports whose Backend answers again.
 	isBlocked    atomic.Bool
 	blockedQuota *scheduling.MemoryAccount
+	// Before blockedQuota, one repetition takes probeSlot, and the others extraQuota. That leaves
+	// room for one read of each blocked export, which completes as soon as its Backend answers again.
+	probeSlot  chan struct{}
+	extraQuota *scheduling.MemoryAccount
 
 	budget *scheduling.MemoryBudget
 }
@@ -31,6 +35,7 @@ func NewMemory(budget *scheduling.MemoryBudget) *Memory {
 	return &Memory{
 		Buffers: budget.ConnectionBuffers.NewAccount(), smallReplies: budget.Replies.NewAccount(), largeReplies: budget.Replies.NewAccount(),
 		repeatQuota: budget.RepeatedReads.NewAccount(), repeatedReplies: budget.Replies.NewAccount(), blockedQuota: budget.BlockedReads.NewAccount(), budget: budget,
+		probeSlot: make(chan struct{}, 1), extraQuota: budget.ExtraBlockedReads.NewAccount(),
 	}
 }
 
@@ -79,9 +84,8 @@ func (repeatMemory) tryReserve(int64) bool { return false }
 
 func (m repeatMemory) reserve(ctx context.Context, r *Request) error {
 	byteCount := r.computeReplyMemory()
-	if r.blockedQuotaBytes = 0; m.isBlocked.Load() {
-		r.blockedQuotaBytes = min(byteCount, m.budget.BlockedReads.GetHeavyCapacity())
-		if err := m.blockedQuota.Reserve(ctx, r.blockedQuotaBytes); err != nil {
+	if m.isBlocked.Load() {
+		if err := m.reserveBlockedQuota(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -92,7 +96,7 @@ func (m repeatMemory) reserve(ctx context.Context, r *Request) error {
 		}
 	}
 	if err != nil {
-		m.blockedQuota.Release(r.blockedQuotaBytes)
+		m.releaseBlockedQuota(r)
 	}
 	return err
 }
@@ -101,7 +105,39 @@ func (m repeatMemory) release(r *Request) {
 	byteCount := r.computeReplyMemory()
 	m.repeatedReplies.Release(byteCount)
 	m.repeatQuota.Release(m.computeQuota(byteCount))
+	m.releaseBlockedQuota(r)
+}
+
+// reserveBlockedQuota reserves nothing if it fails.
+func (m repeatMemory) reserveBlockedQuota(ctx context.Context, r *Request) error {
+	extraBytes := min(r.computeReplyMemory(), m.budget.ExtraBlockedReads.GetHeavyCapacity())
+	extra := m.extraQuota.StartReservation(extraBytes)
+	select {
+	case m.probeSlot <- struct{}{}:
+		extra.Cancel()
+		r.hasProbeSlot = true
+	case <-extra.Granted():
+		r.extraQuotaBytes = extraBytes
+	case <-ctx.Done():
+		extra.Cancel()
+		return context.Cause(ctx)
+	}
+	blockedBytes := min(r.computeReplyMemory(), m.budget.BlockedReads.GetHeavyCapacity())
+	if err := m.blockedQuota.Reserve(ctx, blockedBytes); err != nil {
+		m.releaseBlockedQuota(r)
+		return err
+	}
+	r.blockedQuotaBytes = blockedBytes
+	return nil
+}
+
+func (m repeatMemory) releaseBlockedQuota(r *Request) {
 	m.blockedQuota.Release(r.blockedQuotaBytes)
+	m.extraQuota.Release(r.extraQuotaBytes)
+	if r.hasProbeSlot {
+		<-m.probeSlot
+	}
+	r.blockedQuotaBytes, r.extraQuotaBytes, r.hasProbeSlot = 0, 0, false
 }
 
 func (m repeatMemory) isContended() bool { return m.budget.HasWaitingReads() }

@@ -2,6 +2,8 @@ package blockio
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 const localOffset, remoteOffset block.Offset = 0, 1 << 30
@@ -158,4 +161,37 @@ func TestPreemptedReadsResumeWhileOtherExportsStayBlocked(t *testing.T) {
 			require.Zero(t, budget.Replies.GetUsedBytes()+budget.RepeatedReads.GetUsedBytes()+budget.BlockedReads.GetUsedBytes())
 		})
 	}
+}
+
+// checkReadsResume returns an error unless the reads of an export end soon after its outage, beside blockedCount blocked exports.
+func checkReadsResume(t *testing.T, blockedCount int, outage time.Duration) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount, length, timeout = 128, 256 << 10, 3 * time.Second
+		budget, outageEnd, linkRestored := scheduling.NewMemoryBudget(scheduling.DefaultMemoryBytes, nil), make(chan time.Time), make(chan time.Time)
+		for range blockedCount {
+			newTestExport(t, &delayedBackend{waitForRemote: func() <-chan time.Time { return linkRestored }}, budget).startReads(4, remoteOffset, length)
+		}
+		time.Sleep(10 * time.Minute)
+		local := newTestExport(t, &delayedBackend{waitForRemote: func() <-chan time.Time { return outageEnd }}, budget)
+		local.startReads(readCount, remoteOffset, length)
+		time.Sleep(outage)
+		close(outageEnd)
+		time.Sleep(timeout)
+		if resultCount := local.resultCount.Load(); resultCount != readCount {
+			violation = fmt.Errorf("%d of %d reads had ended %s after an outage of %s", resultCount, readCount, timeout, outage)
+		}
+		close(linkRestored)
+		synctest.Wait()
+		require.EqualValues(t, readCount, local.resultCount.Load())
+		require.Zero(t, budget.Replies.GetUsedBytes()+budget.BlockedReads.GetUsedBytes()+budget.ExtraBlockedReads.GetUsedBytes())
+	})
+	return violation
+}
+
+func TestReadsResumeAfterALongOutageBesideBlockedExports(t *testing.T) {
+	require.NoError(t, errors.Join(checkReadsResume(t, 40, 20*time.Second), checkReadsResume(t, 40, 45*time.Second)))
+}
+
+func TestKnownIssueReadsTakeTurnsWithManyBlockedExports(t *testing.T) {
+	testenv.ExpectFailure(t, errors.Join(checkReadsResume(t, 200, 20*time.Second), checkReadsResume(t, 200, 45*time.Second)))
 }

@@ -63,6 +63,9 @@ type Request struct {
 	preemptionCount int
 	// blockedQuotaBytes is what a repetition has reserved of Memory.blockedQuota.
 	blockedQuotaBytes int64
+	// A repetition with blockedQuotaBytes holds either Memory.probeSlot, or extraQuotaBytes of Memory.extraQuota.
+	hasProbeSlot    bool
+	extraQuotaBytes int64
 }
 
 // NewRequest returns a request whose results go to replier.

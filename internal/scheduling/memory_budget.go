@@ -30,6 +30,8 @@ type MemoryBudget struct {
 	Payloads *MemoryPool
 	// Tails has the writes from their admission until they are published.
 	Tails *MemoryPool
+	// ExtraBlockedReads is no further memory. It bounds the part of BlockedReads beyond one read of each export.
+	ExtraBlockedReads *MemoryPool
 	// BlockedReads is no further memory. It bounds the part of RepeatedReads of the exports whose last repetition was preempted too.
 	BlockedReads *MemoryPool
 	// RepeatedReads is no further memory. It bounds the part of Replies that preempted reads hold in their later attempts.
@@ -67,6 +69,7 @@ func NewMemoryBudget(totalBytes int64, registerer prometheus.Registerer) *Memory
 	b.Replies = addPool("replies", max(b.ScaleSize(96<<20), minRequestPoolBytes), 4)
 	b.RepeatedReads = NewMemoryPool(b.Replies.capacityBytes/3, b.Replies.capacityBytes/8)
 	b.BlockedReads = NewMemoryPool(b.Replies.capacityBytes/4, b.RepeatedReads.accountLimitBytes)
+	b.ExtraBlockedReads = NewMemoryPool(b.BlockedReads.capacityBytes/2, b.RepeatedReads.accountLimitBytes)
 	b.PeerRequests = addPool("peer_requests", b.ScaleSize(64<<20), 2)
 	return b
 }
@@ -83,5 +86,5 @@ func (b *MemoryBudget) HasWaitingWrites() bool {
 
 // HasWaitingReads reports whether a read waits for memory.
 func (b *MemoryBudget) HasWaitingReads() bool {
-	return b.Replies.CountWaiting() > 0 || b.RepeatedReads.CountWaiting() > 0 || b.BlockedReads.CountWaiting() > 0
+	return b.Replies.CountWaiting() > 0 || b.RepeatedReads.CountWaiting() > 0 || b.BlockedReads.CountWaiting() > 0 || b.ExtraBlockedReads.CountWaiting() > 0
 }
