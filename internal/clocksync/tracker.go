@@ -43,7 +43,9 @@ type Config struct {
 	Local    clock.Local
 	// ListVoters returns the current voters without blocking.
 	ListVoters func() []id.Node
-	Logger     *slog.Logger
+	// MinVoterCount is the number of voters that the cluster should have. A missing one counts as silent.
+	MinVoterCount int
+	Logger        *slog.Logger
 }
 
 // Tracker implements clock.Tracker by probing the voters.
@@ -136,10 +138,11 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 		return
 	}
 	estimates := slices.Collect(maps.Values(t.voters))
-	median, isCertain := computeMedian(estimates, len(names), t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
+	voterCount := max(len(names), min(t.config.MinVoterCount, 2*len(estimates)-1)) // The estimates must be a majority.
+	median, isCertain := computeMedian(estimates, voterCount, t.ReadInterval().Midpoint(), t.config.Local.ReadMonotonic())
 	if !isCertain && t.median.Load() == nil {
 		expected := t.readVotersClusterTime(ctx, estimates)
-		median, _ = computeMedian(estimates, len(names), expected, t.config.Local.ReadMonotonic())
+		median, _ = computeMedian(estimates, voterCount, expected, t.config.Local.ReadMonotonic())
 	}
 	if isNewOffset := t.storeMedian(median); isNewOffset || isCertain {
 		t.certainAt = start

@@ -126,6 +126,26 @@ func TestMinorityOfSteppedClocksHasNoEffectWhileVotersAreDown(t *testing.T) {
 	}
 }
 
+func TestMinorityOfSteppedClocksHasNoEffectAfterVotersAreDestroyed(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			var destroyedCount atomic.Int64
+			f.tracker = clocksync.NewTracker(clocksync.Config{
+				Endpoint: f.network.AddEndpoint("new"), Local: f.clocks["node"], MinVoterCount: len(voterNames),
+				ListVoters: func() []id.Node { return voterNames[:len(voterNames)-int(destroyedCount.Load())] },
+			})
+			go f.tracker.Run(t.Context())
+			require.NoError(t, f.tracker.WaitUntilSynchronized(t.Context()))
+			f.stepVoters(voterNames[:2], step)
+			for range 2 {
+				destroyedCount.Add(1)
+				f.requireTracking(t, 0, narrowBound)
+			}
+		})
+	}
+}
+
 func TestOffsetIsKeptWithoutMajority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)

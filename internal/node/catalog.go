@@ -46,7 +46,7 @@ func (p *process) openCatalog() (err error) {
 
 	clocksync.RegisterServer(p.endpoint, p.environment.Clock)
 	p.clock = clocksync.NewTracker(clocksync.Config{
-		Endpoint: p.endpoint, Local: p.environment.Clock, Logger: p.logger,
+		Endpoint: p.endpoint, Local: p.environment.Clock, Logger: p.logger, MinVoterCount: len(p.join.Voters),
 		ListVoters: func() []id.Node { return p.members.GetSnapshot().ListVoters() },
 	})
 	if p.revocations, err = revocation.Open(p.catalog, catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath("revocations")}, p.logger); err != nil {
