@@ -199,7 +199,7 @@ func (s *Service) buildReport() report {
 		result.Term, result.HasFullDisk = status.GetTerm(), running.hasFullDisk.Load()
 		result.Phase, result.IsFollowing = PhaseRunning, running.hasCaughtUp.Load() && running.isVerified.Load() && !running.isStalled.Load() && running.getLeader() != 0
 		if running.isLeader() {
-			result.Phase = PhaseLeader
+			result.Phase, result.MemberHistory = PhaseLeader, running.getMemberHistory()
 		}
 	}
 	return result

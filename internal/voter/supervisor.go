@@ -224,6 +224,10 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 		case isNamed: // The leader replaces the member once the node has registered its new address.
 			s.markReady()
 		default:
+			if err = s.checkReplicaObsolete(result); err != nil {
+				s.recordFailure(err)
+				break
+			}
 			s.idleAsNonVoter(ctx)
 			waitStart, failedCopyCount = time.Now(), 0
 		}

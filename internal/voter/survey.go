@@ -63,6 +63,8 @@ type report struct {
 	IsReplicaFaulty bool `json:",omitempty"`
 	// HasFullDisk means that the running member has only its allocated space.
 	HasFullDisk bool `json:",omitempty"`
+	// MemberHistory is nil unless the member is the leader. Earlier releases send none.
+	MemberHistory *memberHistory `json:",omitempty"`
 	// AwaitsRelease means that the replica is faulty, and may have commits that the intact quorum lacks.
 	AwaitsRelease bool `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.

@@ -1,0 +1,44 @@
+package voter
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+// memberHistory lists every member that the log has added through Index, removed ones included.
+type memberHistory struct {
+	Index     uint64
+	MemberIDs []types.ID
+}
+
+func (s *server) getMemberHistory() *memberHistory {
+	cluster := s.etcd.Cluster().(*etcdmembership.RaftCluster)
+	history := &memberHistory{Index: s.etcd.AppliedIndex()}
+	history.MemberIDs = cluster.MemberIDs() // In this order, a concurrent change hides no member.
+	cluster.Lock()
+	defer cluster.Unlock()
+	history.MemberIDs = slices.AppendSeq(history.MemberIDs, maps.Keys(*getPrivateField[map[types.ID]bool](cluster, "removed")))
+	return history
+}
+
+// checkReplicaObsolete returns an error if the leader in result has never had the member of this node's replica. The running
+// group has then lost commits that the replica has. See journal/bug-former-voters-revive-older-catalog.md.
+func (s *Service) checkReplicaObsolete(result *survey) error {
+	leader, _ := result.findLeader()
+	history := leader.MemberHistory
+	if history == nil {
+		return nil
+	}
+	own, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
+	hasDiverged := err == nil && own.log.ClusterID == result.newest.ClusterID && own.configuration.isEstablished() &&
+		history.Index >= own.database.index && !slices.Contains(history.MemberIDs, own.log.MemberID)
+	if !hasDiverged {
+		return nil
+	}
+	return fmt.Errorf("the running catalog has started from older disks, and lacks commits of the replica in %s; stop all nodes, "+
+		"save that replica with `varve cluster salvage` and restore it, or delete it to give up those commits", s.getPath(replicaDirectoryName))
+}
