@@ -2,11 +2,16 @@
 
 Suspected by a model reading the code, and reproduced by another on ext4 over a disk with bad sectors, after evicting the database from the page cache.
 
-**Cause.** bbolt reads through a mapping, so the error is a `SIGBUS` on one of etcd's goroutines. Go recovers from that only on a goroutine that has asked for it, and etcd has no hook for that.
+**Cause.** bbolt reads through a mapping, so the error is a `SIGBUS` on one of etcd's goroutines. Go recovers from that only on a goroutine that has asked for it.
 
 **Fix.** The voter locks the database's pages in memory, and repeats that within 250 ms after the database has grown or was replaced. The next start finds the bad sector, and replaces the replica.
 etcd's own option was rejected: it has no limit, locks the file's holes too, and makes a refused lock fatal.
 
-**Cost.** Up to an eighth of the memory budget cannot be evicted. The pages beyond that remain exposed, and so do all new ones beyond `RLIMIT_MEMLOCK` in a process without `CAP_IPC_LOCK`, which logs a warning. The unit and the chart run with that capability.
+The goroutines that read old pages also recover from the fault, and fail only the member: those of requests, of the applier and of compactions. The applier closes the database first, because a deferred call of etcd marks the interrupted entry as applied.
 
-**Test.** `TestGrownDatabaseIsLockedInMemory`.
+**Cost.** Up to an eighth of the memory budget cannot be evicted. The pages beyond that are not locked, and neither are new ones beyond `RLIMIT_MEMLOCK` in a process without `CAP_IPC_LOCK`, which logs a warning. The unit and the chart run with that capability.
+
+**Open.** etcd starts the goroutines of its periodic commit, its version monitor and the catch-up of watches itself, with no frame that could recover. They read recently written pages, and still end the process if such a page is unlocked, evicted and unreadable.
+A wrapper of the backend cannot guard them, because they use the mapped bytes after it has returned. Locking all of a database of up to 8 GiB would exceed the memory budget.
+
+**Test.** `TestGrownDatabaseIsLockedInMemory`, `TestUnreadableDatabasePageStopsOnlyTheMember`, `TestKnownIssueWatchOfAnUnreadableDatabasePageEndsTheNode`.

@@ -140,6 +140,7 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		verificationRequests: make(chan struct{}, 1), failure: failure,
 	}
 	running.replaceLogStorage(replicaDirectory)
+	running.installFaultGuards()
 	if view != nil {
 		err = errors.Join(view.redirectLog(running.log.log), view.redirectDatabase(etcd))
 	}
@@ -154,8 +155,8 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 	running.peerHandler = etcdhttp.NewPeerHandler(etcdConfig.Logger, etcd)
 	running.heartbeats.monitor, running.heartbeats.hasPending = s.monitor, make(chan struct{}, 1)
 	running.grpcServer = v3rpc.Server(etcd, nil, running.cancelAtLeaderChange,
-		grpc.ChainUnaryInterceptor(running.refuseUnverifiedCall, running.refuseAfterFailure, running.enforceQuota),
-		grpc.ChainStreamInterceptor(running.refuseUnverifiedStream),
+		grpc.ChainUnaryInterceptor(running.guardCall, running.refuseUnverifiedCall, running.refuseAfterFailure, running.enforceQuota),
+		grpc.ChainStreamInterceptor(running.guardStream, running.refuseUnverifiedStream),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: catalog.KeepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: catalog.KeepaliveInterval / 2, PermitWithoutStream: true}))
