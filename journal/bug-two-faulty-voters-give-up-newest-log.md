@@ -8,5 +8,6 @@ its third holder must have an older disk, and the other voters must start before
 **Fix.** A voter reports its fault before the survey on which it decides, and no other counts its replica as intact. The fault ends once all files were read and written again.
 
 **Cost.** If two faulty replicas have the newest log, the cold start waits until one recovers or both are released.
+That wait is necessary: the faults may pass, and the third holder of the last commit may have an older disk. The status names both nodes.
 
-**Test.** `TestFaultyReplicasDoNotCoverEachOthersLogs`.
+**Test.** `TestFaultyReplicasDoNotCoverEachOthersLogs`, `TestColdStartProceedsAfterTheReleaseOfTwoFaultyReplicas`.

@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func TestRestoredCatalogListsANodeThatJoinedAfterTheBackup(t *testing.T) {
@@ -108,5 +110,32 @@ func TestRestoredCatalogOmitsANodeThatWasRemovedBeforeTheBackup(t *testing.T) {
 		startAgent(t, store.NewClient(), "subject", "host-1", directory).stop()
 		restoreBackup()
 		require.Equal(t, "host-1", observer.getSubject().Address, "the node has joined again after the backup")
+	})
+}
+
+func TestKnownIssueNodeThatAnEarlierReleaseRemovedJoinsARestoredCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, directory := startMonitoredStore(t), t.TempDir()
+		observer, metadata := startAgent(t, store.NewClient(), "observer", "host-0", t.TempDir()), catalog.New(store)
+		startAgent(t, store.NewClient(), "subject", "host-1", directory).stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, observer.RemoveNode(t.Context(), "subject"))
+		// Release 0.2.0 writes no removal record.
+		require.NoError(t, catalog.NewCollection[any](metadata, catalog.MemberCollection).Delete(t.Context(), "removal/subject"))
+		backup, err := metadata.CreateBackup(t.Context(), clock.FromTime(time.Now()))
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		observer.store.SetUnavailable(true)
+		require.NoError(t, store.RestoreBackup(backup, clock.FromTime(time.Now())))
+		observer.store.SetUnavailable(false)
+		time.Sleep(time.Minute)
+		require.Zero(t, observer.getSubject())
+
+		startAgent(t, store.NewClient(), "subject", "host-1", directory)
+		var violation error
+		if observer.getSubject().Up {
+			violation = errors.New("the removed node is a member again")
+		}
+		testenv.ExpectFailure(t, violation)
 	})
 }

@@ -144,3 +144,24 @@ func TestFaultyReplicasDoNotCoverEachOthersLogs(t *testing.T) {
 	services[2].replica.log.Index = 11
 	require.Equal(t, 2, updateOnOneSurvey())
 }
+
+func TestColdStartProceedsAfterTheReleaseOfTwoFaultyReplicas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 5, time.Hour)
+	c.waitUntilRedundant()
+	c.createVolume("committed")
+	c.killNodes(c.listIndexes()...)
+	for index := range 2 { // An entry of a later term makes these logs the newest.
+		position := c.readLogPosition(index)
+		appendLogEntry(t, c.getReplicaPath(index), &raftpb.Entry{Term: new(position.CurrentTerm + 100), Index: new(position.Index + 1)})
+		replaceWithBadSector(t, filepath.Join(c.getReplicaPath(index), incarnationFileName))
+	}
+	c.startNodes(c.listIndexes()...)
+	c.waitUntil("the status names both faulty replicas", func() bool { return len(c.service.GetStatus(c.ctx).Faulty) == 2 })
+	require.False(t, c.service.GetStatus(c.ctx).Available)
+
+	c.declareDestroyed(0)
+	c.declareDestroyed(1)
+	c.waitUntilFollowing(c.listIndexes()...)
+	c.requireVolumes("committed")
+}
