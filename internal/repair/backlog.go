@@ -74,6 +74,8 @@ type workItem struct {
 	awaitsDrop bool
 	// predecessors are the previous owners, whose copies count until this owner has completed the item.
 	predecessors []id.Node
+	// delegatedHolders is task.holders of the last task that ended with errDelegated.
+	delegatedHolders []holder
 }
 
 func (w *workItem) addPredecessors(before, after []holder) {

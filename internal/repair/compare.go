@@ -33,13 +33,17 @@ func (s *Service) pullPartition(ctx context.Context, current task) error {
 	// order spreads a repair over both remaining owners.
 	owners := slices.Clone(current.holders[:placement.OwnerCount])
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	var failure error
+	var failure, delegation error
 	for _, source := range slices.Concat(current.holders[placement.OwnerCount:], owners) {
 		if source.isUp && source.name != s.self {
-			failure = cmp.Or(failure, s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1))
+			if err := s.pullRange(ctx, current, source.name, current.view.getRange(current.partition), 1); errors.Is(err, errDelegated) {
+				delegation = err
+			} else {
+				failure = cmp.Or(failure, err)
+			}
 		}
 	}
-	return failure
+	return cmp.Or(failure, delegation)
 }
 
 // pullRange visits each range once, so it ends under any rate of puts.
@@ -61,12 +65,15 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 	if current.mayHaveSingleCopy() {
 		origin.flow, origin.isBusy = s.throttle.urgentFlow, false
 	}
-	unavailableCount, err := s.copyEntries(ctx, origin, response.Entries)
+	copied, err := s.copyOrDelegate(ctx, origin, response.Entries, current.mayDelegate)
 	if err != nil {
 		return err
 	}
 	var result error
-	if (unavailableCount > 0 || response.HasUnrecordedLoss) && slices.ContainsFunc(current.holders, holder.isUnreachableFormer) {
+	if copied.isDelegated {
+		result = errDelegated
+	}
+	if (copied.unavailableCount > 0 || response.HasUnrecordedLoss) && slices.ContainsFunc(current.holders, holder.isUnreachableFormer) {
 		result = errUnrecordedLoss
 	}
 	for _, part := range response.Unlisted {
@@ -75,9 +82,12 @@ func (s *Service) pullRange(ctx context.Context, current task, source id.Node, h
 				return err
 			}
 		}
-		if err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); errors.Is(err, errUnrecordedLoss) {
+		switch err := s.pullRange(ctx, current, source, part.Range, selectPartCount(part)); {
+		case errors.Is(err, errUnrecordedLoss):
 			result = err
-		} else if err != nil {
+		case errors.Is(err, errDelegated):
+			result = cmp.Or(result, err)
+		case err != nil:
 			return err
 		}
 	}

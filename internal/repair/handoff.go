@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,7 +34,10 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 		if err := errors.Join(ctx.Err(), s.requireTable(ctx, s.self, latest.table.Version)); err != nil {
 			return err
 		}
-		offer := offerRequest{Version: latest.table.Version, Partition: current.partition, IsDegraded: current.isDegraded, IsBusy: !s.config.Scheduler.IsIdle()}
+		offer := offerRequest{
+			Version: latest.table.Version, Partition: current.partition,
+			IsDegraded: current.isDegraded, IsBusy: !s.config.Scheduler.IsIdle(), MayDelegate: current.mayDelegate,
+		}
 		err := s.config.Store.Scan(remaining, func(entry blockstore.Entry) error {
 			if len(offer.Entries) == entriesPerCopy {
 				remaining.First = blockstore.GetPrefix(entry.Hash)
@@ -48,11 +52,14 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 		if len(offer.Entries) == 0 && !offer.IsDegraded {
 			break
 		}
-		if err := s.sendOffer(ctx, latest.listHolders(current.partition)[:placement.OwnerCount], offer); err != nil {
+		if err := s.sendOffer(ctx, latest.listHolders(current.partition)[:placement.OwnerCount], offer); errors.Is(err, errDelegated) {
+			result = err
+			continue
+		} else if err != nil {
 			return err
 		}
 		if current.keepsCopies && len(offer.Entries) > 0 {
-			result = errCopiesKept
+			result = cmp.Or(result, errCopiesKept)
 		} else if err := s.dropOffered(ctx, offer); err != nil {
 			return err
 		}
@@ -60,6 +67,7 @@ func (s *Service) handOffPartition(ctx context.Context, current task) error {
 	return result
 }
 
+// sendOffer returns nil if all owners have the entries, and errDelegated if the others have delegated them.
 func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerRequest) error {
 	if defect.IsEnabled(defect.HandOffToOneOwner) {
 		owners = owners[:1]
@@ -70,13 +78,20 @@ func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerReq
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var calls errgroup.Group
+	var isDelegated atomic.Bool
 	for _, owner := range owners {
 		calls.Go(func() error {
-			_, err := callWhileStoreIsUp[struct{}](ctx, s, owner.name, offerMethod, offer)
+			response, err := callWhileStoreIsUp[offerResponse](ctx, s, owner.name, offerMethod, offer)
+			if response.IsDelegated {
+				isDelegated.Store(true)
+			}
 			return err
 		})
 	}
-	return calls.Wait()
+	if err := calls.Wait(); err != nil || !isDelegated.Load() {
+		return err
+	}
+	return errDelegated
 }
 
 // dropOffered runs under the table of the offer. Under a newer one this node may
@@ -96,18 +111,18 @@ func (s *Service) dropOffered(ctx context.Context, offer offerRequest) error {
 	})
 }
 
-func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequest) (struct{}, error) {
+func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequest) (offerResponse, error) {
 	// The lookups must follow any drop that this node makes under an older table.
 	if err := s.requireTable(ctx, from, offer.Version); err != nil {
-		return struct{}{}, err
+		return offerResponse{}, err
 	}
 	if offer.IsDegraded {
 		s.backlog.addLoss(s.backlog.getView().getRange(offer.Partition))
 	}
 	source := copySource{node: from, version: offer.Version, partition: offer.Partition, flow: s.throttle.repairFlow, isBusy: offer.IsBusy}
-	unavailableCount, err := s.copyEntries(ctx, source, offer.Entries)
-	if unavailableCount > 0 {
-		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, unavailableCount)
+	copied, err := s.copyOrDelegate(ctx, source, offer.Entries, offer.MayDelegate)
+	if copied.unavailableCount > 0 {
+		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, copied.unavailableCount)
 	}
-	return struct{}{}, cmp.Or(err, s.legacyOffers.confirmOffer(s.config.Members.GetSnapshot(), from, offer))
+	return offerResponse{IsDelegated: copied.isDelegated}, cmp.Or(err, s.legacyOffers.confirmOffer(s.config.Members.GetSnapshot(), from, offer))
 }

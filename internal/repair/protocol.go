@@ -18,6 +18,7 @@ var (
 	scrubNodeMethod = transport.Method{Code: 0x0304, Lane: transport.LaneBulk, Name: "repair.scrub_node"}
 	scrubRootMethod = transport.Method{Code: 0x0305, Lane: transport.LaneBulk, Name: "repair.scrub_root"}
 	lookupMethod    = transport.Method{Code: 0x0306, Lane: transport.LaneBulk, Name: "repair.lookup"}
+	delegateMethod  = transport.Method{Code: 0x0307, Lane: transport.LaneBulk, Name: "repair.delegate"}
 	lastPutMethod   = transport.Method{Code: 0x0310, Lane: transport.LaneRead, Name: "repair.last_put"}
 	checkViewMethod = transport.Method{Code: 0x0311, Lane: transport.LaneRead, Name: "repair.check_view"}
 )
@@ -64,7 +65,7 @@ type countedRange struct {
 	BlockCount uint64
 }
 
-// offerRequest succeeds once the owner durably has all Entries.
+// offerRequest succeeds once the owner durably has all Entries, or has delegated them.
 type offerRequest struct {
 	Version   id.TableVersion
 	Partition id.Partition
@@ -72,6 +73,23 @@ type offerRequest struct {
 	// IsDegraded means that the sender may have lost copies that an owner lacks.
 	IsDegraded bool
 	// IsBusy means that the sender serves foreground requests.
+	IsBusy bool
+	// MayDelegate means that the sender accepts offerResponse.IsDelegated. Earlier releases would drop their copies.
+	MayDelegate bool `cbor:",omitempty"`
+}
+
+type offerResponse struct {
+	// IsDelegated means that the owner is full, and that three other holders have what it lacks. The sender must keep its copies.
+	IsDelegated bool `cbor:",omitempty"`
+}
+
+// delegateRequest has the entries that Source has listed and a full owner lacks.
+type delegateRequest struct {
+	Version   id.TableVersion
+	Partition id.Partition
+	Source    id.Node
+	Entries   []stampedHash
+	// IsBusy means that Source serves foreground requests.
 	IsBusy bool
 }
 

@@ -92,7 +92,7 @@ func (s *Service) mayReleaseSelf(ctx context.Context, losses []id.Node, hasSkipp
 	return damage.Value.LostBlockCount == 0, nil
 }
 
-// listCompletedTransfers returns the partitions that have former holders and no work for this node.
+// listCompletedTransfers returns the partitions that have former holders and no work for this node, except for delegated blocks.
 func (b *backlog) listCompletedTransfers() (current *view, partitions []id.Partition) {
 	b.lockAndRefresh()
 	defer b.mutex.Unlock()
@@ -100,11 +100,17 @@ func (b *backlog) listCompletedTransfers() (current *view, partitions []id.Parti
 		return nil, nil
 	}
 	for partition := range id.Partition(b.view.table.GetPartitionCount()) {
-		if len(b.view.table.GetFormerHolders(partition)) > 0 && b.items[partition] == nil {
+		if len(b.view.table.GetFormerHolders(partition)) > 0 && (b.items[partition] == nil || b.isPullDelegated(partition)) {
 			partitions = append(partitions, partition)
 		}
 	}
 	return b.view, partitions
+}
+
+// isPullDelegated reports whether this owner has stored or delegated every block since the last change of the holders or loss.
+func (b *backlog) isPullDelegated(partition id.Partition) bool {
+	item, holders := b.items[partition], b.view.listHolders(partition)
+	return !item.isDegraded && findHolder(holders, b.self).role == roleOwner && slices.Equal(item.delegatedHolders, holders)
 }
 
 // listReleasable returns the former holders that self may release once it has no work for the partition.

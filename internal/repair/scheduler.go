@@ -32,6 +32,8 @@ type task struct {
 	isRecount bool
 	// keepsCopies makes a handoff offer its copies without dropping them.
 	keepsCopies bool
+	// mayDelegate means that the pool's health depends on the task, so it must not wait until a full owner has space.
+	mayDelegate bool
 }
 
 // mayHaveSingleCopy reports whether the partition is degraded with two owners or former holders down.
@@ -101,6 +103,7 @@ func (b *backlog) startTasks(ctx context.Context, start func(context.Context, ta
 		start(taskContext, task{
 			partition: partition, view: b.view, holders: b.view.listHolders(partition), isDegraded: item.isDegraded,
 			isRecount: item.isUncounted, keepsCopies: b.recount.pausesDrops(b.view.members, b.self),
+			mayDelegate: item.isDegraded || item.isUncounted || item.mayHaveStrays || len(item.predecessors) > 0,
 		})
 	}
 	return deadline
@@ -154,7 +157,11 @@ func (b *backlog) finishTask(finished task, err error) {
 	b.runningCount--
 	notify.Send(b.hasWork)
 	hasKeptCopies := errors.Is(err, errCopiesKept)
-	if err == nil || hasKeptCopies {
+	isDelegated := errors.Is(err, errDelegated) && slices.Equal(finished.holders, b.view.listHolders(finished.partition))
+	if isDelegated { // The item stays pending, and is retried until the owner has space.
+		item.isDegraded, item.predecessors, item.delegatedHolders = item.hasNewLoss, nil, finished.holders
+	}
+	if err == nil || hasKeptCopies || isDelegated {
 		item.isUncounted, item.mayHaveStrays = item.isUncounted && !finished.isRecount, false
 		if finished.isDegraded && findHolder(finished.holders, b.self).role != roleOwner {
 			b.lastLossTransfer = time.Now()

@@ -18,7 +18,8 @@
 //     ones are destroyed. A holder that may have the last copy thus stays listed.
 //   - A node whose disks are older than it left them keeps the pool unhealthy until it has scrubbed them.
 //   - A partition is degraded from any event that may have cost a copy until
-//     a comparison that started after that event has completed.
+//     a comparison that started after that event has completed. A full owner completes it
+//     once three other holders have confirmed each block that it lacks.
 //   - After three nodes have lost disks or copies before a repair was complete, the pool is
 //     unhealthy until a walk of all roots has found every retained block.
 //   - After the upgrade from release 0.1.0, the pool is unhealthy until every node has passed
@@ -148,6 +149,7 @@ func NewService(config Config) *Service {
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)
+	transport.HandleTyped(config.Endpoint, delegateMethod, s.handleDelegate)
 	transport.HandleTyped(config.Endpoint, reportMethod, s.handleReport)
 	transport.HandleTyped(config.Endpoint, scrubNodeMethod, s.handleScrubNode)
 	transport.HandleTyped(config.Endpoint, scrubRootMethod, s.handleScrubRoot)

@@ -1,19 +1,20 @@
 package repair
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/placement"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
-	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T) {
@@ -44,7 +45,7 @@ func TestRepairLeavesSpaceForWritesUntilTheMissingNodesAreDestroyed(t *testing.T
 	})
 }
 
-func TestKnownIssueFullOwnerKeepsThePoolUnhealthyAfterARestart(t *testing.T) {
+func TestPoolWithAFullOwnerBecomesHealthyAfterARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		capacityBytes := uint64(16 << 20)
 		f := newFixture(t, pooltest.ClusterOptions{ConfigureStore: func(name id.Node, config *blockstore.Config) {
@@ -62,14 +63,87 @@ func TestKnownIssueFullOwnerKeepsThePoolUnhealthyAfterARestart(t *testing.T) {
 		f.StartNode("n2", f.killNode("n2"))
 		time.Sleep(time.Minute)
 		f.requireThreeCopies(blocks)
-		var violation error
-		if status := f.getStatus(); !status.Healthy {
-			violation = fmt.Errorf("the blocks have three copies, but the status reports %v", status.Problems)
-		}
-		testenv.ExpectFailure(t, violation)
+		status := f.getStatus()
+		require.True(t, status.Healthy, status.Problems)
 
 		capacityBytes *= 2
 		f.StartNode("n1", f.killNode("n1"))
 		f.waitUntilConverged()
+	})
+}
+
+// newFullNodesFixture returns blocks that were put after the nodes in fullNames had become full.
+func newFullNodesFixture(t *testing.T, fullNames ...id.Node) (*fixture, []block.Block) {
+	f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 16, DownTimeout: 10 * time.Second, ConfigureStore: func(name id.Node, config *blockstore.Config) {
+		if slices.Contains(fullNames, name) {
+			config.CapacityBytes = 4 << 20
+		}
+	}})
+	for seed := range uint64(25) {
+		f.putBlocks(1+seed, 100)
+	}
+	for _, name := range fullNames {
+		require.True(t, f.GetNode(name).Store.GetUsage().Full)
+	}
+	return f, f.putBlocks(1000, 200)
+}
+
+func TestSparesReplaceLostCopiesOfBlocksThatAFullOwnerRefused(t *testing.T) {
+	for name, loseCopies := range map[string]func(*fixture, []block.Block){
+		"empty disk": func(f *fixture, _ []block.Block) {
+			f.killNode("n2")
+			f.StartNode("n2", vfs.NewCrashableMem())
+		},
+		"dead node": func(f *fixture, _ []block.Block) { f.killNode("n2") },
+		"corrupt copies": func(f *fixture, blocks []block.Block) {
+			for _, stored := range blocks {
+				if slices.Contains(f.ListCopies(stored.Hash), "n2") {
+					f.corruptCopy("n2", stored.Hash)
+					require.Error(f.t, f.GetNode("n2").Store.Verify(stored.Hash))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, blocks := newFullNodesFixture(t, "n1")
+				loseCopies(f, blocks)
+				require.Eventually(t, func() bool { return f.getStatus().Healthy }, testTimeout, minRetryDelay)
+				f.requireThreeCopies(blocks)
+				time.Sleep(2 * maxRetryDelay)
+				f.requireThreeCopies(blocks)
+			})
+		})
+	}
+}
+
+func TestPoolStaysUnhealthyWhileNoHolderHasSpaceForTheThirdCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, blocks := newFullNodesFixture(t, "n1", "n3")
+		disk := f.killNode("n2")
+		for range 60 {
+			time.Sleep(time.Second)
+			require.False(t, f.getStatus().Healthy)
+		}
+		f.StartNode("n2", disk)
+		f.waitUntilHealthy()
+		f.requireThreeCopies(blocks)
+	})
+}
+
+func TestDelegationKeepsTheHighestStamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stamp = id.Generation(7)
+		f, blocks := newFullNodesFixture(t, "n1")
+		f.storeBlocks("n2", blocks, stamp)
+		f.StartNode("n2", f.killNode("n2"))
+		f.waitUntilHealthy()
+		for _, stored := range blocks {
+			current := slices.DeleteFunc(f.ListCopies(stored.Hash), func(name id.Node) bool {
+				entry, err := f.GetNode(name).Store.GetEntry(stored.Hash)
+				return err != nil || entry.Stamp != stamp
+			})
+			require.GreaterOrEqual(t, len(current), placement.OwnerCount)
+		}
 	})
 }
