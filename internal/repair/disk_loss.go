@@ -43,6 +43,10 @@ type diskLosses struct {
 	isStartChecked atomic.Bool
 	// recordedLossCount is the last result of store.CountLosses that the catalog reflects.
 	recordedLossCount atomic.Uint64
+	// certainLosses is the last observed result of listCertainLosses. It selects only the text of a problem.
+	certainLosses atomic.Pointer[[]id.Node]
+	// hadCurrentSerial means that the store started with the serial in the catalog, or a later one.
+	hadCurrentSerial atomic.Bool
 
 	mutex  sync.Mutex
 	record catalog.Record[[]id.Node]
@@ -103,7 +107,8 @@ func (d *diskLosses) listNodes() (names []id.Node) {
 }
 
 func (d *diskLosses) watchRecord(ctx context.Context) error {
-	return d.records.Watch(ctx, diskLossKey, func(records map[string]catalog.Record[[]id.Node]) {
+	return d.records.Watch(ctx, "", func(records map[string]catalog.Record[[]id.Node]) {
+		d.certainLosses.Store(new(listCertainLosses(records[diskLossKey].Value, records[suspectedLossKey].Value)))
 		d.storeIfNewer(records[diskLossKey])
 		d.isLoaded.Store(true)
 	})

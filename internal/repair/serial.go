@@ -37,6 +37,7 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 		return fmt.Errorf("read the serial of the block store: %w", err)
 	}
 	storeSerial := s.config.Store.GetInitialSerial()
+	s.diskLosses.hadCurrentSerial.Store(storeSerial >= recorded.Value)
 	isOutdated := storeSerial < recorded.Value || recorded.Value > 0 && s.backlog.isStoreEmpty
 	if isOutdated || s.config.Store.WasLeftOpen() {
 		if err := s.diskLosses.addNodes(ctx, !isOutdated, s.self); err != nil {

@@ -59,6 +59,10 @@ type nodeReport struct {
 	ContentBytes map[id.Partition]uint64
 	// DiskLosses has the nodes whose lost disks this node knows to be unresolved.
 	DiskLosses []id.Node
+	// CertainLosses has those of DiskLosses that have recorded more than a crash or a catalog restore.
+	CertainLosses []id.Node `cbor:",omitempty"`
+	// IsIntactAndEmpty means that the store counts as lost only because it started without blocks.
+	IsIntactAndEmpty bool `cbor:",omitempty"`
 	// Damage is read after DiskLosses, so the node that resolves a loss reports one of them.
 	Damage damageRecord
 	// UnreadableCount counts the copies that give I/O errors and are not replaced yet.
@@ -123,6 +127,8 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
 		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified,
+		CertainLosses:    *cmp.Or(s.diskLosses.certainLosses.Load(), new([]id.Node)),
+		IsIntactAndEmpty: s.backlog.isStoreEmpty && s.diskLosses.hadCurrentSerial.Load() && s.config.Store.CountLosses() == 0,
 	}
 	// A previous owner of an older release can leave without passing its loss on.
 	report.Progress.Degraded = append(report.Progress.Degraded, s.backlog.listDependentPartitions(report.DiskLosses)...)
@@ -149,6 +155,8 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	isRecountPending, downFormerCount := false, 0
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
+	hasCertainLoss := map[id.Node]bool{}
+	var intactNodes []id.Node
 	for index, report := range reports {
 		node := current.nodes[index]
 		status.addNodeFindings(node, report)
@@ -167,6 +175,12 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
 		for _, name := range report.DiskLosses {
 			hasLostDisk[name] = true
+		}
+		for _, name := range report.CertainLosses {
+			hasCertainLoss[name] = true
+		}
+		if report.IsIntactAndEmpty {
+			intactNodes = append(intactNodes, node.name)
 		}
 		for _, partition := range report.Progress.Pending {
 			pending[partition] = true
@@ -195,8 +209,15 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	}
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
 	status.areTargetsRepaired = len(status.Problems) == downFormerCount
-	if len(hasLostDisk) >= placement.OwnerCount {
-		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasLostDisk))
+	for _, name := range intactNodes {
+		delete(hasCertainLoss, name)
+	}
+	switch {
+	case len(hasLostDisk) < placement.OwnerCount:
+	case len(hasCertainLoss) < placement.OwnerCount:
+		status.addProblem("the copies of %d nodes are not checked yet after a restart or a fault; a check of all retained blocks follows the repair", len(hasLostDisk))
+	default:
+		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasCertainLoss))
 	}
 	for _, name := range current.listAwaitedNodes(status.diskLosses) {
 		status.addProblem("node %s may have the last copy of a block; start it, or declare it destroyed", name)

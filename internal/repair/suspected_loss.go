@@ -48,8 +48,11 @@ func (d *diskLosses) isOnlySuspected(ctx context.Context, losses []id.Node) (boo
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return false, err
 	}
-	certain := slices.DeleteFunc(slices.Clone(losses), func(name id.Node) bool { return slices.Contains(suspects.Value, name) })
-	return len(certain) < placement.OwnerCount, nil
+	return len(listCertainLosses(losses, suspects.Value)) < placement.OwnerCount, nil
+}
+
+func listCertainLosses(losses, suspects []id.Node) []id.Node {
+	return slices.DeleteFunc(slices.Clone(losses), func(name id.Node) bool { return slices.Contains(suspects, name) })
 }
 
 // checkSuspectedLosses walks all roots of a repaired pool, and resolves record unless a node keeps the walk from ending.

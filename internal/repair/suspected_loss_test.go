@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,30 @@ func TestPostponedWalkWaitsForTheFirstPlacementTable(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, starting.repeatPostponedWalk(ctx), context.DeadlineExceeded)
 	})
+}
+
+func TestStatusReportsLostCopiesOnlyAfterThreeCertainLosses(t *testing.T) {
+	for name, test := range map[string]struct{ blockCount, wipedCount int }{
+		"empty pool": {0, 0}, "intact disks": {100, 0}, "two lost disks": {100, 2}, "three lost disks": {100, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, pooltest.ClusterOptions{})
+				f.putBlocks(1, test.blockCount)
+				f.isPublishFailing.Store(true) // The check of the retained blocks cannot end.
+				for index, node := range f.ListNodes() {
+					if index < test.wipedCount {
+						f.wipeNodes(node.Name)
+					} else {
+						f.StartNode(node.Name, f.CrashNode(node.Name))
+					}
+				}
+				time.Sleep(5 * time.Second)
+				status := f.getStatus()
+				require.False(t, status.Healthy)
+				require.Len(t, status.Problems, 1)
+				require.Equal(t, test.wipedCount >= placement.OwnerCount, strings.Contains(status.Problems[0], "lost"), status.Problems)
+			})
+		})
+	}
 }
