@@ -3,11 +3,15 @@ package gc
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/retry"
 )
+
+const reportPollInterval = 5 * time.Second
 
 // handleSweep deletes this node's garbage. The coordinator names the session
 // only if it has acknowledged the marks of every shard.
@@ -18,7 +22,9 @@ func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier ses
 	}
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	s.hasSwept.Store(true)
+	if !s.hasSwept.Swap(true) {
+		go p.closeSessionAfterCycle(s)
+	}
 
 	table, below := s.table, s.sweepLimit
 	if defect.IsEnabled(defect.SweepNewPartitions) {
@@ -60,4 +66,13 @@ func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier ses
 	}
 	p.metrics.lastSweepTime.SetToCurrentTime()
 	return response, nil
+}
+
+// closeSessionAfterCycle ends s even if the coordinator cannot reach this node. Scrubs wait for a session that has swept.
+func (p *participant) closeSessionAfterCycle(s *session) {
+	for retry.Sleep(s.lifetime, reportPollInterval) == nil {
+		if report, err := GetLastReport(s.lifetime, p.config.Catalog); err == nil && report.Generation >= s.generation {
+			p.closeSession(s)
+		}
+	}
 }

@@ -48,3 +48,20 @@ func TestCollectionLeavesACoordinatorThatBecomesPartlyConnected(t *testing.T) {
 		}
 	})
 }
+
+func TestSweepEndsOnANodeThatMissedTheEndOfTheCycle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newCycle()
+		f.runSteps(c.raiseGeneration, c.raiseFloor, c.readRoots, c.beginSessions, c.markShards)
+		_, err := callNode[sweepResponse](f.ctx, c.config, "n4", sweepMethod, c.sessions["n4"])
+		require.NoError(t, err)
+		f.Network.Cut("n0", "n4")
+		f.runSteps(c.sweepNodes)
+		time.Sleep(time.Minute)
+		require.True(t, f.getCollector("n4").IsSweeping())
+		f.runCycle()
+		time.Sleep(time.Minute)
+		require.False(t, f.getCollector("n4").IsSweeping())
+	})
+}

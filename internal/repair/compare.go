@@ -48,6 +48,9 @@ func (s *Service) pullPartition(ctx context.Context, current task) error {
 
 // pullRange visits each range once, so it ends under any rate of puts.
 func (s *Service) pullRange(ctx context.Context, current task, source id.Node, hashes blockstore.HashRange, partCount int) error {
+	if err := s.checkReachable(ctx, source); err != nil {
+		return err
+	}
 	summaries, err := s.summarizeParts(hashes, partCount)
 	if err != nil {
 		return err

@@ -156,6 +156,9 @@ func (s *Service) copyBlocks(
 	if err := s.checkSpace(source.partition); err != nil {
 		return 0, err
 	}
+	if err := s.checkReachable(ctx, source.node); err != nil {
+		return 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	copies, err := s.config.Client.ReadCopies(ctx, source.node, hashes)

@@ -62,6 +62,9 @@ func (s *Service) delegateEntries(ctx context.Context, source copySource, entrie
 			if target.role != targetRole || target.isDown() || target.name == s.self || len(remaining) == 0 {
 				continue
 			}
+			if err := s.checkReachable(ctx, target.name); err != nil {
+				return err
+			}
 			request := delegateRequest{Version: source.version, Partition: source.partition, Source: source.node, Entries: remaining, IsBusy: source.isBusy}
 			callContext, cancel := context.WithTimeout(ctx, peerTimeout)
 			missing, err := callWhileStoreIsUp[[]stampedHash](callContext, s, target.name, delegateMethod, request)

@@ -81,6 +81,9 @@ func (s *Service) sendOffer(ctx context.Context, owners []holder, offer offerReq
 	var isDelegated atomic.Bool
 	for _, owner := range owners {
 		calls.Go(func() error {
+			if err := s.checkReachable(ctx, owner.name); err != nil {
+				return err
+			}
 			response, err := callWhileStoreIsUp[offerResponse](ctx, s, owner.name, offerMethod, offer)
 			if response.IsDelegated {
 				isDelegated.Store(true)

@@ -35,3 +35,24 @@ func TestWalkLeavesAWorkerThatBecomesPartlyConnected(t *testing.T) {
 		require.Empty(t, report.Problems)
 	})
 }
+
+func TestScrubDoesNotWaitForABrokenLinkOncePerPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 256})
+		f.createVolume()
+		for _, peer := range []id.Node{"n1", "n2", "n3"} {
+			f.Network.Cut("n4", peer)
+			f.Members.UpdateNode(peer, func(node *membership.Node) { node.UnreachableCount = 1 })
+		}
+		f.Members.UpdateNode("n4", func(node *membership.Node) { node.IsPartlyConnected, node.UnreachableCount = true, 3 })
+		f.Network.SetDelay("n4", "n0", 50*time.Millisecond) // Without it, all tasks would fail with one attempt to connect.
+		start := time.Now()
+		report, err := f.getService("n0").ScrubCluster(f.ctx)
+		require.NoError(t, err)
+		require.Empty(t, report.Problems)
+		require.Less(t, time.Since(start), time.Minute)
+
+		f.Network.Heal()
+		f.waitUntilConverged()
+	})
+}

@@ -93,6 +93,23 @@ type delegateRequest struct {
 	IsBusy bool
 }
 
+// redialWaitTimeout is how long checkReachable waits for a new connection, whose attempt then continues.
+const redialWaitTimeout = time.Millisecond
+
+// checkReachable fails at once if this node has a broken link and cannot connect to peer. The tasks
+// of thousands of partitions would otherwise each wait for an attempt to connect, maxRunningTasks at a time.
+func (s *Service) checkReachable(ctx context.Context, peer id.Node) error {
+	if self, _ := s.config.Members.GetSnapshot().GetNode(s.self); self.UnreachableCount == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, redialWaitTimeout)
+	defer cancel()
+	if err := s.config.Endpoint.RetryFailedRoutes(ctx, func(name id.Node) bool { return name == peer })[peer]; err != nil {
+		return fmt.Errorf("%w: %s: %s", transport.ErrUnreachable, peer, err.Error())
+	}
+	return nil
+}
+
 func callPeer[Response, Request any](
 	ctx context.Context, s *Service, peer id.Node, method transport.Method, request Request,
 ) (Response, error) {
