@@ -99,9 +99,11 @@ func TestSparesReplaceLostCopiesOfBlocksThatAFullOwnerRefused(t *testing.T) {
 			for _, stored := range blocks {
 				if slices.Contains(f.ListCopies(stored.Hash), "n2") {
 					f.corruptCopy("n2", stored.Hash)
-					require.Error(f.t, f.GetNode("n2").Store.Verify(stored.Hash))
 				}
 			}
+			result, err := f.GetNode("n2").Store.Scrub(f.ctx)
+			require.NoError(f.t, err)
+			require.NotZero(f.t, result.CorruptCount)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
