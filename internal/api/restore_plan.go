@@ -35,8 +35,14 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {
 	plans, err := s.Volumes.ListRestorePlans(ctx)
 	response := &varvev1.ListRestorePlansResponse{}
+	if err != nil || len(plans) == 0 {
+		return response, err
+	}
+	isCompleted, err := s.Volumes.FindCompletedPlans(ctx, plans)
 	for _, plan := range plans {
-		response.Plans = append(response.Plans, formatRestorePlan(plan))
+		message := formatRestorePlan(plan)
+		message.Completed = isCompleted[plan.ID]
+		response.Plans = append(response.Plans, message)
 	}
 	return response, err
 }

@@ -140,6 +140,24 @@ func TestFinishedRestoreKeepsAnEarlierPlanThatALaterCommandHasResumed(t *testing
 	require.Contains(t, runner.requireSuccess("volume restore --abort b"), instant)
 }
 
+func TestRestoreOfTheLastPendingVolumeEndsAnEarlierPlan(t *testing.T) {
+	runner := startTestCluster(t)
+	for _, name := range []string{"a", "b"} {
+		runner.requireSuccess("volume create --size 1Mi " + name)
+	}
+	require.NoError(t, runner.attachVolume("a").Write(t.Context(), 0, []byte("old")))
+	instant := runner.requireObject("snapshot create a baseline")["time"].(string)
+	line := "volume restore a b --force --to " + instant
+	runner.interruptCommand(line, "Using the instant")
+	runner.requireSuccess("volume restore a --force --to " + instant)
+	runner.requireFailure(ExitFailure, "volume attach b", "--abort")
+	runner.requireSuccess("volume restore b --to " + instant)
+
+	require.NoError(t, runner.attachVolume("a").Write(t.Context(), 0, []byte("new")))
+	runner.requireSuccess(line)
+	require.Equal(t, "old", readText(t, runner.attachVolume("a"), 0))
+}
+
 func TestRepeatedCopyOfAnAgeKeepsItsInstant(t *testing.T) {
 	runner := startTestCluster(t)
 	runner.requireSuccess("volume create data --size 1Mi")

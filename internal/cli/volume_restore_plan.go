@@ -59,11 +59,24 @@ func endUnusedRestorePlan(ctx context.Context, cluster *client.Client, begun *va
 }
 
 // endFinishedRestorePlans ends the plan of a finished command, and those of earlierPlans whose volumes it
-// has all restored. It keeps one of those that a later command has resumed.
+// has all restored, or whose last pending ones. It keeps one of those that a later command has resumed.
 func endFinishedRestorePlans(ctx context.Context, cluster *client.Client, planID string, earlierPlans []*varvev1.RestorePlan, sortedNames []string) error {
+	earlierPlans = slices.DeleteFunc(slices.Clone(earlierPlans), func(plan *varvev1.RestorePlan) bool {
+		return plan.Id == planID || len(plan.Names) > 0 && countPlannedVolumes(plan, sortedNames) == 0
+	})
+	isCompleted := map[string]bool{}
+	if len(earlierPlans) > 0 {
+		currentPlans, err := listRestorePlans(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		for _, plan := range currentPlans {
+			isCompleted[plan.Id] = plan.Completed
+		}
+	}
 	var requests []*varvev1.EndRestorePlanRequest
 	for _, plan := range earlierPlans {
-		if plan.Id != planID && countPlannedVolumes(plan, sortedNames) == len(plan.Names) {
+		if countPlannedVolumes(plan, sortedNames) == len(plan.Names) || !plan.Completed && isCompleted[plan.Id] {
 			requests = append(requests, &varvev1.EndRestorePlanRequest{Id: plan.Id, Revision: plan.Revision})
 		}
 	}

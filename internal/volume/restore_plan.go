@@ -249,6 +249,19 @@ func (s *RestorePlans) ListRestorePlans(ctx context.Context) (plans []RestorePla
 	return plans, err
 }
 
+// FindCompletedPlans reports, by ID, which of plans have no volume left to restore.
+func (s *RestorePlans) FindCompletedPlans(ctx context.Context, plans []RestorePlan) (map[string]bool, error) {
+	volumes, err := s.config.Catalog.ListVolumes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isCompleted := map[string]bool{}
+	for _, plan := range plans {
+		isCompleted[plan.ID] = len(plan.computeProgress(volumes...).pending) == 0
+	}
+	return isCompleted, nil
+}
+
 // EndRestorePlan deletes a plan, if it exists and revision is zero or its own.
 func (s *RestorePlans) EndRestorePlan(ctx context.Context, planID string, revision id.Revision) error {
 	record, err := s.findRestorePlan(ctx, planID)
