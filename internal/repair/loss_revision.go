@@ -10,7 +10,7 @@ import (
 )
 
 // GetLossRevision returns a revision that changes whenever a node may have lost copies. isSettled is false
-// while so many losses are unresolved that WaitUntilLossesAreChecked would wait even without a postponed walk.
+// while three losses are unresolved and their repair has not ended. The walk that resolves them may wait for a source.
 func (s *Service) GetLossRevision(ctx context.Context) (_ id.Revision, isSettled bool, _ error) {
 	if _, err := s.diskLosses.fetchNodes(ctx); err != nil { // This records a loss of this node.
 		return 0, false, err
@@ -19,5 +19,5 @@ func (s *Service) GetLossRevision(ctx context.Context) (_ id.Revision, isSettled
 	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return 0, false, err
 	}
-	return record.Revision, len(record.Value) < placement.OwnerCount, nil
+	return record.Revision, len(record.Value) < placement.OwnerCount || s.GetClusterStatus(ctx).isRepaired, nil
 }
