@@ -155,9 +155,11 @@ func (s *survey) findUnusedTerm() (term uint64) {
 func (s *survey) planCreation(initialVoters []string) coldStart {
 	var silent, differing []string
 	var digest string
-	names := map[id.Node]bool{}
+	names, contentHashes := map[id.Node]bool{}, map[string]bool{}
 	for _, address := range initialVoters {
-		digest = max(digest, s.reports[address].State.SeedDigest)
+		staged := s.reports[address].State.SeedDigest
+		contentHashes[staged[strings.IndexByte(staged, ':')+1:]] = true // This omits the seedRuleVersion of computeDigest.
+		digest = max(digest, staged)
 		names[s.reports[address].Process.Node] = true
 	}
 	for _, address := range initialVoters {
@@ -174,6 +176,9 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 	case len(differing) > 0 && s.hasAnyLeader():
 		return coldStart{waitingFor: differing, message: "a catalog runs that was not restored from the backup that is staged here; to join it, stop this node and run " +
 			"`varve cluster restore` with that catalog's backup and peers, or to replace it, stop all nodes and restore this backup on " + strings.Join(differing, ", ")}
+	case len(differing) > 0 && len(contentHashes) == 1:
+		return coldStart{waitingFor: differing, message: "a restore needs one release on all voters; stop " + strings.Join(differing, ", ") +
+			", upgrade them, and run `varve cluster restore` there again"}
 	case len(differing) > 0:
 		return coldStart{waitingFor: differing, message: "the restore waits for `varve cluster restore` with the same backup on " + strings.Join(differing, ", ")}
 	case len(names) < len(initialVoters):

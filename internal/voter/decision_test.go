@@ -126,3 +126,10 @@ func TestColdStartReplacesFailedStarterUnlessItsLogIsNeeded(t *testing.T) {
 		require.Equal(t, isNeeded, len(plan.waitingFor) == 1)
 	})
 }
+
+func TestRestoreNamesTheVotersOfAnEarlierRelease(t *testing.T) {
+	current, earlier := report{Phase: PhaseWaiting, State: storedState{SeedDigest: "v2:ab"}}, report{Phase: PhaseWaiting, State: storedState{SeedDigest: "ab"}}
+	plan := newSurvey(current, earlier, current).planColdStart([]string{"0", "1", "2"})
+	require.Empty(t, plan.starters)
+	require.Contains(t, plan.message, "needs one release on all voters; stop n-1, upgrade")
+}
