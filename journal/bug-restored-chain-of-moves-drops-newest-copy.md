@@ -6,6 +6,6 @@ Found by a model reading the code, and by a model testing moves, which showed th
 
 **Fix.** The request names the moves through which b read the volume. Cluster b serves it once it has repeated those imports completely, declines if one is lost, and otherwise makes c ask again. Waiting for b's whole merge would deadlock after a move back; an import waits only for earlier imports, and a merge continues with its other moves meanwhile. The request is a new method, because an earlier release would ignore the names and promise blocks that it lacks.
 
-**Cost:** about a second per move of the chain. With a source of an earlier release, the arrival is still reported as lost.
+**Cost:** about a second per move of the chain. A source of 0.2.0 needs [a check of its blocks](bug-chain-through-previous-release-is-lost.md).
 
 **Test:** `TestSimultaneousRestoresKeepAChainOfUnhydratedMoves`.

@@ -7,11 +7,28 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 )
 
 const hashesPerPresenceCheck = 16384
+
+// checkManifestBlocks returns the part of manifest to import, or nil, and a root of that part which lacks blocks, or zero.
+func (m *merger) checkManifestBlocks(ctx context.Context, remote registry.Move, manifest *registry.Manifest) (_ *registry.Manifest, incompleteRoot block.Hash, err error) {
+	switch {
+	case manifest == nil:
+	case !remote.State.NeedsSource():
+		if manifest, err = m.removeCollectedRoots(ctx, *manifest); manifest != nil {
+			incompleteRoot, err = m.findIncompleteRoot(ctx, *manifest)
+		}
+	case remote.ID == m.deriveUnverifiedMoveID(remote):
+		manifest, err = m.removeUnservedRoots(ctx, remote, *manifest)
+	}
+	return manifest, incompleteRoot, err
+}
 
 // removeCollectedRoots returns manifest without the snapshots whose root this cluster lacks, or nil if it lacks the volume's.
 func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Manifest) (*registry.Manifest, error) {
@@ -41,14 +58,14 @@ func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error
 	return err == nil, err
 }
 
-// findIncompleteRoot returns a root of manifest that retains a block which this cluster lacks, or zero.
+// findIncompleteRoot returns a root of manifest that retains a block which this cluster and the sources of imports lack, or zero.
 // It checks the volume's root first, and fails as isRootStored does.
-func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manifest) (block.Hash, error) {
+func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manifest, imports ...id.Move) (block.Hash, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var batch []block.Hash
 	checkBatch := func() {
-		if err := m.checkBlocksStored(ctx, batch); err != nil {
+		if err := m.checkBlocksStored(ctx, batch, imports); err != nil {
 			cancel(err)
 		}
 		batch = nil
@@ -59,6 +76,9 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 		}
 	}
 	walker := m.Index.WithGetOptions(pool.GetOptions{AbsenceCheck: pool.AcceptAbsence}).NewWalker(m.Pool, visitHash, visitHash)
+	if len(imports) > 0 {
+		walker = m.Index.NewWalker(m.Gateway.OpenReader(imports, gateway.PriorityIndex), visitHash, visitHash)
+	}
 	for _, root := range append([]block.Hash{manifest.Volume.Root}, listSnapshotRoots(slices.Clone(manifest.Snapshots))...) {
 		walkErr := walker.Walk(ctx, root)
 		checkBatch()
@@ -72,8 +92,26 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 	return block.Hash{}, nil
 }
 
+// removeUnservedRoots returns manifest without the snapshots that the source of remote cannot complete, or nil if that applies to the volume.
+// It creates the incoming move, through which it reads.
+func (m *merger) removeUnservedRoots(ctx context.Context, remote registry.Move, manifest registry.Manifest) (*registry.Manifest, error) {
+	if _, err := m.createIncomingMove(ctx, remote.Peer, remote.PeerIdentity, remote.Proposal, catalog.RequireRestore(m.restore)); err != nil {
+		return nil, err
+	}
+	for {
+		root, err := m.findIncompleteRoot(ctx, manifest, remote.ID)
+		if err != nil || root == manifest.Volume.Root {
+			return nil, err
+		}
+		if root.IsZero() {
+			return &manifest, nil
+		}
+		manifest.Snapshots = slices.DeleteFunc(slices.Clone(manifest.Snapshots), func(snapshot catalog.Snapshot) bool { return snapshot.Root == root })
+	}
+}
+
 // checkBlocksStored transfers only the blocks that no owner confirms. Generation 0 changes no stamp.
-func (m *merger) checkBlocksStored(ctx context.Context, hashes []block.Hash) error {
+func (m *merger) checkBlocksStored(ctx context.Context, hashes []block.Hash, imports []id.Move) error {
 	copyCounts, err := m.Pool.RaiseStamps(ctx, hashes, 0)
 	if err != nil {
 		return err
@@ -83,6 +121,9 @@ func (m *merger) checkBlocksStored(ctx context.Context, hashes []block.Hash) err
 		if copyCount == 0 {
 			unconfirmed = append(unconfirmed, hashes[index])
 		}
+	}
+	if unconfirmed, err = m.Gateway.ListAbsentAtSources(ctx, imports, unconfirmed); err != nil {
+		return err
 	}
 	return m.Pool.GetManyEncoded(ctx, unconfirmed, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence}, func(int, block.Encoded) {})
 }

@@ -86,7 +86,7 @@ type testCluster struct {
 	clusterVersion version.Cluster
 	availableBytes uint64
 	// These apply from the next start.
-	hasOnlyBaseMethods, isHydrationDisabled bool
+	hasOnlyBaseMethods, lacksChainedReopen, isHydrationDisabled bool
 	// These replace the report of repair, which the fixture does not run.
 	hasStrays, hasUncheckedLosses, isWalkPostponed atomic.Bool
 }
@@ -192,6 +192,13 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	newService := NewService
 	if c.hasOnlyBaseMethods {
 		newService = newBaseService
+	}
+	if c.lacksChainedReopen {
+		newService = func(config Config) *Service {
+			service := newBaseService(config)
+			service.registerHistoryHandlers()
+			return service
+		}
 	}
 	service := newService(Config{
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
@@ -133,14 +132,9 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 	if handedOver = cmp.Or(handedOver, recorded.Manifest); err != nil {
 		return err
 	}
-	manifest, incompleteRoot := handedOver, block.Hash{}
-	if manifest != nil && !remote.State.NeedsSource() {
-		if manifest, err = m.removeCollectedRoots(ctx, *manifest); manifest != nil {
-			incompleteRoot, err = m.findIncompleteRoot(ctx, *manifest)
-		}
-		if err != nil {
-			return err
-		}
+	manifest, incompleteRoot, err := m.checkManifestBlocks(ctx, remote, handedOver)
+	if err != nil {
+		return err
 	}
 	// A volume that was never hydrated would stop garbage collection, as in abandonHydration.
 	wasNeverHydrated := !m.isKnownToPeer(remote) && recorded.Move.State.NeedsSource()
@@ -213,7 +207,10 @@ func (m *merger) reportLostImport(ctx context.Context, remote registry.Move, han
 			steps = append(steps, m.Registry.SetLostImport(moveID, lost))
 		}
 	}
-	_, err = m.Catalog.Transact(ctx, steps...)
+	if _, err := m.Catalog.Transact(ctx, steps...); err != nil || remote.ID != m.deriveUnverifiedMoveID(remote) {
+		return err
+	}
+	_, err = m.refuseMove(ctx, remote.Peer, remote.ID, "the restored source lacks blocks of the volume")
 	return err
 }
 

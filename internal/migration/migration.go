@@ -82,6 +82,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	s := newBaseService(config)
 	s.registerHistoryHandlers()
+	link.Handle(s.Link, reopenChainedMethod, s.handleReopen)
 	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
 	return s
 }

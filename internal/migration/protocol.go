@@ -109,7 +109,6 @@ func (s *Service) registerHistoryHandlers() {
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
 	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
 	link.Handle(s.Link, reopenMethod, s.handleReopen)
-	link.Handle(s.Link, reopenChainedMethod, s.handleReopen)
 	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
 }

@@ -118,10 +118,40 @@ func (m *merger) reopenRecordedMove(ctx context.Context, recorded registry.Recor
 		method = reopenChainedMethod
 	}
 	var err error
-	if replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, lost.Peer, method, request); errors.Is(err, transport.ErrUnknownMethod) {
+	replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, lost.Peer, method, request)
+	if errors.Is(err, transport.ErrUnknownMethod) && len(request.Imports) > 0 {
+		replacement, err = m.reopenUnverifiedMove(ctx, request)
+	}
+	if errors.Is(err, transport.ErrUnknownMethod) {
 		err = nil
 	}
 	return replacement, err
+}
+
+// reopenUnverifiedMove serves a source of release 0.2.0, which agrees even if it has lost request.Imports.
+// It reads only through the imports that it has by then, so its merge must have ended. That merge waits for no other.
+func (m *merger) reopenUnverifiedMove(ctx context.Context, request reopenRequest) (replacement registry.Move, err error) {
+	source := request.Replacement.Peer
+	claims, err := m.requestClaims(ctx, source, claimsRequest{Lineages: []lineage{request.Lineage}, Path: []string{m.Cluster}}) // A merging peer refuses it.
+	if err != nil {
+		return registry.Move{}, err
+	}
+	// A source without a copy could still find blocks of a third cluster through another move, which does not retain them.
+	hasCopy := slices.ContainsFunc(claims, func(c claim) bool { return c.Cluster == source && c.Kind == claimRestored })
+	for _, earlierID := range request.Imports {
+		if recorded, _, err := m.Registry.GetRecordedMove(ctx, earlierID); err != nil || !hasCopy && recorded.Move.Direction != registry.Outgoing {
+			return registry.Move{}, err
+		}
+	}
+	request.Replacement.ID, request.Imports = m.deriveUnverifiedMoveID(request.Replacement), nil
+	replacement = request.Replacement
+	replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, replacement.Peer, reopenMethod, request)
+	return replacement, err
+}
+
+// deriveUnverifiedMoveID returns the ID by which every attempt of one merge recognizes a result of reopenUnverifiedMove.
+func (m *merger) deriveUnverifiedMoveID(move registry.Move) id.Move {
+	return m.deriveMoveID(id.Move(derivePinID(id.Move(move.StartedAt), move.Name+move.Root.String())))
 }
 
 // isKnownToPeer reports whether the peer of remote is paired, and can describe and serve that move.

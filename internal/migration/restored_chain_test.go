@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // runWithThreeClusters pairs a, b and c, which do not hydrate, and backs them up while a has the volume.
@@ -131,4 +133,62 @@ func TestLostArrivalDeniesItsNameToAnOlderCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreRecoversAChainThroughASourceOfRelease020(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("bc")
+		r.getCluster('b').lacksChainedReopen = true
+		r.restoreGroups("bc")
+		r.requireEveryWrite()
+	})
+}
+
+func TestRestoreRefusesASourceOfRelease020ThatLacksBlocks(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.moveAlongRoute("b")
+		r.writeBlock(r.owner) // The next write leaves this block only in the history, which no warm-up copies.
+		r.moveAlongRoute("c")
+		r.getCluster('b').lacksChainedReopen = true
+		r.getCluster('b').deleteBlock(3)
+		r.restoreGroups("bc")
+		r.enableHydration("abc")
+		r.waitUntilSettled()
+		r.requireNoLeftovers()
+		require.NotEqual(r.t, volumeName, r.getOnlyCopy().record.Name)
+		r.requireExactHistory(r.getOnlyCopy(), 2)
+	})
+}
+
+// Release 0.2.0 has no records of moves on its nodes, so b cannot repeat an import that a has lost too.
+func TestKnownIssueChainThroughRelease020IsLostIfAllOfItIsRestored(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		b := r.getCluster('b')
+		r.moveAlongRoute("bc")
+		b.lacksChainedReopen = true
+		for _, c := range r.clusters {
+			c.crashNodes()
+		}
+		for _, disk := range b.disks {
+			require.NoError(r.t, disk.RemoveAll("/membership/moves"))
+		}
+		for _, c := range r.clusters {
+			c.restoreCatalog(r.backups[c])
+		}
+		for _, c := range r.clusters {
+			c.isHydrationDisabled = false
+			c.startNodes()
+		}
+		r.waitUntilSettled()
+		r.requireNoLeftovers()
+		owners, renamed := r.listCopies()
+		var violation error
+		if len(owners) == 0 {
+			require.NotEmpty(r.t, renamed)
+			violation = fmt.Errorf("only the older copy %q remains", renamed[0].record.Name)
+		} else {
+			r.requireExactHistory(owners[0], r.getLastWriteNumber())
+		}
+		testenv.ExpectFailure(r.t, violation)
+	})
 }
