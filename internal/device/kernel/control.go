@@ -127,6 +127,11 @@ func newSelfCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 
 // runChild does not wait for the child after ctx ends, because the child may wait for the next server. The exception is in Resize.
 func runChild(ctx context.Context, request controlRequest, files ...*os.File) (string, error) {
+	releaseSlot, err := request.Operation.acquireChildSlot(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer releaseSlot()
 	var stdout, stderr strings.Builder
 	command := newSelfCommand(ctx, request.formatArguments()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = &stdout, &stderr, files
@@ -138,7 +143,7 @@ func runChild(ctx context.Context, request controlRequest, files ...*os.File) (s
 		started <- command.Start()
 		exited <- command.Wait()
 	}()
-	err := <-started
+	err = <-started
 	if err == nil && request.Operation == operationResize && request.CanResizeBlockReconnect() {
 		err = <-exited
 	} else if err == nil {
