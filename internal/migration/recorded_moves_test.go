@@ -10,6 +10,8 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/blockstore"
+	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 )
 
@@ -113,6 +115,31 @@ func TestRestoreDecidesOnAnAbsentRootOnlyWithoutStrays(t *testing.T) {
 				} else {
 					require.Contains(m.t, warning, `["db"]`)
 				}
+			})
+		})
+	}
+}
+
+func TestPossibleDepartureCountsOnlyIfItsPeerIsReplaced(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"paired": false, "replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
+				backup := a.createBackup()
+				time.Sleep(time.Second)
+				a.crashNodes()
+				known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: a.disks["n2"], Path: knownPeersPath}, a.Logger)
+				departure := registry.Move{Proposal: registry.Proposal{ID: 7, Name: volumeName}, Peer: "b", ImportedAt: a.readTime()}
+				require.NoError(m.t, errors.Join(err, known.AddPossibleDepartures(backup, 1<<40, []registry.Move{departure})))
+				a.restoreCatalog(backup)
+				if isReplaced {
+					replacement := m.startCluster(&testCluster{name: "b"})
+					a.startNodes()
+					m.pairClusters(a, replacement)
+				} else {
+					a.startNodes()
+				}
+				m.waitUntilSettled()
+				require.Equal(m.t, isReplaced, m.getOnlyCopy().record.Name != volumeName)
 			})
 		})
 	}

@@ -8,11 +8,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
 
 	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/voter"
@@ -29,6 +33,9 @@ var auditedPeerPatterns = map[string]*regexp.Regexp{
 	"PrepareMove": regexp.MustCompile(`"peer":\s*"([^"]+)"`),
 }
 
+// auditedNamesPattern matches the quoted volume names of a PrepareMove or AbortMove.
+var auditedNamesPattern = regexp.MustCompile(`"names?":\s*\[?((?:[\s,]*"[^"]+")+)`)
+
 // UseCatalogDirectory calls use with the catalog directory of a stopped node, and keeps
 // that node from starting meanwhile.
 func UseCatalogDirectory(dataDirectory string, use func(catalogDirectory string) error) error {
@@ -40,7 +47,7 @@ func UseCatalogDirectory(dataDirectory string, use func(catalogDirectory string)
 }
 
 // AddKnownPeers makes a stopped node report the moves that replica has since backup, their destinations,
-// and the peers that its audit log names since backup.
+// and the peers and cut-overs that its audit log names since backup.
 // The caller holds the lock of dataDirectory.
 func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	peers, listErr := registry.ListLaterDestinations(backup, replica)
@@ -48,7 +55,47 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	if err := errors.Join(listErr, openErr); err != nil {
 		return err
 	}
-	return errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica))
+	return errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica),
+		known.AddPossibleDepartures(backup, getLastRevision(backup)+1, listAuditedDepartures(dataDirectory, backup)))
+}
+
+// listAuditedDepartures returns the moves that this node may have cut over since backup. Release 0.2.0 records them
+// nowhere else outside the catalog. A CommitMove has only IDs, so it counts for every prepared move that is not aborted.
+func listAuditedDepartures(dataDirectory string, backup catalog.Backup) (departures []registry.Move) {
+	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
+	records, _ := auditLog.ListChanges(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
+	peersByName := map[string]string{}
+	for _, record := range records {
+		var names []string
+		if match := auditedNamesPattern.FindStringSubmatch(record.Request); match != nil {
+			names = strings.FieldsFunc(match[1], func(character rune) bool { return strings.ContainsRune(`", `, character) })
+		}
+		peer := auditedPeerPatterns["PrepareMove"].FindStringSubmatch(record.Request)
+		for _, name := range names {
+			if peer != nil {
+				peersByName[name] = peer[1]
+			} else if record.Method == "AbortMove" && record.Outcome == codes.OK.String() {
+				delete(peersByName, name)
+			}
+		}
+		if record.Method != "CommitMove" {
+			continue
+		}
+		for _, name := range slices.Sorted(maps.Keys(peersByName)) {
+			commitTime := clock.FromTime(record.Time)
+			proposal := registry.Proposal{ID: id.Move(xxhash.Sum64String(name + commitTime.String())), Name: name}
+			departures = append(departures, registry.Move{Proposal: proposal, Peer: peersByName[name], ImportedAt: commitTime})
+		}
+		clear(peersByName)
+	}
+	return departures
+}
+
+func getLastRevision(backup catalog.Backup) (revision id.Revision) {
+	for _, entry := range backup.Entries {
+		revision = max(revision, entry.Revision)
+	}
+	return revision
 }
 
 // listAuditedPeers returns the clusters for which this node has served a pairing or a move since backup.
@@ -59,10 +106,7 @@ func listAuditedPeers(dataDirectory string, backup catalog.Backup) (peers []cata
 	if err != nil { // A damaged disk must not prevent the restore.
 		slog.Warn("cannot search the audit log for clusters that were paired since the backup; check that --peers names them all", "error", err)
 	}
-	var backupRevision id.Revision
-	for _, entry := range backup.Entries {
-		backupRevision = max(backupRevision, entry.Revision)
-	}
+	backupRevision := getLastRevision(backup)
 	for _, record := range records {
 		if match := auditedPeerPatterns[record.Method].FindStringSubmatch(record.Request); match != nil && id.ValidateName(match[1]) == nil {
 			peers = append(peers, catalog.Record[registry.Peer]{Key: match[1], Revision: backupRevision + 1})

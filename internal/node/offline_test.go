@@ -35,3 +35,24 @@ func TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog(t *testing.T) {
 	require.NoError(t, catalog.CacheFile{FS: vfs.Default, Path: filepath.Join(directory, knownPeersPath)}.Load(&revisions, slog.Default()))
 	require.Equal(t, map[string]id.Revision{"paired": 8, "destination": 8}, revisions)
 }
+
+func TestRestoreWithoutAReplicaFindsDeparturesInTheAuditLog(t *testing.T) {
+	directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+	auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+	for index, record := range []audit.Record{
+		{Method: "PrepareMove", Request: `{"names":["orders", "aborted","peer"], "peer":"west"}`},
+		{Method: "AbortMove", Request: `{"name":"aborted"}`},
+		{Method: "CommitMove", Request: `{"ids":["1","2"]}`},
+		{Method: "PrepareMove", Request: `{"names":["warming"], "peer":"west"}`},
+	} {
+		record.Time, record.Role = backupTime.Add(time.Duration(index+1)*time.Second), "admin"
+		auditLog.StartRequest(record)(codes.OK)
+	}
+	require.NoError(t, auditLog.Close())
+
+	var actual []string
+	for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}) {
+		actual = append(actual, move.Name+" "+move.Peer)
+	}
+	require.Equal(t, []string{"orders west", "peer west"}, actual)
+}

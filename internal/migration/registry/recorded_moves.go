@@ -107,6 +107,27 @@ func (k *KnownPeers) AddMovesOfReplica(backup, replica catalog.Backup) error {
 	return err
 }
 
+// AddPossibleDepartures durably records cut-overs since backup whose outcome is unknown. Each has only an ID, Name, Peer and ImportedAt.
+// A merge uses one only if the peer that backup has under that name is unpaired or replaced.
+func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Revision, departures []Move) error {
+	peers, peersErr := catalog.ListBackupRecords[Peer](backup, catalog.PeerCollection)
+	lastMoveTimes := map[string]clock.Timestamp{}
+	err := errors.Join(peersErr, k.visitMoves(func(recorded RecordedMove) error {
+		lastMoveTimes[recorded.Move.Name] = max(lastMoveTimes[recorded.Move.Name], recorded.Move.ImportedAt)
+		return nil
+	}))
+	for _, move := range departures {
+		index := slices.IndexFunc(peers, func(peer catalog.Record[Peer]) bool { return peer.Value.Name == move.Peer })
+		if err != nil || index < 0 || lastMoveTimes[move.Name] >= move.ImportedAt {
+			continue
+		}
+		move.Direction, move.State, move.PeerIdentity = Outgoing, Completed, peers[index].Value.GetIdentity()
+		move.StartedAt, move.EndedAt = move.ImportedAt, move.ImportedAt
+		err = k.saveMove(catalog.Record[Move]{Key: move.ID.String(), Value: move, Revision: revision}, nil)
+	}
+	return err
+}
+
 // queueChangedMoves requires r.mutex. It selects the moves that were imported or closed between r.cachedMoves and current.
 func (r *Registry) queueChangedMoves(current map[id.Move]Move) {
 	if r.knownPeers == nil {
