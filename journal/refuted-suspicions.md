@@ -14,7 +14,7 @@ Most of the evidence below is reading, which is weaker than a run.
 | An attach checks for an unfinished restore outside its transaction. | By reading. The result equals an attach just before the first volume was restored. A restore of the same volume in between raises the epoch, and the attach is checked again. |
 | A flipped bit in the last group of a log file gives a false `healthy`. | By reading. The scrub of a running node compares the count of synced entries (`verifyFile`), and after a restart `ListDegradedMembers` reports the segment until it is published. The same flip on all three copies, followed by a restart, looks like a torn write and is a silent loss. That takes three losses. |
 | With nearly full, slow disks, writes hang instead of getting `ENOSPC`. | Ten volumes filled five disks of 400 MiB whose flushes took 30 ms. The slowest batch of up to 32 queued writes took 17 s. Every write had a reply, and every volume ended with `ENOSPC`. A write waits by design while destage can still free its space. |
-| Log indexes and recovered tails need unbounded memory. | The writers' log budgets bound both. Five nodes with a budget of 512 MiB filled theirs without a catalog quorum: each stopped at 202,112 records, and peaked at 291 MiB or less. One node then took over all five tails, and peaked at 501 MiB. More tails on one node could exceed its budget, as [the manual](../docs/sizing.md#memory) says. |
+| Log indexes and recovered tails need unbounded memory. | The writers' log budgets bound both. Five nodes with a budget of 512 MiB filled theirs without a catalog quorum: each stopped at 202,112 records, and peaked at 291 MiB or less. One node then took over all five tails, and peaked at 501 MiB. In nine further runs, eight such nodes were killed with 100 to 250 tails of 1 to 4 GiB in all, in writes of 4 to 256 KiB. In seven, one node then attached all volumes. The largest peak was 453 MiB. More tails on one node could exceed its budget, as [the manual](../docs/sizing.md#memory) says. |
 | A log record that is unreadable on all its holders hangs commands for good. | With bad sectors under all four copies, an attach and a snapshot timed out, and the status named the volume and each disk. Once the errors ended, both worked and the data was intact. The wait is intended: a timeout would discard acknowledged writes after a passing error, so only `volume salvage` gives them up. |
 
 ## Examined, and neither refuted nor fixed
