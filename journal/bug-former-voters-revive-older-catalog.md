@@ -11,8 +11,8 @@ In another run the new voters' configuration had the higher index, and the catal
 **Not preventable.** The five have exactly the files that they would have after a power loss at the time of the images, with one disk lost. They must start in that case.
 Waiting for all known nodes was rejected: the new voters may have joined after the images, and every dead non-voter would block a cold start.
 
-**Fix of the deletion.** The leader reports every member that its log has ever had. A node whose replica is of another member of the same group keeps that replica, does not become ready, and logs the reason.
-`varve cluster salvage` can then save it. A leader of an earlier release reports no such list.
+**Fix of the deletion.** The leader reports every member that its log has ever had. A node whose replica is of another member of the same group keeps that replica, does not become ready, and tells the leader, which makes the status unhealthy.
+`varve cluster salvage` can then save it. The node still deletes its replica if it does not reach the leader, or if that runs an earlier release.
 
 **Cost.** One ID per past voter in the leader's report, and one inspection of the replica when a node ceases to be a voter.
 

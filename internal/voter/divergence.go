@@ -1,13 +1,41 @@
 package voter
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+
+	"github.com/varve-storage/varve/internal/id"
 )
+
+// divergenceNoticeTimeout is the age at which a leader forgets a notice. The node repeats it after every poll.
+const divergenceNoticeTimeout = time.Minute
+
+// divergenceNotice names a node whose replica has commits that the running catalog lacks.
+type divergenceNotice struct {
+	node id.Node
+	time time.Time
+}
+
+func (s *Service) serveDivergence(_ http.ResponseWriter, request *http.Request) {
+	caller, _ := parseIdentity(request.Header)
+	s.lastDivergence.Store(&divergenceNotice{node: caller.Process.Node, time: time.Now()})
+}
+
+// getDivergedNode returns the empty name without a recent notice.
+func (s *Service) getDivergedNode() id.Node {
+	if notice := s.lastDivergence.Load(); notice != nil && time.Since(notice.time) < divergenceNoticeTimeout {
+		return notice.node
+	}
+	return ""
+}
 
 // memberHistory lists every member that the log has added through Index, removed ones included.
 type memberHistory struct {
@@ -27,7 +55,7 @@ func (s *server) getMemberHistory() *memberHistory {
 
 // checkReplicaObsolete returns an error if the leader in result has never had the member of this node's replica. The running
 // group has then lost commits that the replica has. See journal/bug-former-voters-revive-older-catalog.md.
-func (s *Service) checkReplicaObsolete(result *survey) error {
+func (s *Service) checkReplicaObsolete(ctx context.Context, result *survey) error {
 	leader, _ := result.findLeader()
 	history := leader.MemberHistory
 	if history == nil {
@@ -39,6 +67,9 @@ func (s *Service) checkReplicaObsolete(result *survey) error {
 	if !hasDiverged {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	_ = s.callPeer(ctx, http.MethodPost, leader.endpoint, divergencePath, nil, func(io.Reader) error { return nil }) // The next check repeats it.
 	return fmt.Errorf("the running catalog has started from older disks, and lacks commits of the replica in %s; stop all nodes, "+
 		"save that replica with `varve cluster salvage` and restore it, or delete it to give up those commits", s.getPath(replicaDirectoryName))
 }

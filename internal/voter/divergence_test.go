@@ -58,6 +58,9 @@ func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
 	c.commitCounters(int(position.Index)) // The configuration with the higher index counts as newer.
 	c.startNodes(5)
 	c.waitUntil("the voter reports the older catalog", func() bool { return strings.Contains(c.fetchNodeReport(5).StartFailure, "older disks") })
+	c.waitUntil("the status names the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "lacks commits that node n-5 has")
+	})
 	c.killNodes(5)
 	require.Equal(t, position, c.readLogPosition(5))
 }

@@ -33,6 +33,7 @@ const (
 	leadershipPath      = "/varve/v1/leadership"
 	releasePath         = "/varve/v1/release"
 	destroyedPath       = "/varve/v1/destroyed"
+	divergencePath      = "/varve/v1/divergence"
 
 	credentialFileName = "credential.pem"
 	authorityFileName  = "authority.pem"
@@ -89,6 +90,7 @@ func (s *Service) newPeerHandler() http.Handler {
 		}
 	})
 	mux.HandleFunc("POST "+releasePath, s.serveRelease)
+	mux.HandleFunc("POST "+divergencePath, s.serveDivergence)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch running := s.running.Load(); {
 		case running == nil:
@@ -191,7 +193,7 @@ func (s *Service) buildReport() report {
 		Address: s.config.Self.Address, endpoint: s.config.Self.Address, Process: s.getProcess(), Phase: s.phase, State: s.state,
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
-		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(),
+		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(), DivergedNode: s.getDivergedNode(),
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

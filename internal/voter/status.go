@@ -50,6 +50,10 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	slices.Sort(status.Warnings)
 	if status.Available = result.hasQuorum(); status.Available {
 		status.Problems = result.listRedundancyProblems()
+		if leader, _ := result.findLeader(); leader.DivergedNode != "" {
+			status.Problems = append(status.Problems, fmt.Sprintf("the catalog has started from older disks, and lacks commits that node %s has, so volumes may have older content; "+
+				"stop all nodes, save its replica with `varve cluster salvage`, and restore that", leader.DivergedNode))
+		}
 		return status
 	}
 	plan := result.planColdStart(s.config.InitialVoters)

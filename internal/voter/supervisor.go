@@ -224,7 +224,7 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 		case isNamed: // The leader replaces the member once the node has registered its new address.
 			s.markReady()
 		default:
-			if err = s.checkReplicaObsolete(result); err != nil {
+			if err = s.checkReplicaObsolete(ctx, result); err != nil {
 				s.recordFailure(err)
 				break
 			}

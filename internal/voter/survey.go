@@ -65,6 +65,8 @@ type report struct {
 	HasFullDisk bool `json:",omitempty"`
 	// MemberHistory is nil unless the member is the leader. Earlier releases send none.
 	MemberHistory *memberHistory `json:",omitempty"`
+	// DivergedNode has a replica with commits that the running catalog lacks, or is empty.
+	DivergedNode id.Node `json:",omitempty"`
 	// AwaitsRelease means that the replica is faulty, and may have commits that the intact quorum lacks.
 	AwaitsRelease bool `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.

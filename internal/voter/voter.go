@@ -103,6 +103,7 @@ type Service struct {
 	awaitsRelease, isReplicaReleased atomic.Bool
 	// isReplicaFaulty is report.IsReplicaFaulty.
 	isReplicaFaulty atomic.Bool
+	lastDivergence  atomic.Pointer[divergenceNotice]
 	supervisorState
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
