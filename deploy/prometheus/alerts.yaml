@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $value }} volumes of {{ $labels.job }} have lost acknowledged writes and serve no I/O"
           description: "Run `varve cluster status`, which names the volumes and the next step."
+      - alert: VarveVolumeStalled
+        expr: sum by (job) (varve_volume_stalls) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The I/O of {{ $value }} volumes of {{ $labels.job }} is stalled"
+          description: "Run `varve cluster status`, which names the volumes and what they wait for."
       - alert: VarvePoolNearlyFull
         expr: varve_blockstore_fill_ratio > 0.8
         for: 15m

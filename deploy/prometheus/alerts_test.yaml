@@ -17,6 +17,20 @@ tests:
           - exp_labels: {job: west, severity: critical}
             exp_annotations: {summary: No node of west answers, description: Check the machines and their network.}
       - {alertname: VarveClusterDown, eval_time: 230m}
+  - name: A stall of a minute is critical
+    interval: 1m
+    input_series:
+      - {series: 'varve_volume_stalls{job="east", instance="e1"}', values: 0 2x5}
+    alert_rule_test:
+      - {alertname: VarveVolumeStalled, eval_time: 1m}
+      - alertname: VarveVolumeStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: east, severity: critical}
+            exp_annotations:
+              summary: The I/O of 2 volumes of east is stalled
+              description: Run `varve cluster status`, which names the volumes and what they wait for.
+
   - name: A lost log is critical
     interval: 1m
     input_series:

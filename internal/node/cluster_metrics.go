@@ -72,6 +72,9 @@ func (s *clusterService) startClusterMetrics() {
 		Name: "varve_volume_lost_logs", Help: "Volumes attached to this node whose writer cannot start because acknowledged writes are lost.",
 	}, func() float64 { return float64(len(s.volumes.ListLostLogs())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "varve_volume_stalls", Help: "Volumes and views on this node that the cluster status reports as stalled.",
+	}, func() float64 { return float64(len(s.volumes.DetectStalls())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "varve_clock_error_bound_seconds", Help: "Bound on the error of this node's estimate of cluster time.",
 	}, func() float64 { return s.clock.ReadInterval().ErrorBound().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
