@@ -120,6 +120,9 @@ func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) er
 	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, self.CapacityBytes, false
 	if record.State == Destroyed {
 		record.State = Active
+		if err := catalog.RequestErasure(0)(tx); err != nil { // Erasures have completed without this node.
+			return err
+		}
 	}
 	return errors.Join(a.records.Write(tx, nodeKeyPrefix+string(self.Name), record), a.writeLivenessRecord(tx), a.recordVersionSupport(tx))
 }

@@ -44,6 +44,11 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 			return err
 		}
 	}
+	if isNewDisk := storeSerial == 0 && s.backlog.isStoreEmpty; storeSerial < recorded.Value && !isNewDisk {
+		if _, err := s.config.Catalog.Transact(ctx, catalog.RequestErasure(0)); err != nil {
+			return fmt.Errorf("request the erasure of purged data on an outdated disk: %w", err)
+		}
+	}
 	if err := s.recordCatalogRestore(ctx); err != nil {
 		return err
 	}

@@ -67,3 +67,24 @@ func TestRestartAfterACompletedRepairNeedsNoScrub(t *testing.T) {
 		require.Zero(t, f.GetNode(holders[0]).Store.CountLosses())
 	})
 }
+
+func TestOlderDiskRequestsAnErasure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		f.putBlocks(1, 10)
+		image := f.GetNode(holders[0]).Disk.CrashClone(vfs.CrashCloneCfg{})
+		f.StartNode(holders[0], f.CrashNode(holders[0]))
+		f.wipeNodes(holders[1])
+		f.waitUntilHealthy()
+		requests, err := f.Catalog.ListErasureRequests(f.ctx)
+		require.NoError(t, err)
+		require.Empty(t, requests)
+
+		f.CrashNode(holders[0])
+		f.StartNode(holders[0], image)
+		f.waitUntilHealthy()
+		requests, err = f.Catalog.ListErasureRequests(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, requests, 1)
+	})
+}
