@@ -155,8 +155,6 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	isRecountPending, downFormerCount := false, 0
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
-	hasCertainLoss := map[id.Node]bool{}
-	var intactNodes []id.Node
 	for index, report := range reports {
 		node := current.nodes[index]
 		status.addNodeFindings(node, report)
@@ -175,12 +173,6 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		damage.LostBlockCount = max(damage.LostBlockCount, report.Damage.LostBlockCount)
 		for _, name := range report.DiskLosses {
 			hasLostDisk[name] = true
-		}
-		for _, name := range report.CertainLosses {
-			hasCertainLoss[name] = true
-		}
-		if report.IsIntactAndEmpty {
-			intactNodes = append(intactNodes, node.name)
 		}
 		for _, partition := range report.Progress.Pending {
 			pending[partition] = true
@@ -209,15 +201,12 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	}
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
 	status.areTargetsRepaired = len(status.Problems) == downFormerCount
-	for _, name := range intactNodes {
-		delete(hasCertainLoss, name)
-	}
-	switch {
+	switch certainLossCount := countCertainLosses(current, reports); {
 	case len(hasLostDisk) < placement.OwnerCount:
-	case len(hasCertainLoss) < placement.OwnerCount:
+	case certainLossCount < placement.OwnerCount:
 		status.addProblem("the copies of %d nodes are not checked yet after a restart or a fault; a check of all retained blocks follows the repair", len(hasLostDisk))
 	default:
-		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", len(hasCertainLoss))
+		status.addProblem("%d nodes lost their copies before repair was complete, so blocks may be lost; a check of all retained blocks follows the repair", certainLossCount)
 	}
 	for _, name := range current.listAwaitedNodes(status.diskLosses) {
 		status.addProblem("node %s may have the last copy of a block; start it, or declare it destroyed", name)
@@ -230,6 +219,23 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	}
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+func countCertainLosses(current *view, reports []*nodeReport) int {
+	hasCertainLoss := map[id.Node]bool{}
+	for _, report := range reports {
+		if report != nil {
+			for _, name := range report.CertainLosses {
+				hasCertainLoss[name] = true
+			}
+		}
+	}
+	for index, report := range reports {
+		if report != nil && report.IsIntactAndEmpty {
+			delete(hasCertainLoss, current.nodes[index].name)
+		}
+	}
+	return len(hasCertainLoss)
 }
 
 func (c *ClusterStatus) addProblem(format string, arguments ...any) {
