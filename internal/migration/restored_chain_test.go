@@ -192,3 +192,28 @@ func TestKnownIssueChainThroughRelease020IsLostIfAllOfItIsRestored(t *testing.T)
 		testenv.ExpectFailure(r.t, violation)
 	})
 }
+
+func TestKnownIssueRestoreKeepsAnOlderCopyWhileTheOwnerHydrates(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.enableHydration("b")
+		r.moveAlongRoute("b")
+		r.waitUntilSettled()
+		r.moveAlongRoute("c")
+		for _, node := range r.getCluster('b').nodes.ListNodes() { // The merge of a then ends before b lists the first move again.
+			r.nodesWithoutLink.Store("b-"+string(node.Name), true)
+		}
+		r.restoreGroups("ab")
+		r.nodesWithoutLink.Clear()
+		time.Sleep(time.Minute)
+		r.enableHydration("abc")
+		r.waitUntilSettled()
+		owners, renamed := r.listCopies()
+		require.Len(r.t, owners, 1)
+		r.requireExactHistory(owners[0], r.getLastWriteNumber())
+		var violation error
+		if len(renamed) > 0 {
+			violation = fmt.Errorf("volume %q has the older copy %q", volumeName, renamed[0].record.Name)
+		}
+		testenv.ExpectFailure(r.t, violation)
+	})
+}
