@@ -15,7 +15,7 @@ Found by a model fixing [a related bug](bug-zeroed-bad-sectors-restore-boot-hist
 | Write it unsynced before the reply | Complete for a killed process. A buffered write can wait for the file system's journal, on the thread that completes all commits. Not built. |
 | **Write it in the background** | No commit waits, and no count exceeds the truth. |
 
-**Cost.** Under load, up to 50 buffered writes per second and one sync per 2 s, each of one page per 256 log files. Commit latency was not measured. A flipped bit in a file's last group now counts as a loss, like one in any other group. Older releases ignore the file.
+**Cost.** Under load, up to 50 buffered writes per second and one sync per 2 s, each of one page per 256 log files. Commit latency [shows no difference](cost-of-correctness-fixes.md). A flipped bit in a file's last group now counts as a loss, like one in any other group. Older releases ignore the file.
 
 **Open.** The count lags by about 20 ms when the process is killed and by 2 s at a power loss, or longer on a slow disk. Damage to only those commits, before the next start, looks like a torn write. So does any zeroed end if `counts` is destroyed too, or if an older release wrote the commits.
 

@@ -23,3 +23,12 @@ A later series ran on a much busier host, whose noise hides any difference in la
 | CPU per write, µs | 1,483, 1,370, 1,309 | 1,220, 1,267, 1,363 |
 | Restore, ms | 119 to 175 | 128 to 280 |
 | Time that the machine's CPUs waited for their host, s | 135, 41, 41 | 32, 47, 57 |
+
+A third series, of 40 s runs, includes the entry counts of log files. Commit latency follows the host's delays and shows no difference. The median CPU per write is 5% higher, and the median forced attach takes 10 ms longer.
+
+| Measure | `d6f845c` | `68a2899` |
+| --- | --- | --- |
+| Commit p99, ms | 4.2, 3.4, 3.0 | 3.4, 3.2, 5.1 |
+| CPU per write, µs | 1,131, 1,040, 996 | 1,094, 1,095, 1,269 |
+| Forced attach, ms | 61 to 78 | 78 to 87 |
+| Time that the machine's CPUs waited for their host, s | 14, 8, 1 | 3, 6, 12 |
