@@ -33,8 +33,8 @@ var auditedPeerPatterns = map[string]*regexp.Regexp{
 	"PrepareMove": regexp.MustCompile(`"peer":\s*"([^"]+)"`),
 }
 
-// auditedNamesPattern matches the quoted volume names of a PrepareMove or AbortMove.
-var auditedNamesPattern = regexp.MustCompile(`"names?":\s*\[?((?:[\s,]*"[^"]+")+)`)
+// auditedNamesPattern matches the quoted volume names of a PrepareMove or AbortMove, or the move IDs of a CommitMove.
+var auditedNamesPattern = regexp.MustCompile(`"(?:names?|ids)":\s*\[?((?:[\s,]*"[^"]+")+)`)
 
 // UseCatalogDirectory calls use with the catalog directory of a stopped node, and keeps
 // that node from starting meanwhile.
@@ -55,16 +55,19 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	if err := errors.Join(listErr, openErr); err != nil {
 		return err
 	}
-	return errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica),
-		known.AddPossibleDepartures(backup, getLastRevision(backup)+1, listAuditedDepartures(dataDirectory, backup)))
+	addErr := errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica))
+	isDecided, decidedErr := known.FindDecidedMoves(replica)
+	departures := listAuditedDepartures(dataDirectory, backup, isDecided)
+	return errors.Join(addErr, decidedErr, known.AddPossibleDepartures(backup, getLastRevision(backup)+1, departures))
 }
 
-// listAuditedDepartures returns the moves that this node may have cut over since backup. Release 0.2.0 records them
-// nowhere else outside the catalog. A CommitMove has only IDs, so it counts for every prepared move that is not aborted.
-func listAuditedDepartures(dataDirectory string, backup catalog.Backup) (departures []registry.Move) {
+// listAuditedDepartures returns the moves that this node may have cut over since backup, unless isDecided has their IDs.
+// Release 0.2.0 records them nowhere else outside the catalog. A CommitMove has only IDs, so it counts
+// for the moves that its connection has prepared, or else for every prepared move that is not aborted.
+func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures []registry.Move) {
 	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
 	records, _ := auditLog.ListChanges(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
-	peersByName := map[string]string{}
+	peersByName, addressesByName := map[string]string{}, map[string]string{}
 	for _, record := range records {
 		var names []string
 		if match := auditedNamesPattern.FindStringSubmatch(record.Request); match != nil {
@@ -73,7 +76,7 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup) (departu
 		peer := auditedPeerPatterns["PrepareMove"].FindStringSubmatch(record.Request)
 		for _, name := range names {
 			if peer != nil {
-				peersByName[name] = peer[1]
+				peersByName[name], addressesByName[name] = peer[1], record.Address
 			} else if record.Method == "AbortMove" && record.Outcome == codes.OK.String() {
 				delete(peersByName, name)
 			}
@@ -81,12 +84,21 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup) (departu
 		if record.Method != "CommitMove" {
 			continue
 		}
-		for _, name := range slices.Sorted(maps.Keys(peersByName)) {
-			commitTime := clock.FromTime(record.Time)
-			proposal := registry.Proposal{ID: id.Move(xxhash.Sum64String(name + commitTime.String())), Name: name}
-			departures = append(departures, registry.Move{Proposal: proposal, Peer: peersByName[name], ImportedAt: commitTime})
+		preparedNames := slices.Sorted(maps.Keys(peersByName))
+		hasSameAddress := func(name string) bool { return addressesByName[name] == record.Address }
+		isOutcomeUnknown := slices.ContainsFunc(names, func(moveID string) bool { return !isDecided[moveID] })
+		countsForAll := isOutcomeUnknown && !slices.ContainsFunc(preparedNames, hasSameAddress)
+		for _, name := range preparedNames {
+			if !countsForAll && !hasSameAddress(name) {
+				continue
+			}
+			if isOutcomeUnknown {
+				commitTime := clock.FromTime(record.Time)
+				proposal := registry.Proposal{ID: id.Move(xxhash.Sum64String(name + commitTime.String())), Name: name}
+				departures = append(departures, registry.Move{Proposal: proposal, Peer: peersByName[name], ImportedAt: commitTime})
+			}
+			delete(peersByName, name)
 		}
-		clear(peersByName)
 	}
 	return departures
 }

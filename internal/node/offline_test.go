@@ -51,8 +51,42 @@ func TestRestoreWithoutAReplicaFindsDeparturesInTheAuditLog(t *testing.T) {
 	require.NoError(t, auditLog.Close())
 
 	var actual []string
-	for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}) {
+	for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil) {
 		actual = append(actual, move.Name+" "+move.Peer)
 	}
 	require.Equal(t, []string{"orders west", "peer west"}, actual)
+}
+
+func TestAuditedCommitCountsForNoUnrelatedMove(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		commitAddress string
+		isDecided     bool
+		expected      []string
+	}{
+		"same connection":         {"client:2", false, []string{"moved"}},
+		"new connection":          {"client:3", false, []string{"interrupted", "moved"}},
+		"decided":                 {"client:2", true, nil},
+		"decided, new connection": {"client:3", true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+			auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+			for index, record := range []audit.Record{
+				{Method: "PrepareMove", Address: "client:1", Request: `{"names":["interrupted"],"peer":"west"}`},
+				{Method: "PrepareMove", Address: "client:2", Request: `{"names":["moved"],"peer":"west"}`},
+				{Method: "CommitMove", Address: test.commitAddress, Request: `{"ids":["2"]}`},
+			} {
+				record.Time, record.Role = backupTime.Add(time.Duration(index+1)*time.Second), "admin"
+				auditLog.StartRequest(record)(codes.OK)
+			}
+			require.NoError(t, auditLog.Close())
+
+			var actual []string
+			for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, map[string]bool{"2": test.isDecided}) {
+				actual = append(actual, move.Name)
+			}
+			require.Equal(t, test.expected, actual)
+		})
+	}
 }

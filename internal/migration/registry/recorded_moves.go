@@ -107,6 +107,20 @@ func (k *KnownPeers) AddMovesOfReplica(backup, replica catalog.Backup) error {
 	return err
 }
 
+// FindDecidedMoves returns the set of the IDs of the moves that this node has recorded, or that are closed in replica.
+func (k *KnownPeers) FindDecidedMoves(replica catalog.Backup) (map[string]bool, error) {
+	closed, closedErr := catalog.ListBackupRecords[Move](replica, closedCollection)
+	isDecided := map[string]bool{}
+	for _, record := range closed {
+		isDecided[record.Value.ID.String()] = true
+	}
+	visitErr := k.visitMoves(func(recorded RecordedMove) error {
+		isDecided[recorded.Move.ID.String()] = true
+		return nil
+	})
+	return isDecided, errors.Join(closedErr, visitErr)
+}
+
 // AddPossibleDepartures durably records cut-overs since backup whose outcome is unknown. Each has only an ID, Name, Peer and ImportedAt.
 // A merge uses one only if the peer that backup has under that name is unpaired or replaced.
 func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Revision, departures []Move) error {
