@@ -108,9 +108,11 @@ func (b *backlog) listCompletedTransfers() (current *view, partitions []id.Parti
 }
 
 // isPullDelegated reports whether this owner has stored or delegated every block since the last change of the holders or loss.
+// As in classifyChange, a delisting is no such change, and no delegation follows it.
 func (b *backlog) isPullDelegated(partition id.Partition) bool {
 	item, holders := b.items[partition], b.view.listHolders(partition)
-	return !item.isDegraded && findHolder(holders, b.self).role == roleOwner && slices.Equal(item.delegatedHolders, holders)
+	hasChanged := func(current holder) bool { return !slices.Contains(item.delegatedHolders, current) }
+	return !item.isDegraded && findHolder(holders, b.self).role == roleOwner && !slices.ContainsFunc(holders, hasChanged)
 }
 
 // listReleasable returns the former holders that self may release once it has no work for the partition.

@@ -160,6 +160,7 @@ func (b *backlog) finishTask(finished task, err error) {
 	isDelegated := errors.Is(err, errDelegated) && slices.Equal(finished.holders, b.view.listHolders(finished.partition))
 	if isDelegated { // The item stays pending, and is retried until the owner has space.
 		item.isDegraded, item.predecessors, item.delegatedHolders = item.hasNewLoss, nil, finished.holders
+		notify.Send(b.hasProgress)
 	}
 	if err == nil || hasKeptCopies || isDelegated {
 		item.isUncounted, item.mayHaveStrays = item.isUncounted && !finished.isRecount, false

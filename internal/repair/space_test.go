@@ -149,3 +149,40 @@ func TestDelegationKeepsTheHighestStamp(t *testing.T) {
 		}
 	})
 }
+
+func TestFullOwnerReleasesADeadHolderAfterASlowRepair(t *testing.T) {
+	for name, drainsSpare := range map[string]bool{"last event": false, "before another delisting": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				var fullName id.Node
+				f := newFixture(t, pooltest.ClusterOptions{NodeCount: 7, PartitionCount: 1, ConfigureStore: func(name id.Node, config *blockstore.Config) {
+					if name == fullName {
+						config.CapacityBytes = 4 << 20
+					}
+				}})
+				holders := f.ListNodes()[0].Tables.GetTable().ListHolders(0)
+				fullName = holders[0]
+				f.StartNode(fullName, f.killNode(fullName))
+				f.waitUntilConverged()
+				var blocks []block.Block
+				for seed := range uint64(12) {
+					blocks = append(blocks, f.putBlocks(1+seed, 100)...)
+				}
+				require.True(t, f.GetNode(fullName).Store.GetUsage().Full)
+
+				f.killNode(holders[1])
+				f.Members.SetState(holders[1], membership.Destroyed)
+				f.Network.SetDelay(fullName, holders[2], 50*time.Millisecond)
+				if drainsSpare {
+					f.Network.SetDelay(holders[2], holders[3], 4*time.Second) // This owner finishes after the spare is delisted.
+					f.Members.SetState(holders[4], membership.Draining)
+				}
+				time.Sleep(30 * time.Second)
+				f.Network.Heal()
+				require.Eventually(t, func() bool { return f.getStatus().Healthy }, testTimeout, time.Second)
+				f.requireThreeCopies(blocks)
+			})
+		})
+	}
+}
