@@ -114,6 +114,11 @@ func TestSparesReplaceLostCopiesOfBlocksThatAFullOwnerRefused(t *testing.T) {
 				f.requireThreeCopies(blocks)
 				time.Sleep(2 * maxRetryDelay)
 				f.requireThreeCopies(blocks)
+				for _, stored := range blocks {
+					for _, holderName := range f.ListCopies(stored.Hash) {
+						require.NoError(t, f.GetNode(holderName).Store.Verify(stored.Hash))
+					}
+				}
 			})
 		})
 	}
