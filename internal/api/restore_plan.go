@@ -17,14 +17,22 @@ type restorePlanService struct {
 }
 
 func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
-	plan, isResumed, err := s.Volumes.BeginRestorePlan(ctx, volume.RestorePlan{
+	plan, isResumed, err := s.Volumes.BeginRestorePlan(ctx, parseRestorePlan(ctx, request))
+	if err != nil || !isResumed {
+		return &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan)}, err
+	}
+	return s.describeResumedPlan(ctx, plan)
+}
+
+func parseRestorePlan(ctx context.Context, request *varvev1.BeginRestorePlanRequest) volume.RestorePlan {
+	return volume.RestorePlan{
 		Names: request.Names, Selector: request.Selector, To: parseTimestamp(request.To), Age: request.Age.AsDuration(),
 		Role: string(getCaller(ctx).Role),
-	})
-	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: isResumed, UndoTimes: map[string]*timestamppb.Timestamp{}}
-	if err != nil || !isResumed {
-		return response, err
 	}
+}
+
+func (s *restorePlanService) describeResumedPlan(ctx context.Context, plan volume.RestorePlan) (*varvev1.BeginRestorePlanResponse, error) {
+	response := &varvev1.BeginRestorePlanResponse{Plan: formatRestorePlan(plan), Resumed: true, UndoTimes: map[string]*timestamppb.Timestamp{}}
 	undoTimes, err := s.Volumes.ListUndoTimes(ctx, plan)
 	for name, undoTime := range undoTimes {
 		response.UndoTimes[name] = FormatTimestamp(undoTime)
@@ -32,7 +40,7 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 	return response, err
 }
 
-func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {
+func (s *restorePlanService) ListRestorePlans(ctx context.Context, request *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {
 	plans, err := s.Volumes.ListRestorePlans(ctx)
 	response := &varvev1.ListRestorePlansResponse{}
 	if err != nil || len(plans) == 0 {
@@ -43,6 +51,13 @@ func (s *restorePlanService) ListRestorePlans(ctx context.Context, _ *varvev1.Li
 		message := formatRestorePlan(plan)
 		message.Completed = isCompleted[plan.ID]
 		response.Plans = append(response.Plans, message)
+	}
+	if err != nil || request.DryRun == nil {
+		return response, err
+	}
+	plan, isFound, err := s.Volumes.FindRepeatedPlan(ctx, parseRestorePlan(ctx, request.DryRun))
+	if err == nil && isFound {
+		response.Resumption, err = s.describeResumedPlan(ctx, plan)
 	}
 	return response, err
 }

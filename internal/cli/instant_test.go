@@ -113,6 +113,20 @@ func TestRepeatedGroupRestoreKeepsLaterWrites(t *testing.T) {
 	}
 }
 
+func TestDryRunReportsTheUnfinishedRestore(t *testing.T) {
+	const restoreLine = "volume restore -l team=shop --to " + presentAge
+	runner := startTestCluster(t)
+	for index := range volumeConcurrency + 2 {
+		runner.requireSuccess(fmt.Sprintf("volume create data-%02d --size 1Mi --label team=shop", index))
+	}
+	instant := runner.interruptCommand(restoreLine, "Restoring")
+	report := runner.requireObject(restoreLine + " --dry-run")
+	require.Equal(t, instant, report["restored_to"])
+	require.Contains(t, fmt.Sprint(report["volumes"]), "already_restored:true")
+	require.Greater(t, runner.requireObject("volume restore data-00 --dry-run --to " + presentAge)["restored_to"], instant)
+	require.Equal(t, 1, strings.Count(runner.requireSuccess("volume restore --abort data-00"), "Ended the restore"))
+}
+
 func TestFailedCheckKeepsAPlanThatAnotherCommandHasResumed(t *testing.T) {
 	runner := startTestCluster(t)
 	for _, name := range []string{"a", "b"} {

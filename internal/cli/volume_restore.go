@@ -147,14 +147,17 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 		}
 		return report, app.runRestorePass(ctx, cluster, report, outcomeRestorable, options.force)
 	}
-	if options.dryRun {
-		app.reportInstant(request.To)
-		return app.printRestoreReport(checkVolumes(request.To, nil))
-	}
-
 	if options.selector == "" {
 		request.Names = sortedNames
 	}
+	if options.dryRun {
+		preview, err := app.previewRestorePlan(ctx, cluster, request)
+		if err != nil {
+			return err
+		}
+		return app.printRestoreReport(checkVolumes(preview.Plan.To, preview.UndoTimes))
+	}
+
 	earlierPlans, err := listRestorePlans(ctx, cluster)
 	if err != nil {
 		return err

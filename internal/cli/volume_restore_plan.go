@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,12 +23,28 @@ func (app *application) beginRestorePlan(ctx context.Context, cluster *client.Cl
 		return &varvev1.BeginRestorePlanResponse{Plan: &varvev1.RestorePlan{To: request.To}}, nil
 	case err != nil:
 		return nil, err
-	case response.Resumed:
+	}
+	app.reportPlanInstant(response)
+	return response, nil
+}
+
+// previewRestorePlan is beginRestorePlan for --dry-run: it records nothing.
+func (app *application) previewRestorePlan(ctx context.Context, cluster *client.Client, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
+	response, err := cluster.ListRestorePlans(ctx, &varvev1.ListRestorePlansRequest{DryRun: request})
+	if err != nil && status.Code(err) != codes.Unimplemented {
+		return nil, err
+	}
+	preview := cmp.Or(response.GetResumption(), &varvev1.BeginRestorePlanResponse{Plan: &varvev1.RestorePlan{To: request.To}})
+	app.reportPlanInstant(preview)
+	return preview, nil
+}
+
+func (app *application) reportPlanInstant(response *varvev1.BeginRestorePlanResponse) {
+	if response.Resumed {
 		fmt.Fprintf(app.stderr, "Using the instant %s of the unfinished restore of these volumes; --abort discards it\n", formatTime(response.Plan.To))
-	default:
+	} else {
 		app.reportInstant(response.Plan.To)
 	}
-	return response, nil
 }
 
 func listRestorePlans(ctx context.Context, cluster *client.Client) ([]*varvev1.RestorePlan, error) {

@@ -117,6 +117,14 @@ func (p RestorePlan) hasExpired(now clock.Timestamp) bool {
 	return now.Sub(p.StartedAt) > RepetitionWindow
 }
 
+// checkUnambiguous fails if request repeats the age of the plan after RepetitionWindow. The plan must not be obsolete.
+func (p RestorePlan) checkUnambiguous(request RestorePlan, volumes []catalog.Volume, now clock.Timestamp) error {
+	if p.hasExpired(now) && p.To != request.To {
+		return fmt.Errorf("%q is ambiguous, because an earlier %w", units.FormatDuration(request.Age)+" ago", p.checkConsistent(volumes))
+	}
+	return nil
+}
+
 // RestorePlans stores the restores that have begun and not ended.
 type RestorePlans struct {
 	config   *Config
@@ -156,6 +164,31 @@ func (s *RestorePlans) BeginRestorePlan(ctx context.Context, request RestorePlan
 	}, s.markers.PutRecord(planMarkerKey, request.ID))
 	record.Value.Revision = record.Revision
 	return record.Value, record.Value.ID != request.ID, err
+}
+
+// FindRepeatedPlan returns the plan that BeginRestorePlan would resume for request. It changes nothing.
+func (s *RestorePlans) FindRepeatedPlan(ctx context.Context, request RestorePlan) (_ RestorePlan, isFound bool, err error) {
+	if request.Names, err = s.selectPlanVolumes(ctx, request); err != nil {
+		return RestorePlan{}, false, err
+	}
+	plans, err := s.ListRestorePlans(ctx)
+	plans = slices.DeleteFunc(plans, func(plan RestorePlan) bool { return !plan.isRepeatedBy(request) })
+	if err != nil || len(plans) == 0 {
+		return RestorePlan{}, false, err
+	}
+	volumes, err := s.config.Catalog.ListVolumes(ctx)
+	if err != nil {
+		return RestorePlan{}, false, err
+	}
+	now := s.config.Clock.ReadInterval().Earliest
+	for _, plan := range plans {
+		if !plan.isObsolete(volumes, now) {
+			err := plan.checkUnambiguous(request, volumes, now)
+			plan.Names = request.Names
+			return plan, true, err
+		}
+	}
+	return RestorePlan{}, false, nil
 }
 
 // ListUndoTimes returns, by name, the undo time of each volume that plan has restored. A repetition must leave those unchanged.
@@ -226,11 +259,8 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 			if plan.Role == request.Role {
 				planCount--
 			}
-		case !plan.isRepeatedBy(request):
-		case plan.hasExpired(now) && plan.To != request.To:
-			return "", fmt.Errorf("%q is ambiguous, because an earlier %w", units.FormatDuration(request.Age)+" ago", plan.checkConsistent(volumes))
-		default:
-			return record.Key, nil
+		case plan.isRepeatedBy(request):
+			return record.Key, plan.checkUnambiguous(request, volumes, now)
 		}
 	}
 	if planCount >= maxRestorePlanCount {

@@ -245,7 +245,9 @@ func (x *BeginRestorePlanResponse) GetUndoTimes() map[string]*timestamppb.Timest
 }
 
 type ListRestorePlansRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the response also says which plan this request would resume. Nothing is recorded.
+	DryRun        *BeginRestorePlanRequest `protobuf:"bytes,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,9 +282,18 @@ func (*ListRestorePlansRequest) Descriptor() ([]byte, []int) {
 	return file_varve_v1_restore_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *ListRestorePlansRequest) GetDryRun() *BeginRestorePlanRequest {
+	if x != nil {
+		return x.DryRun
+	}
+	return nil
+}
+
 type ListRestorePlansResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plans         []*RestorePlan         `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plans []*RestorePlan         `protobuf:"bytes,1,rep,name=plans,proto3" json:"plans,omitempty"`
+	// The result of BeginRestorePlan for dry_run, if that would resume a plan. Release 0.2.0 never sets it.
+	Resumption    *BeginRestorePlanResponse `protobuf:"bytes,2,opt,name=resumption,proto3" json:"resumption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +331,13 @@ func (*ListRestorePlansResponse) Descriptor() ([]byte, []int) {
 func (x *ListRestorePlansResponse) GetPlans() []*RestorePlan {
 	if x != nil {
 		return x.Plans
+	}
+	return nil
+}
+
+func (x *ListRestorePlansResponse) GetResumption() *BeginRestorePlanResponse {
+	if x != nil {
+		return x.Resumption
 	}
 	return nil
 }
@@ -401,10 +419,14 @@ const file_varve_v1_restore_proto_rawDesc = "" +
 	"undo_times\x18\x03 \x03(\v21.varve.v1.BeginRestorePlanResponse.UndoTimesEntryR\tundoTimes\x1aX\n" +
 	"\x0eUndoTimesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01\"\x19\n" +
-	"\x17ListRestorePlansRequest\"G\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05value:\x028\x01\"U\n" +
+	"\x17ListRestorePlansRequest\x12:\n" +
+	"\adry_run\x18\x01 \x01(\v2!.varve.v1.BeginRestorePlanRequestR\x06dryRun\"\x8b\x01\n" +
 	"\x18ListRestorePlansResponse\x12+\n" +
-	"\x05plans\x18\x01 \x03(\v2\x15.varve.v1.RestorePlanR\x05plans\"C\n" +
+	"\x05plans\x18\x01 \x03(\v2\x15.varve.v1.RestorePlanR\x05plans\x12B\n" +
+	"\n" +
+	"resumption\x18\x02 \x01(\v2\".varve.v1.BeginRestorePlanResponseR\n" +
+	"resumption\"C\n" +
 	"\x15EndRestorePlanRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision2\x95\x02\n" +
@@ -445,19 +467,21 @@ var file_varve_v1_restore_proto_depIdxs = []int32{
 	8,  // 3: varve.v1.BeginRestorePlanRequest.age:type_name -> google.protobuf.Duration
 	0,  // 4: varve.v1.BeginRestorePlanResponse.plan:type_name -> varve.v1.RestorePlan
 	6,  // 5: varve.v1.BeginRestorePlanResponse.undo_times:type_name -> varve.v1.BeginRestorePlanResponse.UndoTimesEntry
-	0,  // 6: varve.v1.ListRestorePlansResponse.plans:type_name -> varve.v1.RestorePlan
-	7,  // 7: varve.v1.BeginRestorePlanResponse.UndoTimesEntry.value:type_name -> google.protobuf.Timestamp
-	1,  // 8: varve.v1.RestorePlanService.BeginRestorePlan:input_type -> varve.v1.BeginRestorePlanRequest
-	3,  // 9: varve.v1.RestorePlanService.ListRestorePlans:input_type -> varve.v1.ListRestorePlansRequest
-	5,  // 10: varve.v1.RestorePlanService.EndRestorePlan:input_type -> varve.v1.EndRestorePlanRequest
-	2,  // 11: varve.v1.RestorePlanService.BeginRestorePlan:output_type -> varve.v1.BeginRestorePlanResponse
-	4,  // 12: varve.v1.RestorePlanService.ListRestorePlans:output_type -> varve.v1.ListRestorePlansResponse
-	9,  // 13: varve.v1.RestorePlanService.EndRestorePlan:output_type -> google.protobuf.Empty
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1,  // 6: varve.v1.ListRestorePlansRequest.dry_run:type_name -> varve.v1.BeginRestorePlanRequest
+	0,  // 7: varve.v1.ListRestorePlansResponse.plans:type_name -> varve.v1.RestorePlan
+	2,  // 8: varve.v1.ListRestorePlansResponse.resumption:type_name -> varve.v1.BeginRestorePlanResponse
+	7,  // 9: varve.v1.BeginRestorePlanResponse.UndoTimesEntry.value:type_name -> google.protobuf.Timestamp
+	1,  // 10: varve.v1.RestorePlanService.BeginRestorePlan:input_type -> varve.v1.BeginRestorePlanRequest
+	3,  // 11: varve.v1.RestorePlanService.ListRestorePlans:input_type -> varve.v1.ListRestorePlansRequest
+	5,  // 12: varve.v1.RestorePlanService.EndRestorePlan:input_type -> varve.v1.EndRestorePlanRequest
+	2,  // 13: varve.v1.RestorePlanService.BeginRestorePlan:output_type -> varve.v1.BeginRestorePlanResponse
+	4,  // 14: varve.v1.RestorePlanService.ListRestorePlans:output_type -> varve.v1.ListRestorePlansResponse
+	9,  // 15: varve.v1.RestorePlanService.EndRestorePlan:output_type -> google.protobuf.Empty
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_restore_proto_init() }
