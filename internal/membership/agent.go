@@ -82,6 +82,8 @@ type Agent struct {
 	catalogID  id.Catalog
 	claimLog   rate.Sometimes
 	registered chan struct{}
+	// hasJoinedBefore means that an earlier process has reached the catalog from this directory.
+	hasJoinedBefore bool
 	// restoreTime is the catalog.Restore.Time of the catalog that has all nodes of the view.
 	restoreTime atomic.Int64
 	// heartbeatCount counts the heartbeats that have reached the catalog's leader.
@@ -139,6 +141,7 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		config: config, publisher: publisher, catalogID: cmp.Or(config.CatalogID, cache.CatalogID), registered: make(chan struct{}),
 		claimLog: rate.Sometimes{Interval: nameConflictTimeout},
 	}
+	agent.hasJoinedBefore = agent.catalogID != ""
 	agent.restoreTime.Store(cache.RestoreTime)
 	agent.updateEndpoint(publisher.GetSnapshot(), viewRevisions{})
 	return agent, nil

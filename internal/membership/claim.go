@@ -116,10 +116,13 @@ func (a *Agent) checkNotRemoved(ctx context.Context) error {
 
 func (a *Agent) writeRegistration(tx *catalog.Transaction, record nodeRecord) error {
 	self := a.config.Self
+	wasRemoved := record.State == Destroyed || record.Boot == 0 && a.hasJoinedBefore // A drain deletes the record.
 	record.Boot, record.Directory, record.Address = self.Boot, self.Directory, self.Address
 	record.Zone, record.CapacityBytes, record.StoreFailed = self.Zone, self.CapacityBytes, false
 	if record.State == Destroyed {
 		record.State = Active
+	}
+	if wasRemoved {
 		if err := catalog.RequestErasure(0)(tx); err != nil { // Erasures have completed without this node.
 			return err
 		}

@@ -30,7 +30,10 @@ func (p *process) eraseCopies(ctx context.Context) error {
 	for _, failure := range p.directories.failures { // The block store does not know these disks, which may return with their packs.
 		err = errors.Join(err, errors.New(failure))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return p.repair.Load().InvalidateDiskImages(ctx) // A start on an image with the erased data then requests another erasure.
 }
 
 func (s *clusterService) CollectGarbage(ctx context.Context, _ *varvev1.CollectGarbageRequest) (*varvev1.CollectGarbageResponse, error) {

@@ -13,7 +13,7 @@ import (
 )
 
 // The serial is a rising number on this node's disks and in the catalog, written in that order. It rises at
-// each start, after each loss and while blocks arrive. A store whose serial is below the catalog's is
+// each start, after each loss or erasure and while blocks arrive. A store whose serial is below the catalog's is
 // outdated: it may lack copies, and may have corrupt ones that were repaired since.
 
 const (
@@ -23,6 +23,8 @@ const (
 	minSerialInterval     = 5 * time.Second
 	// verificationRetryDelay separates the attempts to scrub an outdated store.
 	verificationRetryDelay = 2 * time.Second
+	// serialRequestTimeout bounds the wait of InvalidateDiskImages for a hung disk or an unavailable catalog.
+	serialRequestTimeout = 30 * time.Second
 )
 
 func (s *Service) openSerialCollection() *catalog.Collection[uint64] {
@@ -68,11 +70,33 @@ func (s *Service) maintainSerial(ctx context.Context) error {
 	return group.Wait()
 }
 
+// InvalidateDiskImages raises the serial in the catalog, so that every earlier image of this node's disks is outdated.
+func (s *Service) InvalidateDiskImages(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, serialRequestTimeout)
+	defer cancel()
+	result := make(chan error, 1)
+	select {
+	case s.serialRequests <- result:
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("raise the serial of the block store: %w", ctx.Err())
+	}
+}
+
 func (s *Service) raiseSerials(ctx context.Context, serial uint64) error {
+	var result chan<- error
 	for {
 		serial++
 		activityCount := s.countActivity()
-		isOnDisks, err := s.raiseSerial(ctx, serial)
+		isOnDisks, err := s.raiseSerial(ctx, serial, result != nil)
+		if result != nil {
+			result <- err
+			result = nil
+		}
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("the serial of the block store was not raised", "error", err)
 		}
@@ -81,6 +105,8 @@ func (s *Service) raiseSerials(ctx context.Context, serial uint64) error {
 			select {
 			case <-time.After(max(interval, minSerialInterval)):
 				isDue = s.countActivity() != activityCount || !isOnDisks || s.diskLosses.hasUnrecordedLoss()
+			case result = <-s.serialRequests:
+				isDue = true
 			case <-s.needsNewSerial:
 				isDue = true
 			case <-ctx.Done():
@@ -91,8 +117,8 @@ func (s *Service) raiseSerials(ctx context.Context, serial uint64) error {
 }
 
 // raiseSerial first records any new loss of the store. The disks keep an outdated
-// serial until they are verified, so a restart repeats the verification.
-func (s *Service) raiseSerial(ctx context.Context, serial uint64) (isOnDisks bool, err error) {
+// serial until they are verified, so a restart repeats the verification. If mustRecord, a nil error means that the catalog has serial.
+func (s *Service) raiseSerial(ctx context.Context, serial uint64, mustRecord bool) (isOnDisks bool, err error) {
 	lossCount, isVerifying := s.config.Store.CountLosses(), s.isVerifyingStore.Load()
 	hasNewLoss := lossCount != s.diskLosses.recordedLossCount.Load()
 	if hasNewLoss {
@@ -105,7 +131,7 @@ func (s *Service) raiseSerial(ctx context.Context, serial uint64) (isOnDisks boo
 	if !isVerifying && !needsVerification {
 		isOnDisks, err = s.config.Store.WriteSerial(serial, lossCount) // A full disk does not stop the next steps.
 	}
-	if isOnDisks || hasNewLoss || needsVerification { // An image from before the loss must be outdated, even if the disks then are too.
+	if isOnDisks || hasNewLoss || needsVerification || mustRecord && err == nil { // An image from before the loss must be outdated, even if the disks then are too.
 		if _, err := s.config.Catalog.Transact(ctx, s.openSerialCollection().PutRecord(string(s.self), serial)); err != nil {
 			return false, fmt.Errorf("record the serial of the block store: %w", err)
 		}

@@ -88,3 +88,20 @@ func TestOlderDiskRequestsAnErasure(t *testing.T) {
 		require.Len(t, requests, 1)
 	})
 }
+
+func TestImageOfAnIdleNodeFromBeforeAnErasureRequestsAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		f.putBlocks(1, 10)
+		time.Sleep(3 * minSerialInterval)
+		image := f.GetNode(holders[0]).Disk.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, f.getService(holders[0]).InvalidateDiskImages(f.ctx))
+
+		f.CrashNode(holders[0])
+		f.StartNode(holders[0], image)
+		f.waitUntilHealthy()
+		requests, err := f.Catalog.ListErasureRequests(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, requests, 1)
+	})
+}

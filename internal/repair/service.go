@@ -116,6 +116,8 @@ type Service struct {
 	isStoreVerified atomic.Bool
 	// hasUnreadableCopy and needsNewSerial wake replaceUnreadableCopies and raiseSerials.
 	hasUnreadableCopy, needsNewSerial chan struct{}
+	// serialRequests passes the result channel of each InvalidateDiskImages to raiseSerials.
+	serialRequests chan chan<- error
 	// hasUnscrubbedLoss is set from a bad copy until the end of a scrub of this node's disks.
 	hasUnscrubbedLoss atomic.Bool
 	runningScrubCount atomic.Int32
@@ -140,6 +142,7 @@ func NewService(config Config) *Service {
 	}
 	s.diskLosses = newDiskLosses(s.self, config.Catalog, config.Store, s.backlog.hasProgress)
 	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.serialRequests = make(chan chan<- error)
 	s.hasUnreadableCopy, s.needsNewSerial = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.extraCopySlots = semaphore.NewWeighted(extraCopySlotCount)
 	for index := range s.copyLocks {
