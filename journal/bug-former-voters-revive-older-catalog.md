@@ -12,8 +12,11 @@ In another run the new voters' configuration had the higher index, and the catal
 Waiting for all known nodes was rejected: the new voters may have joined after the images, and every dead non-voter would block a cold start.
 
 **Fix of the deletion.** The leader reports every member that its log has ever had. A node whose replica is of another member of the same group keeps that replica, does not become ready, and tells the leader, which makes the status unhealthy.
-`varve cluster salvage` can then save it. The node still deletes its replica if it does not reach the leader, or if that runs an earlier release.
+`varve cluster salvage` can then save it. A node also keeps its replica while no leader answers. It still deletes it if the leader runs an earlier release.
+
+A model testing the first version of this fix saw two more deletions: during a restart of the leader, and whenever the leader's index was below the replica's, as after 500 later commits.
+That comparison was meant to exclude a deposed leader. The terms of the polled members now do that.
 
 **Cost.** One ID per past voter in the leader's report, and one inspection of the replica when a node ceases to be a voter.
 
-**Test.** `TestVoterKeepsAReplicaThatTheRunningCatalogLacks`, `TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog`.
+**Test.** `TestVoterKeepsAReplicaThatTheRunningCatalogLacks`, `TestVoterKeepsAReplicaWithAHigherIndexThanTheRunningCatalog`, `TestReplicaIsNotObsoleteWithoutALeader`, `TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog`.

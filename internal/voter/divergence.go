@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
@@ -37,16 +38,14 @@ func (s *Service) getDivergedNode() id.Node {
 	return ""
 }
 
-// memberHistory lists every member that the log has added through Index, removed ones included.
+// memberHistory lists every member that the log has added, removed ones included.
 type memberHistory struct {
-	Index     uint64
 	MemberIDs []types.ID
 }
 
 func (s *server) getMemberHistory() *memberHistory {
 	cluster := s.etcd.Cluster().(*etcdmembership.RaftCluster)
-	history := &memberHistory{Index: s.etcd.AppliedIndex()}
-	history.MemberIDs = cluster.MemberIDs() // In this order, a concurrent change hides no member.
+	history := &memberHistory{MemberIDs: cluster.MemberIDs()} // In this order, a concurrent change hides no member.
 	cluster.Lock()
 	defer cluster.Unlock()
 	history.MemberIDs = slices.AppendSeq(history.MemberIDs, maps.Keys(*getPrivateField[map[types.ID]bool](cluster, "removed")))
@@ -54,18 +53,29 @@ func (s *server) getMemberHistory() *memberHistory {
 }
 
 // checkReplicaObsolete returns an error if the leader in result has never had the member of this node's replica. The running
-// group has then lost commits that the replica has. See journal/bug-former-voters-revive-older-catalog.md.
+// group has then lost commits that the replica has. Only a leader can rule that out. See journal/bug-former-voters-revive-older-catalog.md.
 func (s *Service) checkReplicaObsolete(ctx context.Context, result *survey) error {
-	leader, _ := result.findLeader()
+	leader, hasLeader := result.findLeader()
+	if !hasLeader && fileutil.Exist(s.getPath(replicaDirectoryName)) {
+		if !s.hasDiverged {
+			s.markReady()
+		}
+		return errUnreachableLeader
+	}
 	history := leader.MemberHistory
 	if history == nil {
 		return nil
 	}
 	own, err := inspectReplica(s.getPath(replicaDirectoryName), s.config.Logger)
-	hasDiverged := err == nil && own.log.ClusterID == result.newest.ClusterID && own.configuration.isEstablished() &&
-		history.Index >= own.database.index && !slices.Contains(history.MemberIDs, own.log.MemberID)
-	if !hasDiverged {
+	s.hasDiverged = err == nil && own.log.ClusterID == result.newest.ClusterID && own.configuration.isEstablished() &&
+		!slices.Contains(history.MemberIDs, own.log.MemberID)
+	if !s.hasDiverged {
 		return nil
+	}
+	for _, r := range result.reports {
+		if r.Term > leader.Term { // A later leader may have added the member.
+			return errUnreachableLeader
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -13,9 +14,9 @@ import (
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
-// startFormerVoters replaces voter 2, and voters 3 and 4 while they are down, and creates a volume. After a stop
+// startFormerVoters replaces voter 2, and voters 3 and 4 while they are down, creates a volume and makes laterCommitCount commits. After a stop
 // of all nodes, it starts voters 0 and 1 on earlier disks, 2 on an empty one, and 3 and 4 on their own.
-func startFormerVoters(t *testing.T) *testCluster {
+func startFormerVoters(t *testing.T, laterCommitCount int) *testCluster {
 	c := startCluster(t, 5, 8, time.Hour)
 	c.waitUntilRedundant()
 	c.killNodes(0, 1)
@@ -30,6 +31,12 @@ func startFormerVoters(t *testing.T) *testCluster {
 	c.waitForVoters(0, 1, 5, 6, 7)
 	c.waitUntilRedundant()
 	c.createVolume("later")
+	if laterCommitCount > 0 {
+		c.commitCounters(laterCommitCount)
+		c.killNodes(5)
+		c.startNodes(5) // It copies a database that has those commits.
+		c.waitUntilFollowing(5)
+	}
 	c.killNodes(0, 1, 2, 5, 6, 7)
 	c.stopObserver()
 	c.eraseDisks(2, 8)
@@ -41,7 +48,7 @@ func startFormerVoters(t *testing.T) *testCluster {
 
 func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
 	t.Parallel()
-	c := startFormerVoters(t)
+	c := startFormerVoters(t, 0)
 	ctx, cancel := context.WithTimeout(c.ctx, testTimeout)
 	defer cancel()
 	var violation error
@@ -53,7 +60,7 @@ func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
 
 func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
 	t.Parallel()
-	c := startFormerVoters(t)
+	c := startFormerVoters(t, 0)
 	position := c.readLogPosition(5)
 	c.commitCounters(int(position.Index)) // The configuration with the higher index counts as newer.
 	c.startNodes(5)
@@ -63,4 +70,26 @@ func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
 	})
 	c.killNodes(5)
 	require.Equal(t, position, c.readLogPosition(5))
+}
+
+func TestVoterKeepsAReplicaWithAHigherIndexThanTheRunningCatalog(t *testing.T) {
+	t.Parallel()
+	const laterCommitCount = 500
+	c := startFormerVoters(t, laterCommitCount)
+	position := c.readLogPosition(5)
+	c.commitCounters(int(position.Index) - laterCommitCount) // Passes the index of the saved configuration, but not that of the database.
+	c.startNodes(5)
+	c.waitUntil("the status names the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "lacks commits that node n-5 has")
+	})
+	c.killNodes(5)
+	require.Equal(t, position, c.readLogPosition(5))
+}
+
+func TestReplicaIsNotObsoleteWithoutALeader(t *testing.T) {
+	t.Parallel()
+	service := &Service{config: Config{Directory: t.TempDir()}, supervisorState: supervisorState{hasDiverged: true}}
+	require.NoError(t, service.checkReplicaObsolete(t.Context(), &survey{}))
+	require.NoError(t, os.Mkdir(service.getPath(replicaDirectoryName), 0o700))
+	require.ErrorIs(t, service.checkReplicaObsolete(t.Context(), &survey{}), errUnreachableLeader)
 }

@@ -48,6 +48,8 @@ type supervisorState struct {
 	isReplicaDurable bool
 	// isReplicaRefuted means that the running member has found its replica damaged, which an inspection may not show.
 	isReplicaRefuted bool
+	// hasDiverged means that the last leader that answered has never had the member of the replica.
+	hasDiverged bool
 	// hasLeakedFiles means that a failed etcd member holds the replica's files open.
 	hasLeakedFiles  bool
 	restartDelay    time.Duration
@@ -219,6 +221,13 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 		case isNamed && !hasLeader:
 			err = errUnreachableLeader
 		case isMember:
+			if !leader.State.Configuration.hasNode(s.config.Self.Name) { // A diverged replica can have the configuration with the highest index.
+				err = s.checkReplicaObsolete(ctx, result)
+			}
+			if err != nil {
+				s.recordFailure(err)
+				break
+			}
 			running, err = s.startFromLeader(ctx, leader, result.newest, self)
 			failedCopyCount++
 		case isNamed: // The leader replaces the member once the node has registered its new address.
