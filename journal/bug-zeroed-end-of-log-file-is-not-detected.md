@@ -19,4 +19,4 @@ Found by a model fixing [a related bug](bug-zeroed-bad-sectors-restore-boot-hist
 
 **Open.** The count lags by about 20 ms when the process is killed and by 2 s at a power loss, or longer on a slow disk. Damage to only those commits, before the next start, looks like a torn write. So does any zeroed end if `counts` is destroyed too, or if an older release wrote the commits.
 
-**Test:** `TestZeroedEndOfALogFileCountsAsALoss`, and `counts_test.go` in `internal/logstore`, in which `TestKnownIssueZeroedCommitDirectlyBeforeACrashIsNotDetected` expects its failure.
+**Test:** `TestZeroedEndOfALogFileCountsAsALoss`, and `counts_test.go` in `internal/logstore`, in which `TestKnownIssueZeroedCommitDirectlyBeforeACrashIsNotDetected` and `TestKnownIssueZeroedEndIsNotDetectedWithoutReadableCounts` expect their failures.

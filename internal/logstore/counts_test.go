@@ -38,12 +38,25 @@ func TestZeroedEndOfALogFileCountsAsALossAfterACrash(t *testing.T) {
 
 func TestKnownIssueZeroedCommitDirectlyBeforeACrashIsNotDetected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var violation error
-		if sealZeroedCrashImage(t, 0, 0) != IntegrityLost {
-			violation = errors.New("a synced batch is missing, and the segment does not count as lost")
-		}
-		testenv.ExpectFailure(t, violation)
+		testenv.ExpectFailure(t, checkLossIsDetected(sealZeroedCrashImage(t, 0, 0)))
 	})
+}
+
+func TestKnownIssueZeroedEndIsNotDetectedWithoutReadableCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := createUsedDisk(t)
+		zeroLastPage(t, disk, func([]byte) {})
+		state := openStore(t, failReadsWithPrefixes(disk, testDirectory+"/"+countsFileName), firstBoot+1).sealAndVerify(testSegment)
+		require.Equal(t, []Run{{1, 2, 2}}, state.Runs)
+		testenv.ExpectFailure(t, checkLossIsDetected(state.Integrity))
+	})
+}
+
+func checkLossIsDetected(integrity Integrity) error {
+	if integrity != IntegrityLost {
+		return errors.New("a synced batch is missing, and the segment does not count as lost")
+	}
+	return nil
 }
 
 func TestZeroedEndOfAnUnreadableFileRemainsALoss(t *testing.T) {
