@@ -6,16 +6,20 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/client"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 // refreshTimeout bounds the wait for a catalog quorum after a removal, which may have needed none.
 const refreshTimeout = 2 * time.Second
+
+const maxDrainPollInterval = time.Minute
 
 func newNodeRemoveCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
@@ -40,7 +44,7 @@ that waits for them, also while the catalog is down. If a node starts after all,
 			}
 		}
 		for _, name := range names {
-			if _, err := cluster.RemoveNode(ctx, &varvev1.RemoveNodeRequest{Node: name, Destroyed: *destroyed}); err != nil {
+			if err := app.removeNode(ctx, cluster, name, *destroyed); err != nil {
 				return err
 			}
 		}
@@ -52,6 +56,32 @@ that waits for them, also while the catalog is down. If a node starts after all,
 		})
 	})
 	return command
+}
+
+func (app *application) removeNode(ctx context.Context, cluster *client.Client, name string, isDestroyed bool) error {
+	var printer sync.WaitGroup
+	defer printer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if !isDestroyed {
+		printer.Go(func() { app.printDrainWaits(ctx, cluster, name) })
+	}
+	_, err := cluster.RemoveNode(ctx, &varvev1.RemoveNodeRequest{Node: name, Destroyed: isDestroyed})
+	return err
+}
+
+// printDrainWaits prints each change of what the drain of the node name waits for, until ctx ends.
+func (app *application) printDrainWaits(ctx context.Context, cluster *client.Client, name string) {
+	var printed string
+	for delay := retryNoticeInterval; retry.Sleep(ctx, delay) == nil; delay = min(2*delay, maxDrainPollInterval) {
+		status, _ := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{}) // The removal reports an unreachable cluster.
+		for _, warning := range status.GetWarnings() {
+			if strings.HasPrefix(warning, "the drain of node "+name+" waits") && warning != printed {
+				printed = warning
+				fmt.Fprintln(app.stderr, "Note:", warning)
+			}
+		}
+	}
 }
 
 // checkNodesStopped lets a command with one wrong name fail before it changes another node.

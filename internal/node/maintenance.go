@@ -47,10 +47,10 @@ func (p *process) readClusterTime() time.Time {
 }
 
 // addMaintenanceStatus accepts a nil table. now is cluster time.
-func addMaintenanceStatus(cluster *varvev1.ClusterStatus, members *membership.Snapshot, table *placement.Table, now time.Time) {
+func addMaintenanceStatus(cluster *varvev1.ClusterStatus, members *membership.Snapshot, table *placement.Table, losses []id.Node, now time.Time) {
 	var postponedUntil map[id.Node]time.Time
 	if table != nil {
-		postponedUntil = table.FindPostponedNodes(members, now)
+		postponedUntil = table.FindPostponedNodes(members, losses, now)
 	}
 	for _, entry := range cluster.Nodes {
 		node, _ := members.GetNode(id.Node(entry.Name))
@@ -60,7 +60,7 @@ func addMaintenanceStatus(cluster *varvev1.ClusterStatus, members *membership.Sn
 		entry.MaintenanceEndTime = timestamppb.New(node.MaintenanceEnd)
 		effect := "which postpones its replacement"
 		if cluster.CatalogAvailable && !node.Up && postponedUntil[node.Name].IsZero() {
-			effect = "but is replaced, because its down timeout had passed or another holder of its blocks failed"
+			effect = "but is replaced, because its down timeout had passed or another holder of its blocks failed or lost copies"
 		}
 		addFinding(&cluster.Warnings, "node %s is in maintenance until %s, %s; end that with `varve node maintenance %[1]s --duration 0s`",
 			node.Name, node.MaintenanceEnd.UTC().Format(time.RFC3339), effect)

@@ -78,7 +78,7 @@ func (p *process) startPool(ctx context.Context) error {
 		Self: p.self.Name, Catalog: p.catalog, Members: p.members, Tables: p.tables,
 		PartitionCount: p.join.PartitionCount, InitialNodeCount: len(p.join.Voters), JoinTimeoutPerNode: joinTimeoutPerNode, Logger: p.logger,
 		GetDownTimeout:      func() time.Duration { return placement.ComputeDownTimeout(p.blocks.GetUsage().StoredBytes) },
-		GetRequiredCapacity: p.estimateRequiredCapacity, ReadClusterTime: p.readClusterTime,
+		GetRequiredCapacity: p.estimateRequiredCapacity, ReadClusterTime: p.readClusterTime, ListLosses: p.repair.Load().ListCertainLosses,
 	}).Run)
 	_, err := p.tables.WaitForVersion(ctx, 1)
 	return err

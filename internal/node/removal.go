@@ -91,6 +91,29 @@ func addReleaseCommand(cluster *varvev1.ClusterStatus, faultyVoters ...id.Node) 
 	cluster.Problems = append(cluster.Problems, summary)
 }
 
+// addDrainStatus names what each drain waits for. `varve node remove` selects these warnings by their first words.
+func (s *clusterService) addDrainStatus(ctx context.Context, cluster *varvev1.ClusterStatus, observed *observation) {
+	if !cluster.CatalogAvailable || observed.pool.TableVersion == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, volumeHealthTimeout)
+	defer cancel()
+	for _, node := range observed.nodes {
+		if node.State != membership.Draining {
+			continue
+		}
+		if wait, isListed := observed.pool.DrainWaits[node.Name]; isListed {
+			addFinding(&cluster.Warnings, "the drain of node %s waits for %s", node.Name, wait)
+		} else if node.Voter {
+			addFinding(&cluster.Warnings, "the drain of node %s waits for another node to take over its vote; if this persists, start the nodes that are down, or add a node", node.Name)
+		} else if err := s.checkHoldsNoLog(ctx, node.Name); err != nil {
+			addFinding(&cluster.Warnings, "the drain of node %s waits for its logs to be published: %v", node.Name, err)
+		} else {
+			addFinding(&cluster.Warnings, "node %s is drained; unless `varve node remove %[1]s` is still running, repeat it to remove the node", node.Name)
+		}
+	}
+}
+
 // drainNode returns once the node holds no blocks, no log and no vote, and is no member.
 func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 	if !s.IsStarted() {

@@ -49,7 +49,8 @@ func (s *clusterService) GetStatus(ctx context.Context, _ *varvev1.GetStatusRequ
 	status := observed.computeStatus()
 	status.Cluster = s.join.Cluster
 	addVersionStatus(status, s.members.GetSnapshot())
-	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable(), s.readClusterTime())
+	addMaintenanceStatus(status, s.members.GetSnapshot(), s.tables.GetTable(), s.repair.Load().ListCertainLosses(), s.readClusterTime())
+	s.addDrainStatus(ctx, status, observed)
 	addReleaseCommand(status, observed.voters.Faulty...)
 	return status, nil
 }

@@ -33,6 +33,8 @@ const (
 	// delist only some of the former holders. Each table interrupts running repairs.
 	partialDelistFactor   = 20
 	minPartialDelistDelay = 5 * time.Second
+	// lossCheckInterval separates the calls of ListLosses while a replacement is postponed.
+	lossCheckInterval = 5 * time.Second
 )
 
 // ControllerConfig configures a Controller.
@@ -50,6 +52,8 @@ type ControllerConfig struct {
 	GetDownTimeout func() time.Duration
 	// GetRequiredCapacity, if set, returns the capacity that all copies take, or zero if that is unknown.
 	GetRequiredCapacity func() uint64
+	// ListLosses, if set, returns the nodes that are known to have lost copies since the pool was last repaired.
+	ListLosses func() []id.Node
 	// ReadClusterTime is the clock of membership.Node.MaintenanceEnd. The default is time.Now.
 	ReadClusterTime func() time.Time
 	Logger          *slog.Logger
@@ -72,6 +76,9 @@ func NewController(config ControllerConfig) *Controller {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if config.ReadClusterTime == nil {
 		config.ReadClusterTime = time.Now
+	}
+	if config.ListLosses == nil {
+		config.ListLosses = func() []id.Node { return nil }
 	}
 	return &Controller{config: config}
 }
@@ -163,7 +170,7 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	current := table.listTargetNodes()
 	members := c.config.Members.GetSnapshot()
 	clusterTime := c.config.ReadClusterTime()
-	postponedUntil := table.FindPostponedNodes(members, clusterTime)
+	postponedUntil := table.FindPostponedNodes(members, c.config.ListLosses(), clusterTime)
 	for name, end := range postponedUntil {
 		postponedUntil[name] = now.Add(end.Sub(clusterTime))
 	}
@@ -185,6 +192,9 @@ func (c *Controller) planChange(releases map[id.Node]Release, now time.Time) (ne
 	deadline = getEarliest(selection.expiry, reassignAt)
 	if dependsOnFill {
 		deadline = getEarliest(deadline, now.Add(fillCheckInterval))
+	}
+	if len(postponedUntil) > 0 {
+		deadline = getEarliest(deadline, now.Add(lossCheckInterval))
 	}
 	if table.CountFormerHolders() == 0 {
 		return nil, deadline, nil

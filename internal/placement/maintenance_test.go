@@ -28,7 +28,7 @@ func TestMaintenanceOfAZoneLastsUntilItEndsOrAnotherZoneFails(t *testing.T) {
 	require.NoError(t, err)
 	selectAt := func(members []membership.Node, now time.Time) nodeSelection {
 		snapshot := membership.NewSnapshot(members)
-		return selectNodes(nodes, snapshot, time.Minute, table.FindPostponedNodes(snapshot, now), now)
+		return selectNodes(nodes, snapshot, time.Minute, table.FindPostponedNodes(snapshot, nil, now), now)
 	}
 	require.Equal(t, nodeSelection{nodes: nodes, expiry: end}, selectAt(members, now))
 	require.Equal(t, nodes[3:], selectAt(members, end).nodes)

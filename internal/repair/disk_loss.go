@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type diskLosses struct {
 	isStartChecked atomic.Bool
 	// recordedLossCount is the last result of store.CountLosses that the catalog reflects.
 	recordedLossCount atomic.Uint64
-	// certainLosses is the last observed result of listCertainLosses. It selects only the text of a problem.
+	// certainLosses is the last observed result of listCertainLosses.
 	certainLosses atomic.Pointer[[]id.Node]
 	// hadCurrentSerial means that the store started with the serial in the catalog, or a later one.
 	hadCurrentSerial atomic.Bool
@@ -104,6 +105,12 @@ func (d *diskLosses) listNodes() (names []id.Node) {
 		names = append(names, d.self)
 	}
 	return append(names, d.getRecord().Value...)
+}
+
+// ListCertainLosses returns the nodes that have recorded more than a crash or a catalog restore since the pool was last repaired.
+// The caller must not modify the result.
+func (s *Service) ListCertainLosses() []id.Node {
+	return *cmp.Or(s.diskLosses.certainLosses.Load(), new([]id.Node))
 }
 
 func (d *diskLosses) watchRecord(ctx context.Context) error {

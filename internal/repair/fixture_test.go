@@ -62,6 +62,7 @@ func newFixture(t testing.TB, options pooltest.ClusterOptions) *fixture {
 		})
 		f.services.Store(node.Name, service)
 		node.ObserveLosses(service.ReportLoss)
+		node.ListLosses = service.ListCertainLosses
 		node.RunComponent(service.Run)
 	}
 	f.Cluster = pooltest.NewCluster(t, options)

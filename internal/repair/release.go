@@ -49,7 +49,7 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	if len(partitions) == 0 {
 		return placement.Release{}, nil
 	}
-	hasSkippedData := s.config.HasMissingDisk || s.config.Store.HasSkippedData() // Its return is a loss, so this is read first.
+	hasSkippedData := s.hasSkippedData() // Its return is a loss, so this is read first.
 	// This follows the transfers, so it has every loss that they have met.
 	losses, err := s.diskLosses.fetchNodes(ctx)
 	if err != nil {
@@ -77,6 +77,10 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 		err = s.diskLosses.recordNodes(ctx, destroyed...)
 	}
 	return release, err
+}
+
+func (s *Service) hasSkippedData() bool {
+	return s.config.HasMissingDisk || s.config.Store.HasSkippedData()
 }
 
 // mayReleaseSelf reports whether the pool is known not to need the copies that this node's handoffs could not see:

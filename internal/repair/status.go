@@ -38,6 +38,8 @@ type ClusterStatus struct {
 	// PendingPartitionCount counts the partitions with repair, handoff or rebalancing
 	// left, and DegradedPartitionCount those of them that may lack a copy.
 	PendingPartitionCount, DegradedPartitionCount int
+	// DrainWaits has, for each draining node that the table still lists, what its drain waits for, and any remedy.
+	DrainWaits map[id.Node]string
 
 	// isRepaired means that each block that still has a copy has three.
 	isRepaired bool
@@ -67,6 +69,8 @@ type nodeReport struct {
 	Damage damageRecord
 	// UnreadableCount counts the copies that give I/O errors and are not replaced yet.
 	UnreadableCount int `cbor:",omitempty"`
+	// HasUnreadableDisk means that the node may have copies which it cannot list.
+	HasUnreadableDisk bool `cbor:",omitempty"`
 	// IsUnverified means that bad copies may have returned with an older disk, or could do so unnoticed.
 	// It is read before Progress, which then has the findings of the verification.
 	IsUnverified bool `cbor:",omitempty"`
@@ -126,8 +130,8 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 	report := nodeReport{
 		Boot: s.config.Boot, IsStoreAvailable: usage.Failure == "", IsFull: usage.Full,
 		Progress: s.backlog.getProgress(), ContentBytes: map[id.Partition]uint64{}, DiskLosses: s.diskLosses.listNodes(), Damage: s.getDamage(),
-		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified,
-		CertainLosses:    *cmp.Or(s.diskLosses.certainLosses.Load(), new([]id.Node)),
+		UnreadableCount: len(s.config.Store.ListUnreadable()), IsUnverified: isUnverified, HasUnreadableDisk: s.hasSkippedData(),
+		CertainLosses:    s.ListCertainLosses(),
 		IsIntactAndEmpty: s.backlog.isStoreEmpty && s.diskLosses.hadCurrentSerial.Load() && s.config.Store.CountLosses() == 0,
 	}
 	// A previous owner of an older release can leave without passing its loss on.
@@ -217,6 +221,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 	if damage.LostBlockCount > 0 {
 		status.addProblem("the last scrub found no copy of %d retained blocks", damage.LostBlockCount)
 	}
+	status.DrainWaits = describeDrainWaits(current, reports, status.diskLosses, damage)
 	status.Healthy = len(status.Problems) == 0
 	return status
 }

@@ -84,6 +84,7 @@ func TestDrainWaitsForAnUnreadableDiskWithTheLastCopies(t *testing.T) {
 				}
 				time.Sleep(outage)
 				require.Subset(t, f.GetNode("n0").ListHolders(volume.Root), owners)
+				require.Regexp(t, "its unreadable disk|lost a copy", f.getStatus().DrainWaits[owners[0]])
 
 				failingNodes.Clear()
 				for _, owner := range owners {

@@ -77,6 +77,8 @@ type Node struct {
 	SchedulerMetrics *prometheus.Registry
 	Server           *pool.Server
 	Client           *pool.Client
+	// ListLosses is for the placement controller. OnStart may set it.
+	ListLosses func() []id.Node
 
 	onLoss     atomic.Pointer[func(blockstore.HashRange)]
 	lifetime   context.Context
@@ -148,7 +150,7 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	node.RunComponent(node.Client.Run)
 	node.RunComponent(placement.NewController(placement.ControllerConfig{
 		Self: name, Catalog: node.Catalog, Members: c.Members, Tables: node.Tables,
-		PartitionCount: cmp.Or(c.options.PartitionCount, 16), InitialNodeCount: c.options.NodeCount,
+		PartitionCount: cmp.Or(c.options.PartitionCount, 16), InitialNodeCount: c.options.NodeCount, ListLosses: node.ListLosses,
 		GetDownTimeout: func() time.Duration { return cmp.Or(c.options.DownTimeout, time.Hour) },
 	}).Run)
 	c.mutex.Lock()
