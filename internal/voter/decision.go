@@ -30,6 +30,8 @@ type coldStart struct {
 	silentSpareMembers []member
 	// vacantVoter is a destroyed voter that the quorum needs a spare node for, or zero.
 	vacantVoter types.ID
+	// nonVoterPollers lists the processes of which one must hear from the non-voters before any member starts.
+	nonVoterPollers []catalog.Member
 	// waitingFor names the nodes that block the start, and message explains why.
 	waitingFor []string
 	message    string
@@ -60,6 +62,9 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 		s.addLearnerReplica(&replicas, r)
 	}
 	if plan, isComplete := s.planRegistrations(); !isComplete {
+		return plan
+	}
+	if plan, isComplete := s.planNonVoterPoll(replicas); !isComplete {
 		return plan
 	}
 	if len(replicas.candidates) < replicas.missingCount {

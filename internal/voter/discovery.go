@@ -135,7 +135,11 @@ func (s *Service) recordCaller(request *http.Request) {
 	if caller.IsMember || isNewCatalog {
 		s.addresses.addHints(caller.Address, request.RemoteAddr)
 	}
-	if node, isListed := s.getNodes().GetNode(caller.Process.Node); isListed && !node.Up && node.Address != caller.Address {
+	node, isListed := s.getNodes().GetNode(caller.Process.Node)
+	if isListed {
+		s.recordCallerAddress(node.Name, caller.Address)
+	}
+	if isListed && !node.Up && node.Address != caller.Address {
 		s.movedNodes.addHints(caller.Address, request.RemoteAddr)
 	}
 }
@@ -177,6 +181,10 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 				return
 			}
 			s.registerForColdStart(plan)
+			s.pollNonVoters(ctx, result, plan)
+		}
+		if running.etcd.Lead() != 0 {
+			s.recordNonVoterPoll(false, nil)
 		}
 		newest := s.getState().Configuration
 		if running.isRemovedIn(newest) {

@@ -14,10 +14,20 @@ import (
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
+// startOlderCatalog is startFormerVoters with new voters that join after the former ones have stopped.
+func startOlderCatalog(t *testing.T, laterCommitCount int) *testCluster {
+	c := newCluster(t, 5, 8, time.Hour)
+	c.startNodes(0, 1, 2, 3, 4)
+	c.waitUntilUp(0, 1, 2, 3, 4, 8)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[8].Name, membership.Draining))
+	c.waitForVoters(0, 1, 2, 3, 4)
+	c.startFormerVoters(laterCommitCount, 5, 6, 7)
+	return c
+}
+
 // startFormerVoters replaces voter 2, and voters 3 and 4 while they are down, creates a volume and makes laterCommitCount commits. After a stop
-// of all nodes, it starts voters 0 and 1 on earlier disks, 2 on an empty one, and 3 and 4 on their own.
-func startFormerVoters(t *testing.T, laterCommitCount int) *testCluster {
-	c := startCluster(t, 5, 8, time.Hour)
+// of all nodes, it starts voters 0 and 1 on earlier disks, 2 on an empty one, and 3 and 4 on their own. lateIndexes join once 3 and 4 are down.
+func (c *testCluster) startFormerVoters(laterCommitCount int, lateIndexes ...int) {
 	c.waitUntilRedundant()
 	c.killNodes(0, 1)
 	revertDisks := c.copyDisks(0, 1)
@@ -25,8 +35,10 @@ func startFormerVoters(t *testing.T, laterCommitCount int) *testCluster {
 	c.waitUntilUp(0, 1)
 	c.waitUntilRedundant()
 	c.killNodes(3, 4)
+	c.startNodes(lateIndexes...)
+	c.waitUntilUp(lateIndexes...)
 	for _, index := range []int{2, 3, 4} {
-		require.NoError(t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
+		require.NoError(c.t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
 	}
 	c.waitForVoters(0, 1, 5, 6, 7)
 	c.waitUntilRedundant()
@@ -43,12 +55,21 @@ func startFormerVoters(t *testing.T, laterCommitCount int) *testCluster {
 	revertDisks()
 	c.startNodes(0, 1, 2, 3, 4)
 	c.startObserver()
-	return c
+}
+
+func TestFormerVotersAndOlderDisksWaitForTheKnownNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 8, time.Hour)
+	c.waitUntilViewsAreSaved(3, 4)
+	c.startFormerVoters(0)
+	c.waitUntilBlockedBy(5, 6, 7)
+	c.startNodes(5, 6, 7)
+	c.requireVolumes("later")
 }
 
 func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
 	t.Parallel()
-	c := startFormerVoters(t, 0)
+	c := startOlderCatalog(t, 0)
 	ctx, cancel := context.WithTimeout(c.ctx, testTimeout)
 	defer cancel()
 	var violation error
@@ -60,7 +81,7 @@ func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
 
 func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
 	t.Parallel()
-	c := startFormerVoters(t, 0)
+	c := startOlderCatalog(t, 0)
 	position := c.readLogPosition(5)
 	c.commitCounters(int(position.Index)) // The configuration with the higher index counts as newer.
 	c.startNodes(5)
@@ -75,7 +96,7 @@ func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
 func TestVoterKeepsAReplicaWithAHigherIndexThanTheRunningCatalog(t *testing.T) {
 	t.Parallel()
 	const laterCommitCount = 500
-	c := startFormerVoters(t, laterCommitCount)
+	c := startOlderCatalog(t, laterCommitCount)
 	position := c.readLogPosition(5)
 	c.commitCounters(int(position.Index) - laterCommitCount) // Passes the index of the saved configuration, but not that of the database.
 	c.startNodes(5)

@@ -194,6 +194,7 @@ func (s *Service) buildReport() report {
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
 		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(), DivergedNode: s.getDivergedNode(),
+		AwaitsNonVoters: !s.hasPolledNonVoters, SilentNonVoters: s.silentNonVoters,
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

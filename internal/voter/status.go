@@ -165,6 +165,13 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 			recipients = append(recipients, reply.endpoint)
 		}
 	}
+	for _, r := range result.reports { // The view of a voter may have another process of the node.
+		for _, process := range r.SilentNonVoters {
+			if process.Node == name {
+				processes = append(processes, process)
+			}
+		}
+	}
 	// An overloaded node misses a poll.
 	if slices.Contains(s.listAnsweringNodes(ctx, result, addresses, peerSilenceTimeout), name) {
 		return fmt.Errorf("node %s %w", name, ErrRunning)

@@ -360,6 +360,7 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	}
 	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
 		s.registerForColdStart(plan)
+		s.pollNonVoters(ctx, result, plan)
 	}
 	if err != nil {
 		return nil, err

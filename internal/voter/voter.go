@@ -8,7 +8,7 @@
 //     on a copy of their state that includes it or, without space for that, on its own replica in a later term.
 //   - Without a quorum, a voter starts only after hearing from every member that is not
 //     declared destroyed, and only as part of a minimal quorum that includes the most
-//     complete log. That log's vote is then necessary for any election.
+//     complete log. That log's vote is then necessary for any election. If a replica is lost, it also hears from the non-voters.
 //   - Two lost machines never cost a commit or the quorum, at any step of a replacement. A cold start
 //     then runs the learner's replica as a voter, or gives a lost voter or a spare node a copy of a survivor's database.
 //   - A member serves clients and copies only while its records equal those of the largest group of running voters.
@@ -119,6 +119,7 @@ type Service struct {
 	// startFailure is the error that keeps the member from starting, or empty.
 	startFailure string
 	fencingState
+	nonVoterState
 }
 
 // Open loads the last known voters. It does not use the network.
@@ -136,6 +137,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), discoveryRequests: make(chan struct{}, 1), phase: PhaseStarting,
 		addresses: addressBook{hints: map[string]time.Time{}}, movedNodes: addressBook{hints: map[string]time.Time{}},
+		nonVoterState: nonVoterState{callerAddresses: map[id.Node]string{}},
 	}
 	s.registrationsContext, s.cancelRegistrationsContext = context.WithCancel(context.Background())
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
