@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/lease"
@@ -19,14 +19,12 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 )
-
-// salvageFileName is the temporary copy of the database to which a salvage applies the log.
-const salvageFileName = "salvage.partial"
 
 var errDamagedLog = errors.New("the log is damaged, so the last commits may be missing; " +
 	"salvage another voter, or pass --accept-damaged-log if none has survived")
@@ -43,16 +41,19 @@ func SalvageReplica(directory string, now clock.Timestamp, acceptDamagedLog bool
 			delete(entries, change.Key)
 		}
 	})
-	if err != nil {
+	if suggestsDamage(err) || isReplicaLost(err) {
 		return catalog.Backup{}, fmt.Errorf("%s has no valid catalog replica: %w", directory, err)
+	}
+	if err != nil {
+		return catalog.Backup{}, fmt.Errorf("read the catalog replica in %s: %w", directory, err)
 	}
 	return catalog.Backup{CreatedAt: now, Entries: slices.Collect(maps.Values(entries))}, nil
 }
 
 // visitReplicaChanges includes the log, because the database of a crashed
 // member lacks the commits of up to databaseCommitInterval.
-func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(catalog.Entry)) (err error) {
-	replica, copyPath := filepath.Join(directory, replicaDirectoryName), filepath.Join(directory, salvageFileName)
+func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(catalog.Entry)) error {
+	replica := filepath.Join(directory, replicaDirectoryName)
 	databasePath := datadir.ToBackendFileName(replica)
 	var newestWrite catalog.Entry
 	recordWrite := func(change catalog.Entry) {
@@ -82,8 +83,14 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 		return err
 	}
 	if len(transactions) > 0 {
-		defer func() { err = errors.Join(err, os.RemoveAll(copyPath)) }()
-		if err := vfs.Copy(vfs.Default, databasePath, copyPath); err != nil {
+		descriptor, err := unix.MemfdCreate("salvage", unix.MFD_CLOEXEC) // The voter's disk may be full or read-only.
+		if err != nil {
+			return os.NewSyscallError("memfd_create", err)
+		}
+		copyPath := fmt.Sprintf("/proc/self/fd/%d", descriptor)
+		copied := os.NewFile(uintptr(descriptor), copyPath)
+		defer func() { _ = copied.Close() }()
+		if err := copyIntoFile(copied, databasePath); err != nil {
 			return err
 		}
 		if err := applyTransactions(copyPath, transactions); err != nil {
@@ -93,6 +100,15 @@ func visitReplicaChanges(directory string, acceptDamagedLog bool, visit func(cat
 	}
 	_, err = inspectDatabase(databasePath, visit)
 	return err
+}
+
+func copyIntoFile(destination *os.File, sourcePath string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(destination, source)
+	return errors.Join(err, source.Close())
 }
 
 // listUnappliedTransactions includes those beyond the local commit index, which other voters may have committed.
