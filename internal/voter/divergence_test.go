@@ -3,13 +3,16 @@ package voter
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/testenv"
 )
@@ -113,4 +116,20 @@ func TestReplicaIsNotObsoleteWithoutALeader(t *testing.T) {
 	require.NoError(t, service.checkReplicaObsolete(t.Context(), &survey{}))
 	require.NoError(t, os.Mkdir(service.getPath(replicaDirectoryName), 0o700))
 	require.ErrorIs(t, service.checkReplicaObsolete(t.Context(), &survey{}), errUnreachableLeader)
+}
+
+func TestVoterKeepsAReplicaWhoseConfigurationHasTheHighestIndex(t *testing.T) {
+	t.Parallel()
+	c := startOlderCatalog(t, 0)
+	c.waitUntilFollowing(0, 1, 2, 3, 4)
+	position, statePath := c.readLogPosition(5), filepath.Join(c.settings[5].Directory, stateFileName)
+	var state storedState
+	require.NoError(t, catalog.LoadCacheFile(statePath, &state, slog.Default()))
+	require.True(t, state.Configuration.hasNode(c.settings[5].Name))
+	state.Configuration.Index += 1 << 20 // As after that many commits before the replacement.
+	require.NoError(t, catalog.SaveCacheFile(statePath, state))
+	c.startNodes(5)
+	c.waitUntil("the voter reports the older catalog", func() bool { return strings.Contains(c.fetchNodeReport(5).StartFailure, "older disks") })
+	c.killNodes(5)
+	require.Equal(t, position, c.readLogPosition(5))
 }
