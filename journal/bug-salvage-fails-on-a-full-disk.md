@@ -1,6 +1,6 @@
 # `cluster salvage` failed on a full disk, and called the replica invalid
 
-Found by a model testing voters on full disks. The error could lead an operator to restore an older backup instead.
+Reported by a model, and reproduced in a test. The error could lead an operator to restore an older backup instead.
 
 **Cause.** The command applied the log to a copy of the database beside the replica, and gave every error the same prefix.
 
