@@ -164,13 +164,21 @@ func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
 	return l.findRecords(func(record Record) bool { return record.Time.Before(before) }, limit)
 }
 
-// ListChanges returns, oldest first, the requests with one of methods that started after the given time and may have had an effect.
+// ListRequests returns, oldest first, the requests with one of methods that started after the given time.
+func (l *Log) ListRequests(after time.Time, methods ...string) ([]Record, error) {
+	return l.findRecords(func(record Record) bool { return record.Time.After(after) && slices.Contains(methods, record.Method) }, math.MaxInt)
+}
+
+// ListChanges is ListRequests without the rejected ones.
 func (l *Log) ListChanges(after time.Time, methods ...string) ([]Record, error) {
-	records, err := l.findRecords(func(record Record) bool { return record.Time.After(after) && slices.Contains(methods, record.Method) }, math.MaxInt)
-	return slices.DeleteFunc(records, func(record Record) bool {
-		isOutcome := func(code codes.Code) bool { return record.Outcome == code.String() }
-		return isOutcome(codes.Unauthenticated) || slices.ContainsFunc(rejectionCodes, isOutcome)
-	}), err
+	records, err := l.ListRequests(after, methods...)
+	return slices.DeleteFunc(records, Record.IsRejected), err
+}
+
+// IsRejected reports whether the request, or a part of one for several volumes, has changed nothing.
+func (r Record) IsRejected() bool {
+	isOutcome := func(code codes.Code) bool { return r.Outcome == code.String() }
+	return isOutcome(codes.Unauthenticated) || slices.ContainsFunc(rejectionCodes, isOutcome)
 }
 
 // findRecords returns, oldest first, the newest limit records that satisfy isSelected.

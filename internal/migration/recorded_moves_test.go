@@ -144,3 +144,36 @@ func TestPossibleDepartureCountsOnlyIfItsPeerIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestAuditedDepartureCountsWithoutItsPeerInTheBackup(t *testing.T) {
+	for name, test := range map[string]struct {
+		peer, unpairedPeer string
+		state              registry.State
+		isRenamed          bool
+	}{
+		"unknown peer, unpaired":      {"", "b", registry.Completed, true},
+		"unknown peer, paired":        {"", "", registry.Completed, false},
+		"later peer":                  {"c", "", registry.Completed, true},
+		"later peer, unknown outcome": {"c", "", "", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+				backup := a.createBackup()
+				time.Sleep(time.Second)
+				a.crashNodes()
+				b.crashNodes()
+				known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: a.disks["n2"], Path: knownPeersPath}, a.Logger)
+				departure := registry.Move{Proposal: registry.Proposal{ID: 7, Name: volumeName}, Peer: test.peer, State: test.state, ImportedAt: a.readTime()}
+				require.NoError(m.t, errors.Join(err, known.AddPossibleDepartures(backup, 1<<40, []registry.Move{departure})))
+				a.restoreCatalog(backup)
+				a.startNodes()
+				if test.unpairedPeer != "" {
+					require.NoError(m.t, a.RemovePeer(m.ctx, test.unpairedPeer))
+				}
+				b.startNodes()
+				m.waitUntilSettled()
+				require.Equal(m.t, test.isRenamed, m.getOnlyCopy().record.Name != volumeName)
+			})
+		})
+	}
+}

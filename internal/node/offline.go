@@ -66,41 +66,63 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 // for the moves that its connection has prepared, or else for every prepared move that is not aborted.
 func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures []registry.Move) {
 	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
-	records, _ := auditLog.ListChanges(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
-	peersByName, addressesByName := map[string]string{}, map[string]string{}
+	records, _ := auditLog.ListRequests(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
+	preparesByName := map[string]audit.Record{}
 	for _, record := range records {
 		var names []string
 		if match := auditedNamesPattern.FindStringSubmatch(record.Request); match != nil {
 			names = strings.FieldsFunc(match[1], func(character rune) bool { return strings.ContainsRune(`", `, character) })
 		}
-		peer := auditedPeerPatterns["PrepareMove"].FindStringSubmatch(record.Request)
+		if record.IsRejected() && !mayBePartialCommit(record, len(names)) {
+			continue
+		}
 		for _, name := range names {
-			if peer != nil {
-				peersByName[name], addressesByName[name] = peer[1], record.Address
+			if record.Method == "PrepareMove" {
+				preparesByName[name] = record
 			} else if record.Method == "AbortMove" && record.Outcome == codes.OK.String() {
-				delete(peersByName, name)
+				delete(preparesByName, name)
 			}
 		}
 		if record.Method != "CommitMove" {
 			continue
 		}
-		preparedNames := slices.Sorted(maps.Keys(peersByName))
-		hasSameAddress := func(name string) bool { return addressesByName[name] == record.Address }
+		preparedNames := slices.Sorted(maps.Keys(preparesByName))
+		hasSameAddress := func(name string) bool { return preparesByName[name].Address == record.Address }
 		isOutcomeUnknown := slices.ContainsFunc(names, func(moveID string) bool { return !isDecided[moveID] })
 		countsForAll := isOutcomeUnknown && !slices.ContainsFunc(preparedNames, hasSameAddress)
 		for _, name := range preparedNames {
 			if !countsForAll && !hasSameAddress(name) {
 				continue
 			}
-			if isOutcomeUnknown {
-				commitTime := clock.FromTime(record.Time)
-				proposal := registry.Proposal{ID: id.Move(xxhash.Sum64String(name + commitTime.String())), Name: name}
-				departures = append(departures, registry.Move{Proposal: proposal, Peer: peersByName[name], ImportedAt: commitTime})
+			// A release that logs command_age records each cut-over on every node.
+			recordsMoves := strings.Contains(preparesByName[name].Request, `"command_age":`)
+			if isOutcomeUnknown && (!record.IsRejected() || !recordsMoves) {
+				departures = append(departures, newAuditedDeparture(name, preparesByName[name], record))
 			}
-			delete(peersByName, name)
+			if !record.IsRejected() {
+				delete(preparesByName, name)
+			}
 		}
 	}
 	return departures
+}
+
+// mayBePartialCommit reports whether record can have the error of one move, although others have cut over.
+func mayBePartialCommit(record audit.Record, moveCount int) bool {
+	return record.Method == "CommitMove" && moveCount > 1 && (record.Outcome == codes.FailedPrecondition.String() || record.Outcome == codes.NotFound.String())
+}
+
+// newAuditedDeparture returns an argument of KnownPeers.AddPossibleDepartures.
+func newAuditedDeparture(name string, prepare, commit audit.Record) registry.Move {
+	commitTime := clock.FromTime(commit.Time)
+	move := registry.Move{Proposal: registry.Proposal{ID: id.Move(xxhash.Sum64String(name + commitTime.String())), Name: name}, ImportedAt: commitTime}
+	if match := auditedPeerPatterns["PrepareMove"].FindStringSubmatch(prepare.Request); match != nil {
+		move.Peer = match[1]
+	}
+	if commit.Outcome == codes.OK.String() && commit.Address == prepare.Address {
+		move.State = registry.Completed
+	}
+	return move
 }
 
 func getLastRevision(backup catalog.Backup) (revision id.Revision) {

@@ -90,3 +90,35 @@ func TestAuditedCommitCountsForNoUnrelatedMove(t *testing.T) {
 		})
 	}
 }
+
+func TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation(t *testing.T) {
+	t.Parallel()
+	const prepare, commit = `{"names":["u","v"],"peer":"west"}`, `{"ids":["1","2"]}`
+	for name, test := range map[string]struct {
+		prepare, commit string
+		outcome         codes.Code
+		expected        []string
+	}{
+		"succeeded":         {prepare, commit, codes.OK, []string{"u/west/completed", "v/west/completed"}},
+		"aborted member":    {prepare, commit, codes.FailedPrecondition, []string{"u/west/", "v/west/"}},
+		"deleted member":    {prepare, commit, codes.NotFound, []string{"u/west/", "v/west/"}},
+		"truncated":         {`{"names":["u","v","w`, commit, codes.OK, []string{"u//completed", "v//completed"}},
+		"denied":            {prepare, commit, codes.PermissionDenied, nil},
+		"single move":       {prepare, `{"ids":["1"]}`, codes.FailedPrecondition, nil},
+		"recording release": {`{"names":["u","v"],"peer":"west","command_age":"1s"}`, commit, codes.FailedPrecondition, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+			auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+			auditLog.StartRequest(audit.Record{Time: backupTime.Add(time.Second), Role: "admin", Method: "PrepareMove", Request: test.prepare})(codes.OK)
+			auditLog.StartRequest(audit.Record{Time: backupTime.Add(time.Minute), Role: "admin", Method: "CommitMove", Request: test.commit})(test.outcome)
+			require.NoError(t, auditLog.Close())
+
+			var actual []string
+			for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil) {
+				actual = append(actual, move.Name+"/"+move.Peer+"/"+string(move.State))
+			}
+			require.Equal(t, test.expected, actual)
+		})
+	}
+}

@@ -121,8 +121,9 @@ func (k *KnownPeers) FindDecidedMoves(replica catalog.Backup) (map[string]bool, 
 	return isDecided, errors.Join(closedErr, visitErr)
 }
 
-// AddPossibleDepartures durably records cut-overs since backup whose outcome is unknown. Each has only an ID, Name, Peer and ImportedAt.
-// A merge uses one only if the peer that backup has under that name is unpaired or replaced.
+// AddPossibleDepartures durably records cut-overs since backup. Each has an ID, Name and ImportedAt, a Peer if that is known,
+// and a State if it has succeeded. A merge uses one only if the peer that backup has under that name is unpaired or replaced.
+// One without a Peer counts for each peer of backup. One to a later peer counts only if it has succeeded, and gets no PeerIdentity.
 func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Revision, departures []Move) error {
 	peers, peersErr := catalog.ListBackupRecords[Peer](backup, catalog.PeerCollection)
 	lastMoveTimes := map[string]clock.Timestamp{}
@@ -131,13 +132,24 @@ func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Re
 		return nil
 	}))
 	for _, move := range departures {
-		index := slices.IndexFunc(peers, func(peer catalog.Record[Peer]) bool { return peer.Value.Name == move.Peer })
-		if err != nil || index < 0 || lastMoveTimes[move.Name] >= move.ImportedAt {
+		if err != nil || lastMoveTimes[move.Name] >= move.ImportedAt {
 			continue
 		}
-		move.Direction, move.State, move.PeerIdentity = Outgoing, Completed, peers[index].Value.GetIdentity()
-		move.StartedAt, move.EndedAt = move.ImportedAt, move.ImportedAt
-		err = k.saveMove(catalog.Record[Move]{Key: move.ID.String(), Value: move, Revision: revision}, nil)
+		hasSucceeded := move.State.IsImported()
+		move.Direction, move.State, move.StartedAt, move.EndedAt = Outgoing, Completed, move.ImportedAt, move.ImportedAt
+		var candidates []Move
+		for _, peer := range peers {
+			if candidate := move; move.Peer == "" || move.Peer == peer.Value.Name {
+				candidate.ID, candidate.Peer, candidate.PeerIdentity = move.ID+id.Move(len(candidates)), peer.Value.Name, peer.Value.GetIdentity()
+				candidates = append(candidates, candidate)
+			}
+		}
+		if len(candidates) == 0 && hasSucceeded && move.Peer != "" {
+			candidates = append(candidates, move)
+		}
+		for _, candidate := range candidates {
+			err = errors.Join(err, k.saveMove(catalog.Record[Move]{Key: candidate.ID.String(), Value: candidate, Revision: revision}, nil))
+		}
 	}
 	return err
 }
