@@ -55,6 +55,8 @@ type claim struct {
 	ArrivedAt clock.Timestamp `cbor:",omitempty"`
 	// AmbiguousTimes are the newest maxClaimedRangeCount of the record.
 	AmbiguousTimes []clock.Interval `cbor:",omitempty"`
+	// LossSource is the source of a lost arrival of which Cluster knows only the name, so that it may be of another lineage.
+	LossSource string `cbor:",omitempty"`
 }
 
 // maxClaimedRangeCount keeps the claims of lineagesPerRequest volumes within transport.MaxMessageSize.
@@ -208,14 +210,19 @@ func (s *Service) listLocalClaims(lineages []lineage, volumes []catalog.Volume, 
 // listLossClaims returns the claims that deny a volume's name to every copy that is older than a lost arrival.
 func (s *Service) listLossClaims(lineages []lineage, lostImports map[string][]registry.LostImport) (claims []claim) {
 	for _, volume := range lineages {
-		loss := claim{Lineage: volume, Kind: claimUntraceable, Cluster: s.Cluster}
+		timesBySource := map[string]clock.Timestamp{}
 		for _, lost := range lostImports[volume.Name] {
-			if lost.CreatedAt == 0 || lost.CreatedAt == volume.CreatedAt {
-				loss.Time = max(loss.Time, lost.CutOverTime)
+			switch lost.CreatedAt {
+			case 0:
+				timesBySource[lost.Source] = max(timesBySource[lost.Source], lost.CutOverTime)
+			case volume.CreatedAt:
+				timesBySource[""] = max(timesBySource[""], lost.CutOverTime)
 			}
 		}
-		if loss.Time != 0 {
-			claims = append(claims, loss)
+		for _, source := range slices.Sorted(maps.Keys(timesBySource)) {
+			if lossTime := timesBySource[source]; lossTime != 0 {
+				claims = append(claims, claim{Lineage: volume, Kind: claimUntraceable, Cluster: s.Cluster, Time: lossTime, LossSource: source})
+			}
 		}
 	}
 	return claims

@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
@@ -52,27 +50,5 @@ func TestKnownIssueUnrecordedDepartureToAReplacedPeerGivesTwoOwners(t *testing.T
 		m.pairClusters(a, m.startCluster(&testCluster{name: "b"}))
 		m.waitUntilSettled()
 		testenv.ExpectFailure(m.t, m.checkOneOwner())
-	})
-}
-
-func TestKnownIssueLostArrivalRenamesAnUnrelatedVolume(t *testing.T) {
-	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		backup := a.createBackup()
-		time.Sleep(time.Second)
-		// Release 0.1.0 keeps no manifest of a completed move, so the loss of its arrival has no CreatedAt.
-		lost := registry.LostImport{Name: volumeName, CutOverTime: virtualClock{}.ReadWall()}
-		_, err := b.Catalog.Transact(m.ctx, b.Registry.SetLostImport(1, lost))
-		require.NoError(m.t, err)
-		a.crashNodes()
-		a.restoreCatalog(backup)
-		a.startNodes()
-		m.waitUntilSettled()
-		owners, renamed := m.listCopies()
-		require.Equal(m.t, 1, len(owners)+len(renamed))
-		var violation error
-		if len(renamed) > 0 {
-			violation = fmt.Errorf("volume %q never moved, and was renamed to %q", volumeName, renamed[0].record.Name)
-		}
-		testenv.ExpectFailure(m.t, violation)
 	})
 }

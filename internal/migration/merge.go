@@ -216,7 +216,7 @@ func (m *merger) reportLostImport(ctx context.Context, remote registry.Move, han
 
 // newLostImport accepts a nil handedOver.
 func (m *merger) newLostImport(remote registry.Move, handedOver *registry.Manifest) registry.LostImport {
-	lost := registry.LostImport{Name: remote.Name, RestoreTime: m.restore.Time, CutOverTime: cmp.Or(remote.ImportedAt, remote.StartedAt)}
+	lost := registry.LostImport{Name: remote.Name, Source: remote.Peer, RestoreTime: m.restore.Time, CutOverTime: cmp.Or(remote.ImportedAt, remote.StartedAt)}
 	if handedOver != nil {
 		lost.CreatedAt, lost.CutOverTime = handedOver.Volume.CreatedAt, max(handedOver.Volume.PublishedTime, remote.StartedAt)
 	}

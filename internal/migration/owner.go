@@ -83,10 +83,12 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 }
 
 func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err error) {
-	unattributed, err := s.findUnattributedDepartures(ctx)
-	if err != nil {
+	lostMoves, lostErr := s.listLostDepartures(ctx)
+	moves, movesErr := s.Registry.ListMoves(ctx, true)
+	if err := errors.Join(lostErr, movesErr); err != nil {
 		return nil, err
 	}
+	unattributed, departed := findUnattributedDepartures(lostMoves), findDepartures(slices.Concat(moves, lostMoves))
 	volumes, err := s.Catalog.ListVolumes(ctx)
 	volumes = slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove })
 	for batch := range slices.Chunk(volumes, lineagesPerRequest) {
@@ -100,7 +102,9 @@ func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err 
 		}
 		claimsByLineage := map[lineage][]claim{}
 		for _, collected := range claims {
-			claimsByLineage[collected.Lineage] = append(claimsByLineage[collected.Lineage], collected)
+			if collected.mayConcernCopyIn(s.Cluster, departed) {
+				claimsByLineage[collected.Lineage] = append(claimsByLineage[collected.Lineage], collected)
+			}
 		}
 		for _, record := range batch {
 			volume := getLineage(record)
@@ -114,17 +118,21 @@ func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err 
 	return decisions, err
 }
 
+// mayConcernCopyIn is false for another cluster's loss of a volume with the same name, if nothing shows that one has left cluster.
+func (c claim) mayConcernCopyIn(cluster string, departed departures) bool {
+	return c.LossSource == "" || c.LossSource == cluster || c.Cluster == cluster || departed.timeByName[c.Lineage.Name] != 0
+}
+
 // findUnattributedDepartures returns, by volume name, the newest outgoing move without a PeerIdentity that the nodes have recorded and no peer has
 // listed. Its destination may be another cluster than the present peer of that name. Peers get no claim of it, because one of them may be that destination.
-func (s *Service) findUnattributedDepartures(ctx context.Context) (map[string]registry.Move, error) {
-	lostMoves, err := s.listLostDepartures(ctx)
+func findUnattributedDepartures(lostMoves []registry.Move) map[string]registry.Move {
 	newest := map[string]registry.Move{}
 	for _, move := range lostMoves {
 		if move.PeerIdentity == nil && move.ImportedAt > newest[move.Name].ImportedAt {
 			newest[move.Name] = move
 		}
 	}
-	return newest, err
+	return newest
 }
 
 // decideOwner gives the volume to a confirmed copy, or else to the restored one with precedence. All clusters

@@ -18,6 +18,8 @@ type LostImport struct {
 	CreatedAt clock.Timestamp `cbor:",omitempty"`
 	// CutOverTime is the time of the state that was handed over. Earlier releases store none.
 	CutOverTime clock.Timestamp `cbor:",omitempty"`
+	// Source is the peer of the move. Earlier releases store none.
+	Source string `cbor:",omitempty"`
 }
 
 // SetLostImport is a transaction step that records that a restore lacks all or part of what a move has handed over.
