@@ -47,7 +47,16 @@ func (s *Service) fetchHistory(ctx context.Context, peer string, restoreTime clo
 }
 
 func (s *Service) handleHistory(ctx context.Context, peer string, request historyRequest) (page historyPage, err error) {
+	arrivals, err := s.listArrivalsToAdopt(ctx, peer)
+	if err != nil {
+		return page, err
+	}
 	moves, err := s.listMovesOfRestoredPeer(ctx, peer, request.RestoreTime)
+	for _, arrival := range arrivals { // The merge may have imported one since.
+		if !slices.ContainsFunc(moves, func(move registry.Move) bool { return move.ID == arrival.ID }) {
+			moves = append(moves, arrival)
+		}
+	}
 	page.Moves, page.LastKey = paging.SelectPage(moves, func(move registry.Move) string { return move.ID.String() }, request.AfterKey, movesPerPage)
 	return page, err
 }
@@ -139,6 +148,9 @@ func (s *Service) handleManifestPage(ctx context.Context, peer string, request m
 }
 
 func (s *Service) loadPeerManifest(ctx context.Context, peer string, moveID id.Move) (*registry.Manifest, error) {
+	if manifest, err := s.findArrivalManifest(ctx, peer, moveID); manifest != nil || err != nil {
+		return manifest, err
+	}
 	move, err := s.Registry.GetMove(ctx, moveID)
 	if err := cmp.Or(err, checkParty(move, peer, move.Direction)); err != nil {
 		return nil, err

@@ -136,6 +136,10 @@ func (m *merger) reopenUnverifiedMove(ctx context.Context, request reopenRequest
 	if err != nil {
 		return registry.Move{}, err
 	}
+	request.Replacement.ID = m.deriveUnverifiedMoveID(request.Replacement)
+	if state, err := m.fetchSourceState(ctx, source, request.Replacement.ID); err != nil || state == registry.Hydrating {
+		return request.Replacement, err // It has adopted a result of listArrivalsToAdopt since it listed its moves.
+	}
 	// A source without a copy could still find blocks of a third cluster through another move, which does not retain them.
 	hasCopy := slices.ContainsFunc(claims, func(c claim) bool { return c.Cluster == source && c.Kind == claimRestored })
 	for _, earlierID := range request.Imports {
@@ -143,7 +147,7 @@ func (m *merger) reopenUnverifiedMove(ctx context.Context, request reopenRequest
 			return registry.Move{}, err
 		}
 	}
-	request.Replacement.ID, request.Imports = m.deriveUnverifiedMoveID(request.Replacement), nil
+	request.Imports = nil
 	replacement = request.Replacement
 	replacement.SourceVolume, err = callPeer[id.Volume](ctx, m.Service, replacement.Peer, reopenMethod, request)
 	return replacement, err

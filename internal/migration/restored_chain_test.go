@@ -160,8 +160,8 @@ func TestRestoreRefusesASourceOfRelease020ThatLacksBlocks(t *testing.T) {
 	})
 }
 
-// Release 0.2.0 has no records of moves on its nodes, so b cannot repeat an import that a has lost too.
-func TestKnownIssueChainThroughRelease020IsLostIfAllOfItIsRestored(t *testing.T) {
+// Release 0.2.0 has no records of moves on its nodes, so b learns of the import that a has lost too only from c.
+func TestRestoreOfAllClustersRecoversAChainThroughRelease020(t *testing.T) {
 	runWithThreeClusters(t, func(r *scenarioRun) {
 		b := r.getCluster('b')
 		r.moveAlongRoute("bc")
@@ -179,17 +179,7 @@ func TestKnownIssueChainThroughRelease020IsLostIfAllOfItIsRestored(t *testing.T)
 			c.isHydrationDisabled = false
 			c.startNodes()
 		}
-		r.waitUntilSettled()
-		r.requireNoLeftovers()
-		owners, renamed := r.listCopies()
-		var violation error
-		if len(owners) == 0 {
-			require.NotEmpty(r.t, renamed)
-			violation = fmt.Errorf("only the older copy %q remains", renamed[0].record.Name)
-		} else {
-			r.requireExactHistory(owners[0], r.getLastWriteNumber())
-		}
-		testenv.ExpectFailure(r.t, violation)
+		r.requireEveryWrite()
 	})
 }
 
