@@ -34,6 +34,8 @@ type decision struct {
 	verdict verdict
 	// cause is the claim that the verdict follows from.
 	cause claim
+	// isStoredAtDestination means that a restored peer has verified all blocks of a departure of record that the catalog lacks.
+	isStoredAtDestination bool
 }
 
 // departures indexes the outgoing moves that were imported.
@@ -112,10 +114,32 @@ func (s *Service) listDecisions(ctx context.Context) (decisions []decision, err 
 			if move, hasLeft := unattributed[volume.Name]; hasLeft {
 				claims = append(slices.Clip(claims), claim{Lineage: volume, Kind: claimUntraceable, Cluster: move.Peer, Move: move.ID, Time: move.ImportedAt})
 			}
-			decisions = append(decisions, decideOwner(s.Cluster, record, claims))
+			decided := decideOwner(s.Cluster, record, claims)
+			if decided.verdict == verdictRemove && decided.cause.IsHydrating {
+				decided = s.checkStoredAtDestination(ctx, decided, claims, lostMoves)
+			}
+			decisions = append(decisions, decided)
 		}
 	}
 	return decisions, err
+}
+
+// checkStoredAtDestination sets decided.isStoredAtDestination, or the verdict to verdictWait until the merge of that peer has ended.
+// The peer can repeat a completed import after this cluster has merged its moves. It claims a loss if that lacks any block.
+func (s *Service) checkStoredAtDestination(ctx context.Context, decided decision, claims []claim, lostMoves []registry.Move) decision {
+	index := slices.IndexFunc(lostMoves, func(move registry.Move) bool {
+		return move.Volume == decided.record.ID && !move.State.NeedsSource() && move.ImportedAt >= decided.record.PublishedTime
+	})
+	if index < 0 || slices.ContainsFunc(claims, func(c claim) bool { return c.Kind == claimUntraceable || c.IsIncomplete }) {
+		return decided
+	}
+	lost := lostMoves[index]
+	if slices.ContainsFunc(claims, func(c claim) bool { return c.Kind == claimUndecided && c.Cluster == lost.Peer }) {
+		return decision{record: decided.record, verdict: verdictWait, cause: claim{Cluster: lost.Peer}}
+	}
+	manifest, err := callPeer[*registry.Manifest](ctx, s, lost.Peer, manifestMethod, lost.ID)
+	decided.isStoredAtDestination = err == nil && manifest != nil // Any error keeps the copy.
+	return decided
 }
 
 // mayConcernCopyIn is false for another cluster's loss of a volume with the same name, if nothing shows that one has left cluster.
@@ -173,7 +197,8 @@ func (s *Service) applyDecision(ctx context.Context, decided decision, restore c
 	record, name := decided.record, getLineage(decided.record).Name
 	// A volume can have had a writer before a node reported a peer. And if no cluster
 	// remembers its departure, no move retains the blocks that the owner has yet to pull.
-	mayHaveUniqueData := record.Epoch > restore.GetEpoch() || decided.cause.IsHydrating && departed.timeByName[name] < record.PublishedTime ||
+	mayHaveUniqueData := record.Epoch > restore.GetEpoch() ||
+		decided.cause.IsHydrating && !decided.isStoredAtDestination && departed.timeByName[name] < record.PublishedTime ||
 		!decided.cause.descendsFrom(record, departed.timeByName[name])
 	switch {
 	case decided.verdict == verdictWait:

@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // runWithThreeClusters pairs a, b and c, which do not hydrate, and backs them up while a has the volume.
@@ -183,27 +181,31 @@ func TestRestoreOfAllClustersRecoversAChainThroughRelease020(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoreKeepsAnOlderCopyWhileTheOwnerHydrates(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.enableHydration("b")
-		r.moveAlongRoute("b")
-		r.waitUntilSettled()
-		r.moveAlongRoute("c")
-		for _, node := range r.getCluster('b').nodes.ListNodes() { // The merge of a then ends before b lists the first move again.
-			r.nodesWithoutLink.Store("b-"+string(node.Name), true)
-		}
-		r.restoreGroups("ab")
-		r.nodesWithoutLink.Clear()
-		time.Sleep(time.Minute)
-		r.enableHydration("abc")
-		r.waitUntilSettled()
-		owners, renamed := r.listCopies()
-		require.Len(r.t, owners, 1)
-		r.requireExactHistory(owners[0], r.getLastWriteNumber())
-		var violation error
-		if len(renamed) > 0 {
-			violation = fmt.Errorf("volume %q has the older copy %q", volumeName, renamed[0].record.Name)
-		}
-		testenv.ExpectFailure(r.t, violation)
-	})
+func TestRestoreKeepsAnOlderCopyBesideAHydratingOwnerOnlyAfterALoss(t *testing.T) {
+	for name, expectedRenamedCount := range map[string]int{"intact": 0, "lost block": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithThreeClusters(t, func(r *scenarioRun) {
+				r.enableHydration("b")
+				r.writeBlock(r.owner) // The next write leaves this block only in the history, which no warm-up copies.
+				r.moveAlongRoute("b")
+				r.waitUntilSettled()
+				r.moveAlongRoute("c")
+				if expectedRenamedCount > 0 {
+					r.getCluster('b').deleteBlock(2)
+				}
+				for _, node := range r.getCluster('b').nodes.ListNodes() { // The merge of a then ends before b lists the first move again.
+					r.nodesWithoutLink.Store("b-"+string(node.Name), true)
+				}
+				r.restoreGroups("ab")
+				r.nodesWithoutLink.Clear()
+				time.Sleep(time.Minute)
+				owners, renamed := r.listCopies()
+				require.Len(r.t, owners, 1)
+				require.Len(r.t, renamed, expectedRenamedCount)
+				if expectedRenamedCount == 0 {
+					r.requireEveryWrite()
+				}
+			})
+		})
+	}
 }
