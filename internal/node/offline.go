@@ -57,14 +57,18 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 	}
 	addErr := errors.Join(known.AddPeers(append(peers, listAuditedPeers(dataDirectory, backup)...)), known.AddMovesOfReplica(backup, replica))
 	isDecided, decidedErr := known.FindDecidedMoves(replica)
-	departures := listAuditedDepartures(dataDirectory, backup, isDecided)
+	departures, prepared := listAuditedDepartures(dataDirectory, backup, isDecided)
+	if len(replica.Entries) == 0 {
+		departures = append(departures, prepared...)
+	}
 	return errors.Join(addErr, decidedErr, known.AddPossibleDepartures(backup, getLastRevision(backup)+1, departures))
 }
 
 // listAuditedDepartures returns the moves that this node may have cut over since backup, unless isDecided has their IDs.
 // Release 0.2.0 records them nowhere else outside the catalog. A CommitMove has only IDs, so it counts
 // for the moves that its connection has prepared, or else for every prepared move that is not aborted.
-func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures []registry.Move) {
+// prepared has the remaining moves of an earlier release, which another node may have cut over.
+func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures, prepared []registry.Move) {
 	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
 	records, _ := auditLog.ListRequests(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
 	preparesByName := map[string]audit.Record{}
@@ -94,9 +98,7 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecide
 			if !countsForAll && !hasSameAddress(name) {
 				continue
 			}
-			// A release that logs command_age records each cut-over on every node.
-			recordsMoves := strings.Contains(preparesByName[name].Request, `"command_age":`)
-			if isOutcomeUnknown && (!record.IsRejected() || !recordsMoves) {
+			if isOutcomeUnknown && (!record.IsRejected() || isOfEarlierRelease(preparesByName[name])) {
 				departures = append(departures, newAuditedDeparture(name, preparesByName[name], record))
 			}
 			if !record.IsRejected() {
@@ -104,7 +106,17 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecide
 			}
 		}
 	}
-	return departures
+	for _, name := range slices.Sorted(maps.Keys(preparesByName)) {
+		if prepare := preparesByName[name]; isOfEarlierRelease(prepare) {
+			prepared = append(prepared, newAuditedDeparture(name, prepare, audit.Record{Time: prepare.Time}))
+		}
+	}
+	return departures, prepared
+}
+
+// isOfEarlierRelease is false if the release that served a PrepareMove records each cut-over on every node.
+func isOfEarlierRelease(prepare audit.Record) bool {
+	return !strings.Contains(prepare.Request, `"command_age":`)
 }
 
 // mayBePartialCommit reports whether record can have the error of one move, although others have cut over.

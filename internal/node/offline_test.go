@@ -51,7 +51,8 @@ func TestRestoreWithoutAReplicaFindsDeparturesInTheAuditLog(t *testing.T) {
 	require.NoError(t, auditLog.Close())
 
 	var actual []string
-	for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil) {
+	departures, _ := listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil)
+	for _, move := range departures {
 		actual = append(actual, move.Name+" "+move.Peer)
 	}
 	require.Equal(t, []string{"orders west", "peer west"}, actual)
@@ -83,7 +84,8 @@ func TestAuditedCommitCountsForNoUnrelatedMove(t *testing.T) {
 			require.NoError(t, auditLog.Close())
 
 			var actual []string
-			for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, map[string]bool{"2": test.isDecided}) {
+			departures, _ := listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, map[string]bool{"2": test.isDecided})
+			for _, move := range departures {
 				actual = append(actual, move.Name)
 			}
 			require.Equal(t, test.expected, actual)
@@ -115,10 +117,30 @@ func TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation(t *testing.T) {
 			require.NoError(t, auditLog.Close())
 
 			var actual []string
-			for _, move := range listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil) {
+			departures, _ := listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil)
+			for _, move := range departures {
 				actual = append(actual, move.Name+"/"+move.Peer+"/"+string(move.State))
 			}
 			require.Equal(t, test.expected, actual)
 		})
 	}
+}
+
+func TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere(t *testing.T) {
+	t.Parallel()
+	directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+	auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+	for index, record := range []audit.Record{
+		{Method: "PrepareMove", Request: `{"names":["aborted","earlier"],"peer":"west"}`},
+		{Method: "PrepareMove", Request: `{"names":["current"],"peer":"west","command_age":"1s"}`},
+		{Method: "AbortMove", Request: `{"name":"aborted"}`},
+	} {
+		record.Time, record.Role = backupTime.Add(time.Duration(index+1)*time.Second), "admin"
+		auditLog.StartRequest(record)(codes.OK)
+	}
+	require.NoError(t, auditLog.Close())
+
+	_, prepared := listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil)
+	require.Len(t, prepared, 1)
+	require.Equal(t, "earlier", prepared[0].Name)
 }
