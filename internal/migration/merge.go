@@ -210,8 +210,7 @@ func (m *merger) reportLostImport(ctx context.Context, remote registry.Move, han
 	if _, err := m.Catalog.Transact(ctx, steps...); err != nil || remote.ID != m.deriveUnverifiedMoveID(remote) {
 		return err
 	}
-	_, err = m.refuseMove(ctx, remote.Peer, remote.ID, "the restored source lacks blocks of the volume")
-	return err
+	return m.refuseUnverifiedMove(ctx, remote)
 }
 
 // newLostImport accepts a nil handedOver.

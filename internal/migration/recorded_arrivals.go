@@ -30,6 +30,7 @@ func (s *Service) listArrivalsToAdopt(ctx context.Context, peer string) (moves [
 		}
 		if !slices.ContainsFunc(history, isSameMove) && !slices.ContainsFunc(moves, isSameMove) {
 			move.ID = m.deriveUnverifiedMoveID(move)
+			move.SourceVolume = id.Volume(move.ID) // The end of the move must not affect a restored copy.
 			moves = append(moves, move)
 		}
 	}
@@ -84,4 +85,20 @@ func (s *Service) listLostChainedArrivals(ctx context.Context, peer string) (_ *
 		}
 	}
 	return m, arrivals, nil
+}
+
+// refuseUnverifiedMove ends a move whose source lacks blocks. If that has adopted a result of
+// listArrivalsToAdopt, it is also released, because it would otherwise recover the incomplete volume.
+func (m *merger) refuseUnverifiedMove(ctx context.Context, remote registry.Move) error {
+	hasManifest := remote.SourceVolume == id.Volume(remote.ID)
+	if hasManifest {
+		if _, err := m.requestClaims(ctx, remote.Peer, claimsRequest{Path: []string{m.Cluster}}); err != nil { // A merging peer refuses it.
+			return err
+		}
+	}
+	_, err := m.refuseMove(ctx, remote.Peer, remote.ID, "the restored source lacks blocks of the volume")
+	if err == nil && hasManifest {
+		_, err = callPeer[struct{}](ctx, m.Service, remote.Peer, releaseMethod, remote.ID)
+	}
+	return err
 }

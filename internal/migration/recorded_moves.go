@@ -138,7 +138,8 @@ func (m *merger) reopenUnverifiedMove(ctx context.Context, request reopenRequest
 	}
 	request.Replacement.ID = m.deriveUnverifiedMoveID(request.Replacement)
 	if state, err := m.fetchSourceState(ctx, source, request.Replacement.ID); err != nil || state == registry.Hydrating {
-		return request.Replacement, err // It has adopted a result of listArrivalsToAdopt since it listed its moves.
+		request.Replacement.SourceVolume = id.Volume(request.Replacement.ID) // It has adopted a result of listArrivalsToAdopt since it listed its moves.
+		return request.Replacement, err
 	}
 	// A source without a copy could still find blocks of a third cluster through another move, which does not retain them.
 	hasCopy := slices.ContainsFunc(claims, func(c claim) bool { return c.Cluster == source && c.Kind == claimRestored })

@@ -177,6 +177,7 @@ func TestRestoreOfAllClustersRecoversAChainThroughRelease020(t *testing.T) {
 			c.isHydrationDisabled = false
 			c.startNodes()
 		}
+		r.waitUntilSettled()
 		r.requireEveryWrite()
 	})
 }

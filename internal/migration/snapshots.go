@@ -29,8 +29,28 @@ func (s *Service) handleSnapshots(ctx context.Context, peer string, request snap
 		return nil, fmt.Errorf("%w: move %s is %s", ErrWrongState, move.ID, move.State)
 	}
 	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	if isRebuilt := move.IsAdopted && move.WarmRoot.IsZero(); isRebuilt && err == nil {
+		snapshots, err = s.appendRecordedSnapshots(ctx, snapshots, move)
+	}
 	snapshots = snapshots[min(request.Offset, uint(len(snapshots))):]
 	return snapshots[:min(snapshotsPerPage, len(snapshots))], err
+}
+
+// appendRecordedSnapshots appends, with only their Root, the snapshots of the lost departure that rebuilt replaces.
+// The destination of a result of rebuildEarlierMove has no manifest, and would release the source without their blocks.
+func (s *Service) appendRecordedSnapshots(ctx context.Context, snapshots []catalog.Snapshot, rebuilt registry.Move) ([]catalog.Snapshot, error) {
+	recordedMoves, err := s.Registry.ListRecordedMoves(ctx)
+	var newest registry.RecordedMove // The roots of an older record may be collected.
+	for _, recorded := range recordedMoves {
+		move := recorded.Move
+		if move.Direction == registry.Outgoing && move.Peer == rebuilt.Peer && move.Name == rebuilt.Name && recorded.Revision > newest.Revision {
+			newest = recorded
+		}
+	}
+	for _, root := range newest.SnapshotRoots {
+		snapshots = append(snapshots, catalog.Snapshot{Root: root})
+	}
+	return snapshots, err
 }
 
 // listSourceSnapshots also returns those that were deleted here since, because a clone may still need their blocks.

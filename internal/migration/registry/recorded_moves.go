@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/fileio"
@@ -25,6 +26,8 @@ const (
 	recordRetryDelay   = time.Minute
 	// recordExpiryMargin exceeds the time from Move.ImportedAt to the commit that stores it.
 	recordExpiryMargin = time.Hour
+	// maxRecordedRootCount bounds the size of a RecordedMove in the catalog.
+	maxRecordedRootCount = 2048
 
 	confirmedRestoreKey = "last"
 )
@@ -35,6 +38,8 @@ type RecordedMove struct {
 	Move Move
 	// Manifest is nil for an outgoing move, and for an import by release 0.1.0.
 	Manifest *Manifest `cbor:",omitempty"`
+	// SnapshotRoots are those of the newest maxRecordedRootCount snapshots of an outgoing move that is Hydrating.
+	SnapshotRoots []block.Hash `cbor:",omitempty"`
 	// Revision is that of the record of Move.
 	Revision id.Revision
 	// RestoreTime is that of the restore to which a node has reported the move. It is zero in the node's file.
@@ -50,11 +55,11 @@ func (k *KnownPeers) getMoveFile(name string) catalog.CacheFile {
 }
 
 // saveMove ignores a move without a cut-over.
-func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest) error {
+func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest, snapshotRoots ...block.Hash) error {
 	if record.Value.ImportedAt == 0 {
 		return nil
 	}
-	recorded := RecordedMove{Move: record.Value, Revision: record.Revision}
+	recorded := RecordedMove{Move: record.Value, SnapshotRoots: snapshotRoots, Revision: record.Revision}
 	if recorded.Move.Departed = nil; recorded.Move.Direction == Incoming {
 		recorded.Manifest = manifest
 	}
@@ -206,7 +211,18 @@ func (r *Registry) recordMove(ctx context.Context, moveID id.Move) error {
 	if err != nil && !errors.Is(err, ErrUnknownMove) {
 		return err
 	}
-	return r.knownPeers.saveMove(record, manifest)
+	var snapshotRoots []block.Hash
+	if move := record.Value; move.Direction == Outgoing && move.State == Hydrating && move.Volume != 0 {
+		snapshots, err := r.catalog.ListSnapshots(ctx, move.Volume)
+		if err != nil {
+			return errors.Join(err, r.knownPeers.saveMove(record, nil))
+		}
+		slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
+		for _, snapshot := range snapshots[:min(len(snapshots), maxRecordedRootCount)] {
+			snapshotRoots = append(snapshotRoots, snapshot.Root)
+		}
+	}
+	return r.knownPeers.saveMove(record, manifest, snapshotRoots...)
 }
 
 // ExpireRecordedMoves deletes this node's copies of the moves that no backup predates.
