@@ -6,6 +6,6 @@ Found by a model testing the fixes of catalog restores. A move was interrupted a
 
 **Fix.** A commit is ignored if the node has recorded its moves, or its replica has closed them. Any other counts for the moves that its connection has prepared, and for all only if there are none.
 
-**Cost:** a departure under 0.2.0 or earlier is missed without a replica if an API client commits it on a connection that has prepared only other moves. The CLI does not do that.
+**Cost:** none. Without a replica, a move that 0.2.0 or earlier has prepared [counts even without a commit](bug-failed-group-move-gives-two-owners.md).
 
 **Test:** `TestAuditedCommitCountsForNoUnrelatedMove`.

@@ -8,6 +8,17 @@ Found by a model reading the documents. A volume moved from a to b to c without 
 
 **Cost:** the restore waits until the index pages have crossed the link.
 
-**Open.** If a is restored too, no catalog has the first move, and the nodes of 0.2.0 record none. Cluster b then cannot read the blocks that only a has, and c need not be paired with a. If b has a copy from an earlier stay and another open move from a, the check can find blocks that nothing retains, and the hydration can block. A cluster that is upgraded before its restore takes the move from its old replica.
+## All three clusters restored
 
-**Test:** `TestRestoreRecoversAChainThroughASourceOfRelease020`, `TestRestoreRefusesASourceOfRelease020ThatLacksBlocks`, `TestKnownIssueChainThroughRelease020IsLostIfAllOfItIsRestored`.
+No catalog then has the first move, and the nodes of 0.2.0 record none, so b had no copy and could not read the blocks that only a has.
+
+**Fix.** Release 0.2.0 does reopen a lost import, but only while it adopts a later move that the destination lists. So the merging c lists its recorded arrival to such a peer, under the ID that makes c verify the blocks, and serves its manifest. Making a list the first move was rejected: a has only the state of its backup, which b would import as a newer arrival.
+
+The first version failed twice in the package's fixture:
+
+- Cluster b hydrated only the volume's root and released a, so c lost the snapshots that a had taken since its backup. The nodes of a source now record the roots of a departure's snapshots, and a adds them to b's hydration. Delaying a's answer until c has verified was rejected, because the blocked calls could starve the merge.
+- When c refused the move for lack of blocks, b recovered the incomplete volume from the manifest, and its own hydration never ended. Cluster c now also releases that move.
+
+**Cost:** two more calls per page of such a history, and up to 2,048 roots in a node's record of a hydrating departure. If a ran an earlier release at the move, or beyond that number, c can lose those snapshots, and reports it. If blocks are lost in addition, b's hydration from a can block.
+
+**Test:** `TestRestoreRecoversAChainThroughASourceOfRelease020`, `TestRestoreRefusesASourceOfRelease020ThatLacksBlocks`, `TestRestoreOfAllClustersRecoversAChainThroughRelease020`.
