@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,6 +24,8 @@ const (
 	checksPerInterval = 10
 	// idleRatio limits automatic cycles to a quarter of the time.
 	idleRatio = 3
+	// coordinatorQueryTimeout bounds hasOtherCoordinator.
+	coordinatorQueryTimeout = 5 * time.Second
 )
 
 // MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
@@ -32,9 +35,10 @@ var errPreempted = errors.New("a requested cycle replaces the automatic one")
 
 // coordinator runs this node's cycles, one at a time.
 type coordinator struct {
-	config   *Config
-	metrics  *metrics
-	requests *requestTable
+	config    *Config
+	metrics   *metrics
+	requests  *requestTable
+	isRunning atomic.Bool
 
 	// cycleLock guards the fields up to mutex.
 	cycleLock *semaphore.Weighted
@@ -51,6 +55,9 @@ func newCoordinator(config *Config, counters *metrics) *coordinator {
 	c := &coordinator{config: config, metrics: counters, requests: newRequestTable(), cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
 	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, identifier RequestID) (Report, error) {
 		return c.requests.runOnce(ctx, identifier, c.runRequestedCycle)
+	})
+	transport.HandleTyped(config.Endpoint, isRunningMethod, func(context.Context, id.Node, struct{}) (bool, error) {
+		return c.isRunning.Load(), nil
 	})
 	return c
 }
@@ -105,7 +112,7 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 	c.cancelAutomatic = cancel
 	c.mutex.Unlock()
 	isDue, err := c.isCycleDue(ctx)
-	if isDue && c.cycleLock.TryAcquire(1) {
+	if isDue && !c.hasOtherCoordinator(ctx) && c.cycleLock.TryAcquire(1) {
 		defer c.cycleLock.Release(1)
 		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: min(c.config.Interval/2, maxAutomaticFloorDelay)})
 	}
@@ -113,6 +120,26 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// hasOtherCoordinator reports whether another node that can own work answers that it runs a cycle. A new cycle
+// would end that one, so none would complete while the preferred coordinator fails more often than a cycle takes.
+func (c *coordinator) hasOtherCoordinator(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorQueryTimeout)
+	defer cancel()
+	var isFound atomic.Bool
+	var calls sync.WaitGroup
+	for _, node := range c.config.Members.GetSnapshot().ListNodes() {
+		if node.Name != c.config.Self && node.CanOwnWork() {
+			calls.Go(func() {
+				if isRunning, err := callNode[bool](ctx, c.config, node.Name, isRunningMethod, struct{}{}); err == nil && isRunning {
+					isFound.Store(true)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return isFound.Load()
 }
 
 // isCycleDue reports whether the interval has passed and a cycle could find garbage.
@@ -142,6 +169,8 @@ func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error)
 	if err := checkSweepsAllowed(ctx, c.config); err != nil {
 		return Report{}, err
 	}
+	c.isRunning.Store(true)
+	defer c.isRunning.Store(false)
 	report, err := next.run(ctx)
 	if err != nil {
 		if ctx.Err() == nil {

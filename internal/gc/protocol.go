@@ -12,13 +12,14 @@ import (
 )
 
 var (
-	collectMethod  = transport.Method{Code: 0x0401, Lane: transport.LaneBulk, Name: "gc.collect"}
-	beginMethod    = transport.Method{Code: 0x0402, Lane: transport.LaneBulk, Name: "gc.begin"}
-	markMethod     = transport.Method{Code: 0x0403, Lane: transport.LaneBulk, Name: "gc.mark"}
-	addMarksMethod = transport.Method{Code: 0x0404, Lane: transport.LaneBulk, Name: "gc.add_marks"}
-	sweepMethod    = transport.Method{Code: 0x0405, Lane: transport.LaneBulk, Name: "gc.sweep"}
-	endMethod      = transport.Method{Code: 0x0406, Lane: transport.LaneBulk, Name: "gc.end"}
-	compactMethod  = transport.Method{Code: 0x0407, Lane: transport.LaneBulk, Name: "gc.compact"}
+	collectMethod   = transport.Method{Code: 0x0401, Lane: transport.LaneBulk, Name: "gc.collect"}
+	beginMethod     = transport.Method{Code: 0x0402, Lane: transport.LaneBulk, Name: "gc.begin"}
+	markMethod      = transport.Method{Code: 0x0403, Lane: transport.LaneBulk, Name: "gc.mark"}
+	addMarksMethod  = transport.Method{Code: 0x0404, Lane: transport.LaneBulk, Name: "gc.add_marks"}
+	sweepMethod     = transport.Method{Code: 0x0405, Lane: transport.LaneBulk, Name: "gc.sweep"}
+	endMethod       = transport.Method{Code: 0x0406, Lane: transport.LaneBulk, Name: "gc.end"}
+	compactMethod   = transport.Method{Code: 0x0407, Lane: transport.LaneBulk, Name: "gc.compact"}
+	isRunningMethod = transport.Method{Code: 0x0408, Lane: transport.LaneBulk, Name: "gc.is_running"}
 )
 
 var (

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -8,8 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/retry"
 )
 
 func TestPartlyConnectedNodeMarksNoShard(t *testing.T) {
@@ -64,4 +68,46 @@ func TestSweepEndsOnANodeThatMissedTheEndOfTheCycle(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.False(t, f.getCollector("n4").IsSweeping())
 	})
+}
+
+// delayedReader makes each get of a walk take delay.
+type delayedReader struct {
+	pool.Reader
+	delay time.Duration
+}
+
+func (r delayedReader) GetMany(ctx context.Context, hashes []block.Hash, options pool.GetOptions, deliver func(int, []byte)) error {
+	if err := retry.Sleep(ctx, r.delay); err != nil {
+		return err
+	}
+	return r.Reader.GetMany(ctx, hashes, options, deliver)
+}
+
+func TestAutomaticCycleCompletesWhileThePreferredCoordinatorFlaps(t *testing.T) {
+	for name, toggleFault := range map[string]func(*membership.Node){
+		"partly connected": func(node *membership.Node) { node.IsPartlyConnected = !node.IsPartlyConnected },
+		"down":             func(node *membership.Node) { node.Up, node.DownSince = !node.Up, time.Now() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const flapInterval = 10 * time.Second
+				f := newFixture(t, func(config *Config) {
+					config.Interval, config.Pool = flapInterval/2, delayedReader{config.Pool, 3 * flapInterval}
+				})
+				blocks, garbage := f.generateBlocks(20), f.generateBlocks(20)
+				f.createVolume(blocks)
+				f.putBlocks(garbage)
+				preferred := f.Members.GetSnapshot().SelectOwner(coordinatorKey)
+				for range 20 {
+					time.Sleep(flapInterval)
+					f.Members.UpdateNode(preferred, toggleFault)
+				}
+				for _, deleted := range garbage {
+					require.Subset(t, []id.Node{preferred}, f.ListCopies(deleted.Hash))
+				}
+				require.NoError(t, f.checkCopies(blocks))
+			})
+		})
+	}
 }
