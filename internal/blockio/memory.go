@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -108,7 +109,7 @@ func (m repeatMemory) release(r *Request) {
 	m.releaseBlockedQuota(r)
 }
 
-// reserveBlockedQuota reserves nothing if it fails.
+// reserveBlockedQuota reserves nothing if it fails, or if the Backend answers again before there is room.
 func (m repeatMemory) reserveBlockedQuota(ctx context.Context, r *Request) error {
 	extraBytes := min(r.computeReplyMemory(), m.budget.ExtraBlockedReads.GetHeavyCapacity())
 	extra := m.extraQuota.StartReservation(extraBytes)
@@ -123,12 +124,42 @@ func (m repeatMemory) reserveBlockedQuota(ctx context.Context, r *Request) error
 		return context.Cause(ctx)
 	}
 	blockedBytes := min(r.computeReplyMemory(), m.budget.BlockedReads.GetHeavyCapacity())
-	if err := m.blockedQuota.Reserve(ctx, blockedBytes); err != nil {
-		m.releaseBlockedQuota(r)
-		return err
+	blocked := m.blockedQuota.StartReservation(blockedBytes)
+	waitForBackend(ctx, r, blocked)
+	if blocked.IsGranted() {
+		r.blockedQuotaBytes = blockedBytes
+		return nil
 	}
-	r.blockedQuotaBytes = blockedBytes
-	return nil
+	blocked.Cancel()
+	m.releaseBlockedQuota(r)
+	return context.Cause(ctx)
+}
+
+// waitForBackend returns once ctx has ended, reservation is granted, or the Backend no longer blocks r. It reads
+// the range of r into a buffer of one block, which needs no reservation: a connection has at most one such call.
+func waitForBackend(ctx context.Context, r *Request, reservation *scheduling.Reservation) {
+	if reservation.IsGranted() {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The last read may outlive this call, so neither of these is reused.
+	buffer, results := make([]byte, block.Size), make(chan error, 1)
+	for position := uint64(0); position < r.Length; position += block.Size {
+		if r.Operation == OperationRead {
+			r.queue.config.Backend.StartRead(ctx, r.Offset+block.Offset(position), buffer[:min(block.Size, r.Length-position)], func(err error) { results <- err })
+		}
+		select {
+		case err := <-results:
+			if err != nil {
+				return
+			}
+		case <-reservation.Granted():
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func (m repeatMemory) releaseBlockedQuota(r *Request) {

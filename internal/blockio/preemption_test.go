@@ -13,7 +13,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/scheduling"
-	"github.com/varve-storage/varve/internal/testenv"
 )
 
 const localOffset, remoteOffset block.Offset = 0, 1 << 30
@@ -192,6 +191,6 @@ func TestReadsResumeAfterALongOutageBesideBlockedExports(t *testing.T) {
 	require.NoError(t, errors.Join(checkReadsResume(t, 40, 20*time.Second), checkReadsResume(t, 40, 45*time.Second)))
 }
 
-func TestKnownIssueReadsTakeTurnsWithManyBlockedExports(t *testing.T) {
-	testenv.ExpectFailure(t, errors.Join(checkReadsResume(t, 200, 20*time.Second), checkReadsResume(t, 200, 45*time.Second)))
+func TestReadsResumeAfterALongOutageBesideManyBlockedExports(t *testing.T) {
+	require.NoError(t, errors.Join(checkReadsResume(t, 200, 20*time.Second), checkReadsResume(t, 200, 45*time.Second)))
 }
