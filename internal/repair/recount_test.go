@@ -203,3 +203,27 @@ func TestFormerHolderStaysListedDuringAnUpgradeUnlessItDrains(t *testing.T) {
 		f.requireThreeCopies(blocks)
 	})
 }
+
+func TestPoolBecomesHealthyAfterACrashedOwnerReturnsDuringItsReplacementInAnUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, pooltest.ClusterOptions{PartitionCount: 1, DownTimeout: time.Second})
+		blocks, holders := f.putBlocks(1, 10), f.GetNode("n0").ListHolders(block.Hash{})
+		f.startUpgrade(holders[1])
+		for _, spare := range holders[3:] { // The new owner has a part of the blocks, and cannot copy the rest.
+			f.storeBlocks(spare, blocks[:1], 0)
+			f.Network.Cut(spare, holders[1])
+		}
+		disk := f.killNode(holders[0])
+		time.Sleep(5 * time.Second)
+		require.NotContains(t, f.listOwners(block.Hash{}), holders[0])
+		f.StartNode(holders[0], disk)
+		time.Sleep(5 * time.Second)
+		f.Network.Heal()
+		time.Sleep(time.Minute)
+		require.Empty(t, f.getStatus().Problems)
+
+		f.finishUpgrade(holders[1])
+		f.waitUntilConverged()
+		f.requireOnlyOnOwners(blocks, 0)
+	})
+}

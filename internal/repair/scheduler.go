@@ -157,7 +157,8 @@ func (b *backlog) finishTask(finished task, err error) {
 	b.runningCount--
 	notify.Send(b.hasWork)
 	hasKeptCopies := errors.Is(err, errCopiesKept)
-	isDelegated := errors.Is(err, errDelegated) && slices.Equal(finished.holders, b.view.listHolders(finished.partition))
+	hasSameHolders := slices.Equal(finished.holders, b.view.listHolders(finished.partition))
+	isDelegated := errors.Is(err, errDelegated) && hasSameHolders
 	if isDelegated { // The item stays pending, and is retried until the owner has space.
 		item.isDegraded, item.predecessors, item.delegatedHolders = item.hasNewLoss, nil, finished.holders
 		notify.Send(b.hasProgress)
@@ -172,7 +173,10 @@ func (b *backlog) finishTask(finished task, err error) {
 	case hasKeptCopies:
 		// Later puts to a spare have three copies, so they do not justify another pass over the partition.
 		item.isDegraded = item.hasNewLoss
-		item.awaitsDrop = !item.isDegraded && !item.isUncounted && slices.Equal(finished.holders, b.view.listHolders(finished.partition))
+		item.awaitsDrop = !item.isDegraded && !item.isUncounted && hasSameHolders
+		if hasSameHolders { // This node is no owner any more, and the item can remain until the end of the upgrade.
+			item.predecessors = nil
+		}
 	case err == nil && !item.isRequested:
 		delete(b.items, finished.partition)
 		notify.Send(b.hasProgress)
