@@ -115,9 +115,12 @@ func (s *Service) registerHistoryHandlers() {
 
 // callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.
 func callPeer[Response, Request any](ctx context.Context, s *Service, peer string, method transport.Method, request Request) (response Response, err error) {
-	deadline := time.Now().Add(peerTimeout)
+	deadline, hasRelay := time.Now().Add(peerTimeout), s.Link.HasRelay(peer)
 	err = retry.UntilSuccess(ctx, func() (err error) {
 		response, err = link.Call[Response](ctx, s.Link, link.Route{Peer: peer}, method, request)
+		if !hasRelay && s.Link.HasRelay(peer) { // The peer has answered that node, which has tried no address yet.
+			deadline, hasRelay = time.Now().Add(peerTimeout), true
+		}
 		switch {
 		case !errors.Is(err, transport.ErrUnreachable):
 			return retry.Permanent(err)

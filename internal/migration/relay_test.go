@@ -6,6 +6,9 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
 // Whichever node has the link, another one serves the commands, or runs a shard, a step or the restore.
@@ -38,4 +41,25 @@ func TestOneNodeWithALinkCompletesMovesAndCatalogRestores(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeWithoutALinkReachesAPeerWithTwoSilentAddresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.nodesWithoutLink.Store("a-n0", true)
+		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b"})
+		f.pairClusters(a, b)
+		_, err := a.Registry.UpdatePeer(f.ctx, "b", func(peer *registry.Peer) error {
+			f.listeners.Store("silent-1", bufconn.Listen(1))
+			f.listeners.Store("silent-2", bufconn.Listen(1))
+			peer.Addresses = []string{"silent-1", "silent-2"}
+			for range 14 { // The search for a relay probes only three addresses.
+				peer.Addresses = append(peer.Addresses, "b")
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		f.createVolume(a)
+		require.NoError(t, moveVolume(f.ctx, a.Service, "b"))
+	})
 }

@@ -109,6 +109,9 @@ func (l *Link) getRelay(route Route) id.Node {
 	return selection.node
 }
 
+// HasRelay reports whether the next Call to peer would use a relay.
+func (l *Link) HasRelay(peer string) bool { return l.getRelay(Route{Peer: peer}) != "" }
+
 // listRelays maps each peer that this node cannot reach to its relay.
 func (l *Link) listRelays() map[string]relaySelection {
 	l.relays.mutex.Lock()
