@@ -17,8 +17,8 @@ After an outage of over 6 s, a local volume counts as blocked too, and waited fo
 
 With real processes, 40 moved volumes and a pause of 12 s, one run each took 4.1 s before and 0.5 s after.
 
-**Open.** Beyond about 45 blocked exports with reads of 256 KiB, one read of each no longer fits, so they take turns. Two other fixes were considered and not built. Shorter turns would never let a slow read end. A limit of one repetition per blocked export would double that number, but run all slow reads of a volume in sequence. A complete fix needs a backend that waits for a block without a buffer.
+Beyond about 45 blocked exports with reads of 256 KiB, one read of each no longer fits, so they took turns. A read that waits for its turn now reads its range into a buffer of one block, and skips that quota once all of it has answered. Beside 200 blocked exports, the local reads then end within 3 s in virtual time. Reading only its first block would let the reads of a partly hydrated volume skip the quota too. Two other fixes were considered and not built. Shorter turns would never let a slow read end. A limit of one repetition per blocked export would double that number, but run all slow reads of a volume in sequence.
 
-**Cost.** In virtual time, batches of reads that take 20 s each under memory pressure took 0 to 54% longer. Blocked reads of 32 MiB still leave only the reserve for small ones.
+**Cost.** In virtual time, batches of reads that take 20 s each under memory pressure took 0 to 54% longer. Blocked reads of 32 MiB still leave only the reserve for small ones. A waiting connection has one more read of 4 KiB, outside the budget.
 
-**Test.** `TestPreemptedReadsResumeWhileOtherExportsStayBlocked`, `TestReadsResumeAfterALongOutageBesideBlockedExports`, and for the open case `TestKnownIssueReadsTakeTurnsWithManyBlockedExports`.
+**Test.** `TestPreemptedReadsResumeWhileOtherExportsStayBlocked`, `TestReadsResumeAfterALongOutageBesideBlockedExports`, and `TestReadsResumeAfterALongOutageBesideManyBlockedExports`.
