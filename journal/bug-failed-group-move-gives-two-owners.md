@@ -8,6 +8,7 @@ Suspected by a model reading the code, and reproduced with 0.2.0. Volumes left u
 | The CLI changed its node during the warm-up, so no log had both requests. That occurred in 2 of 4 runs with 41 volumes. | On a voter without a replica, an earlier release's `PrepareMove` counts unless that log has its abort. |
 | The record of a large group ends after 1,024 bytes, before the peer. | Its names count for each peer of the backup. |
 | The backup predated the pairing, and so had no identity of the peer. | A successful commit counts as a departure without an identity. |
+| The backup was taken during the warm-up, after the `PrepareMove`. | A commit counts for the backup's warming moves with its IDs. |
 
 **Cost.** A volume whose move was aborted or interrupted under 0.2.0 or earlier can become `NAME-MOVE_ID`, if a voter has lost its replica and the peer is unpaired or replaced during the restore. So can one that a later peer has purged. Its data is intact.
 
@@ -18,6 +19,6 @@ Suspected by a model reading the code, and reproduced with 0.2.0. Volumes left u
 | A node that is no voter served the requests, or its log is lost. | Only voters run `cluster restore`. A scan at each node's start was not built. |
 | The name follows the truncation. | Only renaming every volume of the backup would cover it. |
 | The backup predates the pairing, and no log has both requests with success. | It would rename the volume of each refused move, although the same peer is paired again and answers. |
-| The backup was taken during the warm-up. | A match of the commit's IDs with the backup's open moves was not built. |
+| The backup was taken during the warm-up of a group whose commit failed. | The commit does not show its release, so each loss of a peer during a warm-up would rename the group. |
 
-**Test:** `TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation`, `TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere`, `TestAuditedDepartureCountsWithoutItsPeerInTheBackup`.
+**Test:** `TestAuditedCommitCountsForAWarmingMoveOfTheBackup`, `TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation`, `TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere`, `TestAuditedDepartureCountsWithoutItsPeerInTheBackup`.

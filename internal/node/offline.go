@@ -71,6 +71,7 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures, prepared []registry.Move) {
 	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
 	records, _ := auditLog.ListRequests(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
+	warmingMoves, _ := registry.ListWarmingDepartures(backup)                                              // An undecodable record is skipped.
 	preparesByName := map[string]audit.Record{}
 	for _, record := range records {
 		var names []string
@@ -90,9 +91,11 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecide
 		if record.Method != "CommitMove" {
 			continue
 		}
+		undecidedIDs := slices.DeleteFunc(names, func(moveID string) bool { return isDecided[moveID] })
+		departures = append(departures, listCommittedMoves(warmingMoves, record, undecidedIDs)...)
 		preparedNames := slices.Sorted(maps.Keys(preparesByName))
 		hasSameAddress := func(name string) bool { return preparesByName[name].Address == record.Address }
-		isOutcomeUnknown := slices.ContainsFunc(names, func(moveID string) bool { return !isDecided[moveID] })
+		isOutcomeUnknown := len(undecidedIDs) > 0
 		countsForAll := isOutcomeUnknown && !slices.ContainsFunc(preparedNames, hasSameAddress)
 		for _, name := range preparedNames {
 			if !countsForAll && !hasSameAddress(name) {
@@ -112,6 +115,18 @@ func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecide
 		}
 	}
 	return departures, prepared
+}
+
+// listCommittedMoves returns a departure for each of warmingMoves that is among moveIDs, the moves of commit.
+func listCommittedMoves(warmingMoves []registry.Move, commit audit.Record, moveIDs []string) (departures []registry.Move) {
+	for _, move := range warmingMoves {
+		if !commit.IsRejected() && slices.Contains(moveIDs, move.ID.String()) {
+			departure := newAuditedDeparture(move.Name, audit.Record{}, commit)
+			departure.Peer = move.Peer
+			departures = append(departures, departure)
+		}
+	}
+	return departures
 }
 
 // isOfEarlierRelease is false if the release that served a PrepareMove records each cut-over on every node.

@@ -12,8 +12,10 @@ import (
 
 	"github.com/varve-storage/varve/internal/audit"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
+	"github.com/varve-storage/varve/internal/migration/registry"
 )
 
 func TestRestoreWithoutAReplicaFindsLaterPeersInTheAuditLog(t *testing.T) {
@@ -143,4 +145,25 @@ func TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere(t *testing.T) {
 	_, prepared := listAuditedDepartures(directory, catalog.Backup{CreatedAt: clock.FromTime(backupTime)}, nil)
 	require.Len(t, prepared, 1)
 	require.Equal(t, "earlier", prepared[0].Name)
+}
+
+func TestAuditedCommitCountsForAWarmingMoveOfTheBackup(t *testing.T) {
+	t.Parallel()
+	directory, backupTime := t.TempDir(), time.Unix(1e9, 0)
+	move := registry.Move{Proposal: registry.Proposal{ID: 7, Name: "orders"}, Direction: registry.Outgoing, State: registry.Warming, Peer: "west"}
+	metadata := catalogtest.New(t)
+	_, err := registry.New(metadata).UpdateMove(t.Context(), move.ID, func(stored *registry.Move) error {
+		*stored = move
+		return nil
+	})
+	require.NoError(t, err)
+	backup, err := metadata.CreateBackup(t.Context(), clock.FromTime(backupTime))
+	require.NoError(t, err)
+	auditLog := audit.NewLog(filepath.Join(directory, auditDirectoryName), slog.New(slog.DiscardHandler))
+	auditLog.StartRequest(audit.Record{Time: backupTime.Add(time.Second), Role: "admin", Method: "CommitMove", Request: `{"ids":["` + move.ID.String() + `"]}`})(codes.OK)
+	require.NoError(t, auditLog.Close())
+
+	departures, _ := listAuditedDepartures(directory, backup, nil)
+	require.Len(t, departures, 1)
+	require.Equal(t, []string{"orders", "west"}, []string{departures[0].Name, departures[0].Peer})
 }

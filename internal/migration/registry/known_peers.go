@@ -61,6 +61,17 @@ func ListLaterDestinations(backup, replica catalog.Backup) (peers []catalog.Reco
 	return peers, errors.Join(openErr, closedErr, volumesErr)
 }
 
+// ListWarmingDepartures returns the outgoing moves of backup that had yet to cut over.
+func ListWarmingDepartures(backup catalog.Backup) (moves []Move, _ error) {
+	open, err := catalog.ListBackupRecords[Move](backup, openCollection)
+	for _, record := range open {
+		if record.Value.Direction == Outgoing && record.Value.State == Warming {
+			moves = append(moves, record.Value)
+		}
+	}
+	return moves, err
+}
+
 // UseKnownPeers makes a restored catalog wait for the clusters of known that were paired after its
 // backup, and makes Run keep known current. A node calls it before it serves volumes.
 func (r *Registry) UseKnownPeers(ctx context.Context, known *KnownPeers) error {
