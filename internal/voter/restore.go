@@ -30,8 +30,8 @@ import (
 const (
 	seedFileName           = "backup"
 	displacedReplicaPrefix = replicaDirectoryName + ".before-"
-	// seedRuleVersion rises whenever Backup.ListRestoredEntries changes its result.
-	seedRuleVersion = 2
+	// seedRuleVersion orders the digests of releases, so that planCreation names the older voters.
+	seedRuleVersion = 3
 )
 
 // seedRecord names the backup from which the voters have created an incarnation of the catalog.
@@ -58,7 +58,7 @@ func (s *survey) hasAnyLeader() bool {
 // created from the staged backup. An initial voter does so only beside another one in that catalog: all may be restoring it again.
 func (s *Service) joinRestoredCatalog(result *survey) (hasJoined bool) {
 	digest := s.getState().SeedDigest
-	if digest == "" || digest != result.seed.Digest {
+	if digest == "" || getContentHash(digest) != getContentHash(result.seed.Digest) {
 		return false
 	}
 	var restored configuration
@@ -86,8 +86,9 @@ func (s *Service) joinRestoredCatalog(result *survey) (hasJoined bool) {
 // same backup. An existing replica is renamed, not deleted.
 func StageRestore(directory string, content []byte, now clock.Timestamp) (catalog.Backup, error) {
 	backup, err := catalog.DecodeBackup(content)
+	var digest string
 	if err == nil {
-		_, err = backup.ListRestoredEntries(now)
+		digest, err = computeDigest(content, backup)
 	}
 	catalogID, identityErr := findCatalogID(backup.Entries)
 	if err := errors.Join(err, identityErr); err != nil {
@@ -107,7 +108,7 @@ func StageRestore(directory string, content []byte, now clock.Timestamp) (catalo
 	if err := os.Rename(replicaPath, filepath.Join(directory, fmt.Sprintf("%s%d", displacedReplicaPrefix, incarnation))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return catalog.Backup{}, err
 	}
-	staged := storedState{CatalogID: catalogID, Configuration: configuration{Incarnation: incarnation}, SeedDigest: computeDigest(content), FirstVoters: previous.FirstVoters}
+	staged := storedState{CatalogID: catalogID, Configuration: configuration{Incarnation: incarnation}, SeedDigest: digest, FirstVoters: previous.FirstVoters}
 	return backup, catalog.SaveCacheFile(statePath, staged)
 }
 
@@ -135,25 +136,59 @@ func findCatalogID(entries []catalog.Entry) (id.Catalog, error) {
 	return catalog.DecodeCatalogID(&mvccpb.KeyValue{Value: entries[index].Value})
 }
 
-// computeDigest includes seedRuleVersion, because voters must build identical databases from content.
-func computeDigest(content []byte) string {
-	return fmt.Sprintf("v%d:%x", seedRuleVersion, sha256.Sum256(content))
+// computeDigest hashes content and the entries that this release derives from backup, its decoded form.
+// Voters must build identical databases, and a release drops the fields that it does not know.
+func computeDigest(content []byte, backup catalog.Backup) (string, error) {
+	entries, err := backup.ListRestoredEntries(backup.CreatedAt)
+	entriesHash := sha256.New()
+	for _, entry := range entries {
+		_, _ = fmt.Fprintf(entriesHash, "%q%d:%s", entry.Key, len(entry.Value), entry.Value) // A hash returns no error.
+	}
+	return fmt.Sprintf("v%d-%x:%x", seedRuleVersion, entriesHash.Sum(nil), sha256.Sum256(content)), err
+}
+
+// getContentHash returns the part of digest that is equal in all releases.
+func getContentHash(digest string) string { return digest[strings.IndexByte(digest, ':')+1:] }
+
+// loadSeed returns the staged backup and its digest in this release. The file must have the content hash of stagedDigest.
+func (s *Service) loadSeed(stagedDigest string) (backup catalog.Backup, digest string, _ error) {
+	content, err := os.ReadFile(s.getPath(seedFileName))
+	if err != nil {
+		return backup, "", err
+	}
+	if backup, err = catalog.DecodeBackup(content); err == nil {
+		digest, err = computeDigest(content, backup)
+	}
+	if err != nil || getContentHash(digest) != getContentHash(stagedDigest) {
+		return backup, "", fmt.Errorf("%s: %w; run `varve cluster restore` again", s.getPath(seedFileName), catalog.ErrCorrupt)
+	}
+	return backup, digest, nil
+}
+
+// refreshSeedDigest makes the node report what it would create from a backup that another release has staged.
+func (s *Service) refreshSeedDigest() {
+	staged := s.getState().SeedDigest
+	if _, err := os.Stat(s.getPath(replicaDirectoryName)); staged == "" || !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if _, digest, err := s.loadSeed(staged); err == nil && digest != staged { // readSeed reports a failure.
+		_ = s.updateState(func(state *storedState) bool {
+			state.SeedDigest = digest
+			return true
+		})
+	}
 }
 
 func (s *Service) readSeed(digest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
 	if digest == "" {
 		return nil, nil
 	}
-	content, err := os.ReadFile(s.getPath(seedFileName))
+	backup, actualDigest, err := s.loadSeed(digest)
 	if err != nil {
 		return nil, err
 	}
-	if computeDigest(content) != digest {
-		return nil, fmt.Errorf("%s: %w; run `varve cluster restore` again", s.getPath(seedFileName), catalog.ErrCorrupt)
-	}
-	backup, err := catalog.DecodeBackup(content)
-	if err != nil {
-		return nil, err
+	if actualDigest != digest {
+		return nil, fmt.Errorf("another release has staged %s; run `varve cluster restore` again", s.getPath(seedFileName))
 	}
 	return backup.ListRestoredEntries(incarnation)
 }

@@ -1,7 +1,9 @@
 package voter
 
 import (
+	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -153,4 +155,38 @@ func TestNodesThatAreStagedAfterTheCreationJoinTheRestoredCatalog(t *testing.T) 
 	c.startNodes(0)
 	c.waitUntilFollowing(0)
 	c.requireVolumes("in-backup", "after-restore")
+}
+
+func TestSeedDigestDiffersIfReleasesRestoreDifferentEntries(t *testing.T) {
+	t.Parallel()
+	content, digests := []byte("backup"), map[string]bool{}
+	digests[fmt.Sprintf("v2:%x", sha256.Sum256(content))] = true // Release 0.2.0 stages this.
+	for _, entries := range [][]catalog.Entry{nil, {{Key: "key", Value: []byte{1}}}, {{Key: "key", Value: []byte{2}}}} {
+		digest, err := computeDigest(content, catalog.Backup{Entries: entries})
+		require.NoError(t, err)
+		require.NotContains(t, digests, digest)
+		require.Equal(t, fmt.Sprintf("%x", sha256.Sum256(content)), getContentHash(digest))
+		require.Greater(t, digest, "v3", "planCreation expects the greatest digest of the newest release")
+		digests[digest] = true
+	}
+}
+
+func TestUpgradedVotersRestoreABackupThatRelease020HasStaged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 3, 0)
+	c.createVolume("in-backup")
+	backup, err := c.catalog.CreateBackup(c.ctx, clock.FromTime(time.Now()))
+	require.NoError(t, err)
+	c.stopObserver()
+	c.killNodes(c.listIndexes()...)
+	c.stageRestore(backup, c.listIndexes()...)
+	var state storedState
+	statePath := filepath.Join(c.settings[0].Directory, stateFileName)
+	require.NoError(t, catalog.LoadCacheFile(statePath, &state, slog.Default()))
+	state.SeedDigest = "v2:" + getContentHash(state.SeedDigest)
+	require.NoError(t, catalog.SaveCacheFile(statePath, state))
+	c.startNodes(c.listIndexes()...)
+	c.startObserver()
+	c.waitUntilUp(c.listIndexes()...)
+	c.requireVolumes("in-backup")
 }
