@@ -21,6 +21,17 @@ Two changes narrow it:
 The limit remains, because any design stores something per restore, and no history may be dropped to make room. A restore that names its source's checkpoint and records would cost a few hundred bytes.
 It was not built: it needs a new page format and cluster version, and new rules for what a root retains.
 
+A prototype without a new format cut the records at fixed counts into several runs, so that restores share the equal ones. The table has the run pages of 100 restores with 500 to 50,000 random writes since their checkpoint, for one copy, from one run.
+
+| Unused levels | All after one checkpoint | Each after another one |
+| --- | --- | --- |
+| 1, as now | 59 MB | 59 MB |
+| 2 | 14 MB | 62 MB |
+| 3 | 10 MB | 67 MB |
+| 4 | 8 MB | 67 MB |
+
+It was rejected: it helps only the restores between two checkpoints, makes the others dearer, and a large volume has few unused levels.
+
 ## Cost
 
 Compaction and the hash index are left three eighths of the reserve instead of half. A large disk has 512 MiB plus 0.25% for the pages of restores.

@@ -8,4 +8,6 @@ Found by a model testing the operator's tools. After a crash of all destination 
 
 **Cost:** a second check of the presence of its blocks, if the wait exceeds 5 s.
 
+**Limit.** When three of seven destination disks were erased during a hydration, the volume did not attach afterwards in 1 of 21 runs, and the status reported a lost block. That was its root page, which the destination writes at the import, so no source has it. About one page in 35 has all copies on three given disks of seven.
+
 **Test:** `TestHydrationChecksItsOwnBlocksWhileThePoolWaitsForAnotherSource`.
