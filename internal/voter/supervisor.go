@@ -352,6 +352,9 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	plan := result.planColdStart(s.config.InitialVoters)
 	isStarter, isCreation := slices.Contains(plan.starters, own.endpoint), !result.newest.isEstablished()
 	err := s.checkStartable(ctx, own.Log != nil)
+	if err == nil && isCreation && isStarter && own.Log == nil {
+		_, err = s.readSeed(own.State.SeedDigest, own.State.Configuration.Incarnation)
+	}
 	s.recordFailure(err)
 	if fileio.IsMediaError(err) {
 		s.fault.recordOccurrence()
