@@ -68,14 +68,15 @@ func runNodeProcess(encoded string) error {
 }
 
 type nodeSettings struct {
-	Name               id.Node
-	Address, Directory string
-	MarkerDirectory    string
-	ListenAddress      string
-	InitialVoters      []string
-	Credential         pki.Credential
-	ReplacementDelay   time.Duration
-	QuotaBytes         int64
+	Name                id.Node
+	Address, Directory  string
+	MarkerDirectory     string
+	ListenAddress       string
+	InitialVoters       []string
+	Credential          pki.Credential
+	ReplacementDelay    time.Duration
+	QuotaBytes          int64
+	LogEvictionInterval time.Duration
 	// BreakpointPath names a file. While that contains a changeKind, the leader plans nothing after such a change.
 	BreakpointPath string
 	// PartitionPath names the file of a partition, or is empty.
@@ -133,6 +134,7 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 		Self: self, InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential,
 		PeerListener: partitionedListener{node.mux.Listen(pki.ServiceCatalogPeer), filter}, ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
 		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, MarkerDirectory: settings.MarkerDirectory, Logger: logger,
+		LogEvictionInterval: settings.LogEvictionInterval,
 	})
 	if err != nil {
 		return nil, err

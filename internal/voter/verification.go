@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,9 +34,14 @@ var errStopping = errors.New("the catalog member is stopping")
 // verifyContinuously lets the member serve clients while its replica is intact and equal to those of the other voters.
 // It returns when ctx ends, or when the replica is damaged and the others keep a quorum without this member.
 func (s *Service) verifyContinuously(ctx context.Context, running *server) {
+	evictionTime := time.Now()
 	for delay := minPollInterval; retry.Sleep(ctx, delay) == nil; {
 		if running.etcd.Lead() == 0 {
 			continue
+		}
+		if time.Since(evictionTime) >= s.config.LogEvictionInterval {
+			evictLog(s.getPath(replicaDirectoryName))
+			evictionTime = time.Now()
 		}
 		start := time.Now()
 		var err error
@@ -47,8 +54,7 @@ func (s *Service) verifyContinuously(ctx context.Context, running *server) {
 			err = s.compareWithVoters(currentLeader, running)
 			cancel()
 		}
-		if errors.Is(err, errDamagedReplica) || errors.Is(err, catalog.ErrCorrupt) {
-			s.retireDamagedMember(ctx, running, err)
+		if (errors.Is(err, errDamagedReplica) || errors.Is(err, catalog.ErrCorrupt)) && s.retireDamagedMember(ctx, running, err) {
 			return
 		}
 		if err != nil {
@@ -63,6 +69,14 @@ func (s *Service) verifyContinuously(ctx context.Context, running *server) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// evictLog makes the next read of the log reach the disk. The inspections themselves keep it in the page cache.
+func evictLog(replicaDirectory string) {
+	// The inspection reports an error.
+	_ = visitFiles(datadir.ToWALDir(replicaDirectory), os.O_RDONLY, func(file *os.File) error {
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	})
 }
 
 // inspectRunningReplica returns errDamagedReplica only if three inspections in a row fail,
@@ -117,22 +131,37 @@ func (s *server) readDatabase(read func(mvcc.KV) error) error {
 
 // retireDamagedMember ends the member's service to clients and its leadership. It returns once the
 // quorum does not need the member's vote, so that the next start can copy the database of a leader.
-func (s *Service) retireDamagedMember(ctx context.Context, running *server, cause error) {
+// It returns false if cause is a read error that ends before that. Such errors can affect all voters at once.
+func (s *Service) retireDamagedMember(ctx context.Context, running *server, cause error) (isRetired bool) {
 	s.config.Logger.Error("replacing the catalog replica", "error", cause)
 	s.recordFailure(cause)
 	running.isVerified.Store(false)
 	running.isDamaged.Store(true)
-	running.grpcServer.Stop()
 	s.markReady()
 	for ctx.Err() == nil {
+		if !fileio.IsMediaError(cause) {
+			running.grpcServer.Stop()
+		}
 		running.transferLeadership()
 		result := s.pollVoters(ctx, false)
 		voterCount := len(result.newest.listVoters())
 		if !running.isLeader() && voterCount-len(result.listStoppedVoters()) >= computeQuorum(voterCount) {
-			return
+			return true
 		}
-		_ = retry.Sleep(ctx, electionTimeout) // The loop's condition checks ctx.
+		if retry.Sleep(ctx, electionTimeout) != nil || !fileio.IsMediaError(cause) {
+			continue
+		}
+		switch err := s.inspectRunningReplica(ctx, running); {
+		case err == nil:
+			s.config.Logger.Info("keeping the catalog replica, which is readable again")
+			s.recordFailure(nil)
+			running.isDamaged.Store(false)
+			return false
+		case errors.Is(err, errDamagedReplica):
+			cause = err
+		}
 	}
+	return true
 }
 
 func (s *server) checkVerified() error {

@@ -72,8 +72,10 @@ type Config struct {
 	QuotaBytes int64
 	// MaxLockedBytes limits the part of the database that is locked in memory. The default is DefaultMaxLockedBytes.
 	MaxLockedBytes int64
-	Logger         *slog.Logger
-	Registerer     prometheus.Registerer
+	// LogEvictionInterval is the time after which a verification reads the log from the disk again. The default is 10 minutes.
+	LogEvictionInterval time.Duration
+	Logger              *slog.Logger
+	Registerer          prometheus.Registerer
 }
 
 // Service follows the set of voters, and runs an etcd member while this node is one.
@@ -130,6 +132,7 @@ func Open(config Config) (*Service, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.ReplacementDelay = cmp.Or(config.ReplacementDelay, defaultReplacementDelay)
 	config.QuotaBytes = cmp.Or(config.QuotaBytes, defaultQuotaBytes)
+	config.LogEvictionInterval = cmp.Or(config.LogEvictionInterval, maxVerificationInterval)
 	config.MaxLockedBytes = cmp.Or(config.MaxLockedBytes, DefaultMaxLockedBytes)
 	if config.GetDirectoryCatalogID == nil {
 		config.GetDirectoryCatalogID = func() id.Catalog { return "" }
