@@ -127,6 +127,8 @@ func (e *engine) discardEntries(entries []indexEntry) {
 	for _, entry := range entries {
 		if p := e.getPack(entry.location.pack); p != nil && p.disk != nil {
 			p.disk.corruptCount.Add(1)
+		} else {
+			e.metrics.missingCopyCount.Add(1)
 		}
 	}
 	e.recordLoss()
@@ -135,7 +137,6 @@ func (e *engine) discardEntries(entries []indexEntry) {
 	e.discardLog.Do(func() {
 		e.config.Logger.Warn("discarded corrupt or missing copies", "count", len(entries), "first_hash", entries[0].Hash, "pack", entries[0].location.pack)
 	})
-	e.metrics.lostBlocks.Add(float64(len(entries)))
 	// One range for all entries would make repair compare every partition between them.
 	for _, entry := range entries {
 		e.reportLoss(entry.Hash)

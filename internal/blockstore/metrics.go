@@ -1,6 +1,9 @@
 package blockstore
 
 import (
+	"math"
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -8,12 +11,14 @@ import (
 const metricPrefix = "varve_blockstore_"
 
 type metrics struct {
-	gets, storedBlocks, deduplicatedBlocks, relocatedBlocks, lostBlocks, writtenBytes, recoveries prometheus.Counter
+	gets, storedBlocks, deduplicatedBlocks, relocatedBlocks, writtenBytes, recoveries prometheus.Counter
 
 	commitSeconds prometheus.Histogram
+	// missingCopyCount counts the discarded copies that belong to no disk.
+	missingCopyCount atomic.Uint64
 }
 
-func newMetrics(registerer prometheus.Registerer, getUsage func() Usage) *metrics {
+func newMetrics(registerer prometheus.Registerer, missingDiskCount int, getUsage func() Usage) *metrics {
 	factory := promauto.With(registerer)
 	addGauge := func(name, help string, getValue func(Usage) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
@@ -24,29 +29,31 @@ func newMetrics(registerer prometheus.Registerer, getUsage func() Usage) *metric
 	addGauge("garbage_bytes", "Pack bytes that compaction can free.", func(u Usage) uint64 { return u.GarbageBytes })
 	addGauge("capacity_bytes", "Capacity of the store.", func(u Usage) uint64 { return u.CapacityBytes })
 	addGauge("available_bytes", "Space that ordinary puts can use.", func(u Usage) uint64 { return u.AvailableBytes })
-	addGauge("failed_disks", "Disks that are unreadable or failed their last write.", func(u Usage) (count uint64) {
+	addGauge("failed_disks", "Disks that are missing, unreadable or failed their last write.", func(u Usage) (count uint64) {
 		for _, status := range u.Disks {
 			if status.Failure != "" {
 				count++
 			}
 		}
-		return count
+		return count + uint64(missingDiskCount)
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: metricPrefix + "fill_ratio", Help: "Size of the files as a share of that size plus the available space.",
+		Name: metricPrefix + "fill_ratio", Help: "Size of the files as a share of that size plus the available space, or NaN while the store is unavailable.",
 	}, func() float64 {
 		usage := getUsage()
+		if usage.Failure != "" {
+			return math.NaN()
+		}
 		return 1 - float64(usage.AvailableBytes)/float64(max(usage.FileBytes+usage.AvailableBytes, 1))
 	})
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
 	}
-	return &metrics{
+	m := &metrics{
 		gets:               newCounter("gets_total", "Block reads."),
 		storedBlocks:       newCounter("stored_blocks_total", "Blocks that a put wrote."),
 		deduplicatedBlocks: newCounter("deduplicated_blocks_total", "Blocks that a put found intact."),
 		relocatedBlocks:    newCounter("relocated_blocks_total", "Blocks that compaction copied."),
-		lostBlocks:         newCounter("lost_blocks_total", "Copies that were discarded as corrupt or missing."),
 		writtenBytes:       newCounter("written_bytes_total", "Bytes appended to packs."),
 		recoveries:         newCounter("recoveries_total", "Recoveries from a disk or index failure at run time."),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
@@ -54,4 +61,14 @@ func newMetrics(registerer prometheus.Registerer, getUsage func() Usage) *metric
 			Buckets: prometheus.ExponentialBuckets(100e-6, 2, 16),
 		}),
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: metricPrefix + "lost_blocks_total", Help: "Copies that were found corrupt, unreadable or missing.",
+	}, func() float64 {
+		count := m.missingCopyCount.Load()
+		for _, status := range getUsage().Disks {
+			count += status.CorruptCount
+		}
+		return float64(count)
+	})
+	return m
 }

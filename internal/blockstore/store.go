@@ -112,7 +112,7 @@ func Open(config Config) (*Store, error) {
 			fs: config.FS, directory: directory, stalls: &s.stalls, probeLock: make(chan struct{}, 1), labelLock: make(chan struct{}, 1), requestScrub: s.requestScrub,
 		})
 	}
-	s.metrics = newMetrics(config.Registerer, s.GetUsage)
+	s.metrics = newMetrics(config.Registerer, config.MissingDiskCount, s.GetUsage)
 	s.lifetime, s.stop = context.WithCancelCause(context.Background())
 	opened, err := s.startEngine(nil)
 	if err != nil {

@@ -36,6 +36,8 @@ type Config struct {
 	FS vfs.FS
 	// Directories has one directory per disk. The order may change between runs.
 	Directories []string
+	// MissingDiskCount is the number of disks that Directories omits because they have failed. Only a metric uses it.
+	MissingDiskCount int
 	// CapacityBytes limits the total size of the store's files. With zero, only the file systems do.
 	CapacityBytes uint64
 	// KeepFreePercent is the share of the first directory's file system that puts leave free for other programs.

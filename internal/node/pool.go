@@ -27,7 +27,7 @@ func (p *process) openBlockStore() (err error) {
 	p.blocks, err = blockstore.Open(blockstore.Config{
 		FS: p.environment.FS, PackBytes: p.environment.PackBytes, GetClusterVersion: p.directories.findClusterVersion,
 		Directories: directories, CapacityBytes: p.options.CapacityBytes, KeepFreePercent: p.options.KeepFreePercent, OnLoss: p.reportLoss,
-		Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
+		MissingDiskCount: len(p.directories.failures), Scheduler: p.scheduler, Logger: p.logger, Registerer: p.registry,
 	})
 	if err != nil {
 		return err
