@@ -189,7 +189,7 @@ func (s *Store) addFile(initialize func(*logFile) error) error {
 	s.mutex.Lock()
 	s.files, s.fileBytes = append(s.files, file), s.fileBytes+file.size
 	s.mutex.Unlock()
-	if err := s.writeManifest(); err != nil {
+	if err := errors.Join(s.reserveCountSlot(file), s.writeManifest()); err != nil {
 		return errors.Join(err, s.deleteFile(file))
 	}
 	s.addSpareFile(file)
@@ -257,6 +257,7 @@ func (s *Store) deleteFile(file *logFile) error {
 	if err = errors.Join(err, file.handle.Close()); err != nil {
 		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)
 	}
+	s.counts.releaseSlot(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.fileBytes -= file.size

@@ -7,7 +7,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/scheduling"
 )
 
@@ -63,10 +62,17 @@ func (s *Store) startAsyncCommit(current *group) {
 	s.workers.Add(1)
 	finish := func(err error) {
 		defer s.workers.Done()
-		release()
 		s.finishCommit(current, s.recordWrite(current, err))
 	}
-	if fileio.StartSyncedWrite(s.activeFile.handle, data, s.activeFile.writeOffset, finish) {
+	continueCommit := func(err error) {
+		release()
+		if err != nil {
+			finish(err)
+		} else {
+			s.startCountCommit(current, finish)
+		}
+	}
+	if fileio.StartSyncedWrite(s.activeFile.handle, data, s.activeFile.writeOffset, continueCommit) {
 		return
 	}
 	release()
@@ -115,6 +121,9 @@ func (s *Store) writeGroup(current *group) error {
 	release()
 	if err == nil && !defect.IsEnabled(defect.SkipLogSync) {
 		err = s.activeFile.handle.SyncData()
+	}
+	if err == nil {
+		err = s.commitCount(current)
 	}
 	return s.recordWrite(current, err)
 }
@@ -199,5 +208,4 @@ func (s *Store) indexGroupLocked(synced *group) {
 	file.writeOffset += int64(alignUp(len(synced.buffer)))
 	file.entryCount += uint32(len(synced.entries))
 	file.synced = syncedEntries{salt: file.salt, count: file.entryCount}
-	notify.Send(s.wakeCountRecorder)
 }

@@ -1,125 +1,286 @@
 package logstore
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
-	"time"
+	"io/fs"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/defect"
 	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/notify"
 )
 
 // The counts file has the number of synced entries in each log file. Without it, a destroyed last group looks like a torn write.
-// A count is written only after its entries are synced, and never falls for one salt, so every valid record is a lower bound:
-// also an outdated one, as after a power loss or a run of an older release. No commit waits for the file.
+// A commit syncs its entries, then their count, and then replies. So a count includes every acknowledged entry and no torn one.
 const (
 	countsFileName  = "counts"
 	countRecordSize = 16
-	// countsWriteInterval is the least time between two writes. A sync follows a write within fileCheckInterval.
-	countsWriteInterval = 20 * time.Millisecond
-	// maxCountsOffset bounds the records of earlier processes that a suspension retains.
-	maxCountsOffset = 4 << 20
+	// A slot has its record twice, within one sector. An unused slot has the salt 0, and the last one also the number of slots.
+	countSlotSize = 2 * countRecordSize
 )
 
 type entryCounts map[salt]uint32
 
-// readCounts returns the valid records that precede any error.
-func (s *Store) readCounts() (entryCounts, error) {
-	file, err := s.config.FS.Open(s.getCountsPath())
-	if err != nil {
-		return nil, err
+// storedCounts is the content of a counts file.
+type storedCounts struct {
+	counts      entryCounts
+	slotIndexes map[salt]int
+	size        int
+	// isComplete is false if the file is missing or truncated, or a slot has no valid record.
+	isComplete bool
+}
+
+// countsFile is the counts file of a running store.
+type countsFile struct {
+	// isRequired is true once the directory has had a complete file. Its absence then counts as a loss.
+	isRequired atomic.Bool
+	// lock guards the other fields and logFile.slotIndex. It is held across writes.
+	lock    *semaphore.Weighted
+	content []byte
+	// owners has the log file of each slot but the last, or nil.
+	owners []*logFile
+	// handle is nil while a full disk has no room for the file. Commits then change only content.
+	handle               vfs.File
+	identity             fs.FileInfo
+	writeBuffer          []byte
+	sectorSize           int
+	supportsSyncedWrites bool
+	isNameSynced         bool
+	hasFailedWrite       bool
+}
+
+func encodeCountSlot(content []byte, index int, entries syncedEntries) {
+	slot := content[index*countSlotSize:][:countSlotSize]
+	byteOrder.PutUint64(slot, uint64(entries.salt))
+	byteOrder.PutUint32(slot[8:], entries.count)
+	byteOrder.PutUint32(slot[12:], crc32.Checksum(slot[:12], checksumTable))
+	copy(slot[countRecordSize:], slot)
+}
+
+// encodeEmptyCounts returns size bytes of unused slots.
+func encodeEmptyCounts(size int) []byte {
+	content, slotCount := make([]byte, size), size/countSlotSize
+	for index := range slotCount - 1 {
+		encodeCountSlot(content, index, syncedEntries{})
 	}
-	content, err := io.ReadAll(file)
-	counts := entryCounts{}
-	for ; len(content) >= countRecordSize; content = content[countRecordSize:] {
-		if byteOrder.Uint32(content[12:]) == crc32.Checksum(content[:12], checksumTable) {
-			fileSalt := salt(byteOrder.Uint64(content))
-			counts[fileSalt] = max(counts[fileSalt], byteOrder.Uint32(content[8:]))
+	encodeCountSlot(content, slotCount-1, syncedEntries{count: uint32(slotCount)})
+	return content
+}
+
+func decodeCounts(content []byte) storedCounts {
+	stored := storedCounts{counts: entryCounts{}, slotIndexes: map[salt]int{}, size: len(content)}
+	isSlotValid := make([]bool, len(content)/countSlotSize)
+	var last syncedEntries
+	for offset := 0; offset < len(isSlotValid)*countSlotSize; offset += countRecordSize {
+		record, index := content[offset:], offset/countSlotSize
+		if byteOrder.Uint32(record[12:]) != crc32.Checksum(record[:12], checksumTable) {
+			continue
+		}
+		isSlotValid[index], last = true, syncedEntries{salt: salt(byteOrder.Uint64(record)), count: byteOrder.Uint32(record[8:])}
+		if last.salt != 0 {
+			stored.counts[last.salt], stored.slotIndexes[last.salt] = max(stored.counts[last.salt], last.count), index
 		}
 	}
-	return counts, errors.Join(err, file.Close())
+	stored.isComplete = last.count > 0 && last == syncedEntries{count: uint32(len(isSlotValid))} && !slices.Contains(isSlotValid, false)
+	return stored
+}
+
+// readCounts returns the valid records that precede any error. A missing file is incomplete, and no error.
+func (s *Store) readCounts(name string) (storedCounts, error) {
+	file, err := s.config.FS.Open(s.config.FS.PathJoin(s.config.Directory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return decodeCounts(nil), nil
+	} else if err != nil {
+		return decodeCounts(nil), err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return decodeCounts(nil), errors.Join(err, file.Close())
+	}
+	if fileio.EnableDirectIO(file) != nil {
+		fileio.EvictRange(file, 0, 0) // A scrub must read the disk.
+	}
+	content := fileio.AllocateAligned(alignUp(int(info.Size())))
+	length, err := io.ReadAtLeast(file, content, int(info.Size()))
+	return decodeCounts(content[:length]), errors.Join(err, file.Close())
 }
 
 func (s *Store) getCountsPath() string {
 	return s.config.FS.PathJoin(s.config.Directory, countsFileName)
 }
 
-// selectCountsOffset keeps the existing records while a suspension waits for the files that they describe.
-func (s *Store) selectCountsOffset() int64 {
-	if len(s.suspended.UnreadableNames) == 0 {
-		return 0
+// openCounts stores the counts of the loaded files. Each keeps its slot in stored, so a torn write loses no record.
+func (s *Store) openCounts(stored storedCounts) error {
+	c := &s.counts
+	c.content = encodeEmptyCounts(alignUp(max(stored.size, (len(s.files)+1)*countSlotSize)))
+	c.owners, c.writeBuffer = make([]*logFile, len(c.content)/countSlotSize-1), fileio.AllocateAligned(pageSize)
+	var unassigned []*logFile
+	for _, file := range s.files {
+		if index, exists := stored.slotIndexes[file.salt]; exists && index < len(c.owners) && c.owners[index] == nil {
+			c.assignSlot(index, file)
+		} else {
+			unassigned = append(unassigned, file)
+		}
 	}
-	info, err := s.config.FS.Stat(s.getCountsPath())
+	for _, file := range unassigned {
+		c.assignSlot(slices.Index(c.owners, nil), file)
+	}
+	if stored.size == len(c.content) && s.writeCountsFile(s.getCountsPath(), c.content) == nil { // An overwrite needs no space.
+		return nil
+	}
+	if err := s.replaceCountsFile(c.content); !errors.Is(err, unix.ENOSPC) {
+		return err
+	}
+	return nil // scrubCounts repeats the attempt.
+}
+
+func (c *countsFile) assignSlot(index int, file *logFile) {
+	c.owners[index], file.slotIndex = file, index
+	encodeCountSlot(c.content, index, file.synced)
+}
+
+func (c *countsFile) acquireLock() {
+	_ = c.lock.Acquire(context.Background(), 1) // Only a canceled context fails it.
+}
+
+func (s *Store) replaceCountsFile(content []byte) error {
+	temporaryPath := s.getCountsPath() + temporarySuffix
+	err := s.writeCountsFile(temporaryPath, content)
 	if err != nil {
-		return 0
+		_ = s.config.FS.Remove(temporaryPath) // The next start removes it otherwise.
 	}
-	return min(int64(alignUp(int(info.Size()))), maxCountsOffset)
+	return err
 }
 
-func (s *Store) runCountRecorder() {
-	failureLog := rate.Sometimes{Interval: failureLogInterval}
-	for isNameSynced := false; ; {
-		select {
-		case <-s.wakeCountRecorder:
-		case <-s.closing:
-			return
-		}
-		if err := s.recordCounts(); err != nil {
-			failureLog.Do(func() { s.config.Logger.Warn("cannot record the entry counts of the log files", "error", err) })
-			s.waitForFileCheck()
-			notify.Send(s.wakeCountRecorder)
-		} else if !isNameSynced {
-			isNameSynced = fileio.SyncDirectory(s.config.FS, s.config.Directory) == nil
-		}
-	}
-}
-
-// recordCounts writes the counts, and again after the commits within fileCheckInterval or until Close. It then syncs them.
-func (s *Store) recordCounts() error {
-	if defect.IsEnabled(defect.SkipLogSync) || defect.IsEnabled(defect.SkipAsyncLogSync) {
-		return nil // These defects test that `varve verify` finds a loss that the cluster does not report.
-	}
-	file, err := s.config.FS.OpenReadWrite(s.getCountsPath(), vfs.WriteCategoryUnspecified)
+// writeCountsFile syncs content to path, and makes that the counts file.
+func (s *Store) writeCountsFile(path string, content []byte) error {
+	handle, err := s.openHandle(path)
 	if err != nil {
 		return err
 	}
-	syncDue := time.After(fileCheckInterval)
-	for hasChanged := true; hasChanged; hasChanged = err == nil && s.waitForCountChange(syncDue) {
-		_, err = file.WriteAt(s.encodeCounts(), s.countsOffset)
+	_, writeErr := handle.WriteAt(append(fileio.AllocateAligned(len(content))[:0], content...), 0)
+	identity, err := handle.Stat()
+	if err = errors.Join(writeErr, err, handle.Sync()); err == nil && path != s.getCountsPath() {
+		err = s.config.FS.Rename(path, s.getCountsPath())
 	}
-	return errors.Join(err, file.SyncData(), file.Close())
+	if err != nil {
+		return errors.Join(err, handle.Close())
+	}
+	c := &s.counts
+	if c.handle != nil {
+		_ = c.handle.Close() // Its file is replaced.
+	}
+	c.handle, c.identity, c.content, c.isNameSynced, c.hasFailedWrite = handle, identity, content, false, false
+	c.owners = append(c.owners, make([]*logFile, len(content)/countSlotSize-1-len(c.owners))...)
+	if c.supportsSyncedWrites, c.sectorSize = fileio.SupportsSyncedWrites(handle), pageSize; c.supportsSyncedWrites {
+		c.sectorSize = fileio.GetSectorSize(handle)
+	}
+	return s.syncCountsName()
 }
 
-func (s *Store) waitForCountChange(timeout <-chan time.Time) (hasChanged bool) {
-	select {
-	case <-time.After(countsWriteInterval):
-	case <-s.closing:
-		return false
+func (s *Store) syncCountsName() error {
+	if !s.counts.isNameSynced {
+		if err := fileio.SyncDirectory(s.config.FS, s.config.Directory); err != nil {
+			return err
+		}
+		s.counts.isNameSynced = true
+		s.counts.isRequired.Store(true)
 	}
-	select {
-	case <-s.wakeCountRecorder:
-		return true
-	case <-timeout:
-	case <-s.closing:
-	}
-	return false
+	return nil
 }
 
-// encodeCounts returns whole pages, whose write needs no read.
-func (s *Store) encodeCounts() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	content := make([]byte, alignUp(len(s.files)*countRecordSize))
-	for index, file := range s.files {
-		record := content[index*countRecordSize:]
-		byteOrder.PutUint64(record, uint64(file.synced.salt))
-		byteOrder.PutUint32(record[8:], file.synced.count)
-		byteOrder.PutUint32(record[12:], crc32.Checksum(record[:12], checksumTable))
+// reserveCountSlot gives a new file its slot, so that no commit needs more space.
+func (s *Store) reserveCountSlot(file *logFile) error {
+	c := &s.counts
+	c.acquireLock()
+	defer c.lock.Release(1)
+	if !slices.Contains(c.owners, nil) {
+		content := encodeEmptyCounts(2 * len(c.content))
+		copy(content, c.content[:len(c.owners)*countSlotSize])
+		if err := s.replaceCountsFile(content); err != nil {
+			return err
+		}
 	}
-	return content
+	c.assignSlot(slices.Index(c.owners, nil), file)
+	return nil
+}
+
+func (c *countsFile) releaseSlot(file *logFile) {
+	c.acquireLock()
+	defer c.lock.Release(1)
+	if c.owners[file.slotIndex] == file {
+		c.owners[file.slotIndex] = nil
+	}
+}
+
+// areCountsDisabled is true for the defects that test whether `varve verify` finds a loss that the cluster does not report.
+func areCountsDisabled() bool {
+	return defect.IsEnabled(defect.SkipLogSync) || defect.IsEnabled(defect.SkipAsyncLogSync)
+}
+
+// encodeCount adds the synced group to the slot of the active file, and returns the sector or page to write. The caller holds counts.lock.
+func (s *Store) encodeCount(synced *group) (data []byte, offset int64) {
+	c, file := &s.counts, s.activeFile
+	encodeCountSlot(c.content, file.slotIndex, syncedEntries{salt: file.salt, count: file.entryCount + uint32(len(synced.entries))})
+	length := s.padding.computeWriteLength(countSlotSize, c.sectorSize)
+	start := file.slotIndex * countSlotSize / length * length
+	return append(c.writeBuffer[:0], c.content[start:start+length]...), int64(start)
+}
+
+// commitCount makes the count of a synced group durable with blocking calls.
+func (s *Store) commitCount(synced *group) error {
+	if areCountsDisabled() {
+		return nil
+	}
+	c := &s.counts
+	c.acquireLock()
+	data, offset := s.encodeCount(synced)
+	if c.handle == nil {
+		return c.finishWrite(nil)
+	}
+	_, err := c.handle.WriteAt(data, offset)
+	return c.finishWrite(errors.Join(err, c.handle.SyncData(), s.syncCountsName()))
+}
+
+// startCountCommit is commitCount for a caller that must not wait for the disk. done runs once, on another goroutine.
+func (s *Store) startCountCommit(synced *group, done func(error)) {
+	if c := &s.counts; !areCountsDisabled() && c.lock.TryAcquire(1) {
+		data, offset := s.encodeCount(synced)
+		if c.supportsSyncedWrites && c.isNameSynced && fileio.StartSyncedWrite(c.handle, data, offset, func(err error) { done(c.finishWrite(err)) }) {
+			return
+		}
+		c.lock.Release(1)
+	}
+	go func() { done(s.commitCount(synced)) }()
+}
+
+// finishWrite releases c.lock.
+func (c *countsFile) finishWrite(err error) error {
+	defer c.lock.Release(1)
+	if err != nil {
+		c.hasFailedWrite = true
+		return fmt.Errorf("write %s: %w", countsFileName, err)
+	}
+	return nil
+}
+
+// scrubCounts replaces a missing or damaged counts file, which the next start would take for a loss.
+func (s *Store) scrubCounts() error {
+	stored, err := s.readCounts(countsFileName)
+	isDamaged := isMediaError(err) || err == nil && !stored.isComplete
+	c := &s.counts
+	c.acquireLock()
+	defer c.lock.Release(1)
+	if isDamaged || !c.isNameSynced || c.hasFailedWrite || fileio.CheckLink(s.config.FS, s.getCountsPath(), c.identity, 0) != nil {
+		return s.replaceCountsFile(c.content)
+	}
+	return nil
 }

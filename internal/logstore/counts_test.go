@@ -3,6 +3,9 @@ package logstore
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,7 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
+	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/testenv"
 )
 
@@ -31,23 +37,162 @@ func sealZeroedCrashImage(t *testing.T, delay time.Duration, unsyncedDataPercent
 
 func TestZeroedEndOfALogFileCountsAsALossAfterACrash(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, IntegrityLost, sealZeroedCrashImage(t, countsWriteInterval, 100), "killed process")
-		require.Equal(t, IntegrityLost, sealZeroedCrashImage(t, fileCheckInterval, 0), "power loss")
+		for _, delay := range []time.Duration{0, 20 * time.Millisecond, fileCheckInterval} {
+			require.Equal(t, IntegrityLost, sealZeroedCrashImage(t, delay, 100), "killed process")
+			require.Equal(t, IntegrityLost, sealZeroedCrashImage(t, delay, 0), "power loss")
+		}
 	})
 }
 
-func TestKnownIssueZeroedCommitDirectlyBeforeACrashIsNotDetected(t *testing.T) {
+func TestPowerLossAtAnyWriteOfAStartOrCommitIsNoLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		testenv.ExpectFailure(t, checkLossIsDetected(sealZeroedCrashImage(t, 0, 0)))
+		disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		require.NoError(t, store.Close())
+		var mutex sync.Mutex
+		var images []*vfs.MemFS
+		store = openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+				images = append(images, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+			}
+			return nil
+		})), firstBoot+1, otherSegment)
+		store.appendRange(otherSegment, 1, 6, 3*pageSize)
+		require.NoError(t, store.Close())
+		for index, image := range images {
+			require.Equal(t, intactState, openStore(t, image, firstBoot+2).sealAndVerify(testSegment), "image %d", index)
+		}
 	})
 }
 
-func TestKnownIssueZeroedEndIsNotDetectedWithoutReadableCounts(t *testing.T) {
+const countsPath = testDirectory + "/" + countsFileName
+
+// The states of testSegment on the disk of createUsedDisk, without and with zeroLastPage.
+var (
+	intactState = SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}
+	zeroedState = SealState{Runs: []Run{{1, 2, 2}}, Integrity: IntegrityLost}
+)
+
+var countsFaults = map[string]func(*testing.T, vfs.FS){
+	"deleted":       func(t *testing.T, disk vfs.FS) { require.NoError(t, disk.Remove(countsPath)) },
+	"zeroed sector": func(t *testing.T, disk vfs.FS) { overwriteFile(t, disk, countsPath, 0, make([]byte, 512)) },
+	"truncated": func(t *testing.T, disk vfs.FS) {
+		require.NoError(t, fileio.ReplaceFile(disk, countsPath, nil))
+	},
+}
+
+func TestZeroedEndWithDestroyedCountsIsALoss(t *testing.T) {
+	for name, injectFault := range countsFaults {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := createUsedDisk(t)
+				zeroLastPage(t, disk, func([]byte) {})
+				injectFault(t, disk)
+				for index := range id.Boot(2) {
+					store := openStore(t, disk, firstBoot+1+index)
+					require.Equal(t, zeroedState, store.sealAndVerify(testSegment))
+					require.NoError(t, store.Close())
+				}
+			})
+		})
+	}
+}
+
+func TestRunningStoreReplacesDestroyedCounts(t *testing.T) {
+	for name, injectFault := range countsFaults {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := vfs.NewCrashableMem()
+				openStore(t, disk, firstBoot, testSegment).appendRange(testSegment, 1, 3, 100)
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				injectFault(t, disk)
+				time.Sleep(2 * fileCheckInterval)
+				intact, zeroed := disk.CrashClone(vfs.CrashCloneCfg{}), disk.CrashClone(vfs.CrashCloneCfg{})
+				zeroLastPage(t, zeroed, func([]byte) {})
+				require.Equal(t, intactState, openStore(t, intact, firstBoot+1).sealAndVerify(testSegment))
+				require.Equal(t, zeroedState, openStore(t, zeroed, firstBoot+1).sealAndVerify(testSegment))
+			})
+		})
+	}
+}
+
+func TestUnreadableCountsAreALossUntilTheyProveTheOpposite(t *testing.T) {
+	for _, failingPaths := range [][]string{{countsPath}, {countsPath, firstFilePath}} {
+		for _, expected := range []SealState{intactState, zeroedState} {
+			for _, restartCount := range []id.Boot{0, 1, 2} {
+				synctest.Test(t, func(t *testing.T) {
+					disk := createUsedDisk(t)
+					if expected.Integrity == IntegrityLost {
+						zeroLastPage(t, disk, func([]byte) {})
+					}
+					var isReadable atomic.Bool
+					failing := failPathsUntil(disk, &isReadable, failingPaths...)
+					store := openStore(t, failing, firstBoot+1, otherSegment)
+					time.Sleep(time.Minute)
+					require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
+					for index := range restartCount {
+						require.NoError(t, store.Close())
+						isReadable.Store(index == restartCount-1)
+						store = openStore(t, failing, firstBoot+2+index)
+					}
+					isReadable.Store(true)
+					time.Sleep(time.Minute)
+					require.Equal(t, expected, store.sealAndVerify(testSegment), "%v, %d restarts", failingPaths, restartCount)
+					require.NoError(t, store.Close())
+					require.Equal(t, expected, openStore(t, disk, firstBoot+9).sealAndVerify(testSegment))
+				})
+			}
+		}
+	}
+}
+
+// failPathsUntil is failReadsWithPrefixes until isReadable is set.
+func failPathsUntil(disk vfs.FS, isReadable *atomic.Bool, pathPrefixes ...string) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isRead := operation.Kind == errorfs.OpFileReadAt || operation.Kind == errorfs.OpFileRead
+		if isRead && !isReadable.Load() && slices.ContainsFunc(pathPrefixes, func(prefix string) bool { return strings.HasPrefix(operation.Path, prefix) }) {
+			return unix.EIO
+		}
+		return nil
+	}))
+}
+
+func TestCountsGrowWithTheLogFiles(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	store := openStore(t, disk, firstBoot, testSegment)
+	store.appendRange(testSegment, 1, 3, 100)
+	require.NoError(t, store.Close())
+	store = openStore(t, disk, firstBoot+1, otherSegment)
+	for sequence := id.Sequence(1); len(store.listAllFiles()) <= pageSize/countSlotSize+minSpareFiles; sequence++ {
+		store.appendRange(otherSegment, sequence, sequence+1, MaxBodySize)
+	}
+	require.NoError(t, store.Close())
+	stored, err := store.readCounts(countsFileName)
+	require.NoError(t, err)
+	require.True(t, stored.isComplete)
+	for _, file := range store.files {
+		require.Equal(t, file.synced.count, stored.counts[file.synced.salt], file.path)
+	}
+}
+
+// Release 0.2.0 stored no counts, so its zeroed log file equals one that never received the last commit.
+func TestKnownIssueZeroedEndIsNotDetectedInALogOfAnEarlierRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := createUsedDisk(t)
-		zeroLastPage(t, disk, func([]byte) {})
-		state := openStore(t, failReadsWithPrefixes(disk, testDirectory+"/"+countsFileName), firstBoot+1).sealAndVerify(testSegment)
-		require.Equal(t, []Run{{1, 2, 2}}, state.Runs)
+		intact, zeroed := createUsedDisk(t), createUsedDisk(t)
+		for _, disk := range []vfs.FS{intact, zeroed} {
+			require.NoError(t, disk.Remove(countsPath))
+			history := encodeEnvelope(historyMagic, byteOrder.AppendUint64(nil, uint64(firstBoot)))
+			require.NoError(t, fileio.ReplaceFile(disk, testDirectory+"/"+historyFileName, history))
+		}
+		require.Equal(t, intactState, openStore(t, intact, firstBoot+1).sealAndVerify(testSegment))
+		zeroLastPage(t, zeroed, func([]byte) {})
+		state := openStore(t, zeroed, firstBoot+1).sealAndVerify(testSegment)
+		require.Equal(t, zeroedState.Runs, state.Runs)
 		testenv.ExpectFailure(t, checkLossIsDetected(state.Integrity))
 	})
 }
@@ -80,15 +225,11 @@ func overwriteFile(t *testing.T, disk vfs.FS, path string, offset int64, content
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func TestDamagedCountsAreNoLoss(t *testing.T) {
+func TestOneDamagedCountRecordIsNoLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const path = testDirectory + "/" + countsFileName
-		corrupt, deleted := createUsedDisk(t), createUsedDisk(t)
-		overwriteFile(t, corrupt, path, 8, []byte{0xff})
-		require.NoError(t, deleted.Remove(path))
-		for _, disk := range []vfs.FS{corrupt, deleted, failReadsWithPrefixes(createUsedDisk(t), path)} {
-			require.Equal(t, SealState{Runs: []Run{{1, 3, 3}}, Integrity: IntegrityUnknown}, openStore(t, disk, firstBoot+1).sealAndVerify(testSegment))
-		}
+		disk := createUsedDisk(t)
+		overwriteFile(t, disk, countsPath, 8, []byte{0xff})
+		require.Equal(t, intactState, openStore(t, disk, firstBoot+1).sealAndVerify(testSegment))
 	})
 }
 

@@ -25,6 +25,8 @@ type logFile struct {
 	salt   salt
 	// identity is the status of handle at its opening.
 	identity fs.FileInfo
+	// slotIndex is the file's slot in the counts file.
+	slotIndex int
 
 	// Only the current commit uses these fields of the active file.
 	writeOffset          int64

@@ -38,8 +38,12 @@ func (h bootHistory) getIntegrity(memberBoot id.Boot) Integrity {
 
 // readHistory returns an empty history if the file is missing, corrupt or unreadable.
 func (s *Store) readHistory(name string) (history bootHistory, hasMediaError bool, err error) {
+	content, hasMediaError, err := s.readHistoryContent(name)
+	return decodeHistory(content), hasMediaError, err
+}
+
+func (s *Store) readHistoryContent(name string) (content []byte, hasMediaError bool, err error) {
 	path := s.config.FS.PathJoin(s.config.Directory, name)
-	var content []byte
 	err = s.retryMediaErrors(path, func() (err error) {
 		content, err = s.readEnvelope(historyMagic, path)
 		return err
@@ -54,8 +58,12 @@ func (s *Store) readHistory(name string) (history bootHistory, hasMediaError boo
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
-	return decodeHistory(content), false, nil
+	return content, false, nil
 }
+
+// hasCountsFlag reports whether the last process of a history kept a complete counts file.
+// The flag is one byte after the boots, which older releases ignore and do not write.
+func hasCountsFlag(content []byte) bool { return len(content)%8 != 0 }
 
 func decodeHistory(content []byte) (history bootHistory) {
 	for ; len(content) >= 8; content = content[8:] {
@@ -77,14 +85,18 @@ func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 	return decodeEnvelope(magic, encoded)
 }
 
-// recordBoot stores previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
-func (s *Store) recordBoot(previous bootHistory) error {
+// recordBoot stores the counts, and previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
+func (s *Store) recordBoot(previous bootHistory, counts storedCounts) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
 	// A corrupt file may have no entries, and the old history must not outlast that evidence.
 	if len(previous) == 0 {
 		if err := s.removeDurably(historyFileName); err != nil {
 			return err
 		}
+	}
+	// The new counts erase the evidence of a loss, and must precede the flag that requires them.
+	if err := s.openCounts(counts); err != nil {
+		return err
 	}
 	for {
 		err := s.writeHistory(s.history)
@@ -140,6 +152,9 @@ func (s *Store) writeHistory(history bootHistory) error {
 	var content []byte
 	for _, boot := range history[max(0, len(history)-maxHistoryLength):] {
 		content = byteOrder.AppendUint64(content, uint64(boot))
+	}
+	if s.counts.isRequired.Load() {
+		content = append(content, 1) // See hasCountsFlag.
 	}
 	fileSystem, encoded := s.config.FS, encodeEnvelope(historyMagic, content)
 	path, sparePath := fileSystem.PathJoin(s.config.Directory, historyFileName), fileSystem.PathJoin(s.config.Directory, spareHistoryFileName)

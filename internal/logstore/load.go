@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,10 +27,11 @@ func (s *Store) loadDirectory() error {
 	if err := s.lockDirectory(); err != nil {
 		return err
 	}
-	history, isHistoryUnreadable, err := s.readHistory(historyFileName)
+	historyContent, isHistoryUnreadable, err := s.readHistoryContent(historyFileName)
 	if err != nil {
 		return err
 	}
+	history := decodeHistory(historyContent)
 	names, err := fileSystem.List(directory)
 	if err != nil {
 		return err
@@ -45,14 +45,16 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	var counts entryCounts
+	var counts storedCounts
 	err = s.retryMediaErrors(s.getCountsPath(), func() (err error) {
-		counts, err = s.readCounts()
+		counts, err = s.readCounts(countsFileName)
 		return err
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isMediaError(err) {
+	if err != nil && !isMediaError(err) {
 		return err
 	}
+	areCountsUnreadable := err != nil
+	s.expectedCounts = mergeCounts(suspended.ExpectedCounts, counts.counts)
 	hasLoss := len(missingNames) > 0
 	if hasLoss {
 		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
@@ -60,6 +62,16 @@ func (s *Store) loadDirectory() error {
 	var unreadablePaths, unreadableNames, skippedPaths []string
 	if isHistoryUnreadable {
 		unreadableNames = []string{unreadHistoryFileName}
+	}
+	requiresCounts := hasCountsFlag(historyContent) || isHistoryUnreadable
+	s.counts.isRequired.Store(requiresCounts)
+	switch {
+	case requiresCounts && areCountsUnreadable:
+		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath())
+		unreadableNames = append(unreadableNames, s.getUnreadName(countsFileName))
+	case requiresCounts && !counts.isComplete:
+		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
+		hasLoss = true
 	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
@@ -74,7 +86,7 @@ func (s *Store) loadDirectory() error {
 			continue
 		}
 		s.lastFileNumber = max(s.lastFileNumber, number)
-		err = s.retryMediaErrors(path, func() error { return s.loadFile(path, counts) })
+		err = s.retryMediaErrors(path, func() error { return s.loadFile(path, s.expectedCounts) })
 		switch {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
@@ -101,10 +113,10 @@ func (s *Store) loadDirectory() error {
 	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
 		return err
 	}
-	if history, err = s.updateSuspension(suspended, history, unreadableNames); err != nil {
+	if history, err = s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames); err != nil {
 		return err
 	}
-	if err := s.recordBoot(history); err != nil {
+	if err := s.recordBoot(history, counts); err != nil {
 		return err
 	}
 	for _, path := range unreadablePaths {

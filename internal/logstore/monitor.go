@@ -49,7 +49,7 @@ func (s *Store) runDiskMonitor() {
 	for s.waitForFileCheck() {
 		endOperation := s.stalls.TrackOperation(s.config.Directory)
 		s.checkAllLinks()
-		_ = s.scrubHistory() // Its read reveals a stall of an idle disk. The next check repeats a failed write.
+		_ = errors.Join(s.scrubCounts(), s.scrubHistory()) // Their reads reveal a stall of an idle disk. The next check repeats a failed write.
 		err := s.probeCommits()
 		endOperation()
 		if !isDiskFailure(err) {

@@ -37,7 +37,7 @@ func (s *Store) scrubFiles(ctx context.Context) error {
 	if isUnreadable(err) && s.HasDamagedFile() {
 		err = nil // runFileReplacer repeats the attempt.
 	}
-	return errors.Join(err, readFailures, s.scrubHistory(), s.writeManifest())
+	return errors.Join(err, readFailures, s.scrubCounts(), s.scrubHistory(), s.writeManifest())
 }
 
 // verifyFile returns ErrCorrupt if the file lacks an entry that was synced before the call.
@@ -76,12 +76,12 @@ func (s *Store) readPaced(ctx context.Context, file *logFile) ([]byte, error) {
 	return content, nil
 }
 
-// scrubHistory replaces a missing or unreadable history file, once no file is damaged: the manifest may be missing too.
+// scrubHistory replaces a missing, unreadable or outdated history file, once no file is damaged: the manifest may be missing too.
 func (s *Store) scrubHistory() error {
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
-	_, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, historyFileName))
-	if s.isHistoryErased || err == nil {
+	content, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, historyFileName))
+	if s.isHistoryErased || err == nil && hasCountsFlag(content) == s.counts.isRequired.Load() {
 		return nil
 	}
 	if s.checkAllLinks(); s.HasDamagedFile() {

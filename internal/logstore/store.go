@@ -4,7 +4,8 @@
 // commit is one overwrite and one sync. Memory holds only their locations and summaries.
 //
 // Invariants:
-//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name and size.
+//   - A batch is acknowledged, listed and readable only after it is synced to a file that still has its name and size,
+//     and the counts file includes it.
 //   - Only a segment that this process opened, and has not sealed or dropped,
 //     accepts appends. Seals therefore need not be stored.
 //   - Seal returns after all accepted appends have been synced or have failed.
@@ -27,7 +28,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/notify"
 	"github.com/varve-storage/varve/internal/scheduling"
 	"github.com/varve-storage/varve/internal/transport"
 )
@@ -87,10 +87,9 @@ type Store struct {
 	closing       chan struct{}
 	wakeAllocator chan struct{}
 	wakeRelocator chan struct{}
-	// wakeCountRecorder follows each commit.
-	wakeCountRecorder chan struct{}
-	// countsOffset is where this process writes in the counts file.
-	countsOffset int64
+	counts        countsFile
+	// expectedCounts are the counts that earlier processes stored.
+	expectedCounts entryCounts
 	// A change of history needs both historyMutex and mutex.
 	history bootHistory
 	// suspended is the stored suspension. After Open, it belongs to runUnreadableFileLoader.
@@ -154,23 +153,22 @@ func Open(config Config) (*Store, error) {
 	config.MaxFileSize = cmp.Or(config.MaxFileSize, defaultMaxFileSize)
 
 	s := &Store{
-		config:            config,
-		targetBytes:       math.MaxInt64,
-		closing:           make(chan struct{}),
-		wakeAllocator:     make(chan struct{}, 1),
-		wakeRelocator:     make(chan struct{}, 1),
-		wakeCountRecorder: make(chan struct{}, 1),
-		eraseLock:         semaphore.NewWeighted(1),
-		maintenance:       config.Scheduler.NewFlow(scheduling.ClassMaintenance),
-		segments:          make(map[id.Segment]*segment),
+		config:        config,
+		targetBytes:   math.MaxInt64,
+		closing:       make(chan struct{}),
+		wakeAllocator: make(chan struct{}, 1),
+		wakeRelocator: make(chan struct{}, 1),
+		counts:        countsFile{lock: semaphore.NewWeighted(1), sectorSize: pageSize},
+		eraseLock:     semaphore.NewWeighted(1),
+		maintenance:   config.Scheduler.NewFlow(scheduling.ClassMaintenance),
+		segments:      make(map[id.Segment]*segment),
 	}
 	s.groupQueued.L = &s.mutex
 	s.fileAllocated.L = &s.mutex
 	if err := s.loadDirectory(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log store %s: %w", config.Directory, err), s.closeFiles())
 	}
-	s.minFileBytes, s.countsOffset = s.limitPreallocation(), s.selectCountsOffset()
-	notify.Send(s.wakeCountRecorder) // The previous process may not have recorded its last commits.
+	s.minFileBytes = s.limitPreallocation()
 	s.metrics = newMetrics(config.Registerer, s)
 	for range committerCount {
 		s.workers.Go(s.runCommitter)
@@ -179,7 +177,6 @@ func Open(config Config) (*Store, error) {
 	s.workers.Go(s.runRelocator)
 	s.workers.Go(s.runDiskMonitor)
 	s.workers.Go(s.runFileReplacer)
-	s.workers.Go(s.runCountRecorder)
 	s.workers.Go(s.runUnreadableFileLoader)
 	return s, nil
 }
@@ -197,7 +194,6 @@ func (s *Store) Close() error {
 	s.groupQueued.Broadcast()
 	s.fileAllocated.Broadcast()
 	s.workers.Wait()
-	_ = s.recordCounts() // After a failure, the earlier counts remain valid.
 	return s.closeFiles()
 }
 
@@ -215,6 +211,9 @@ func (s *Store) closeFiles() error {
 	}
 	if s.activeFile != nil {
 		err = errors.Join(err, s.activeFile.handle.Close())
+	}
+	if s.counts.handle != nil {
+		err = errors.Join(err, s.counts.handle.Close())
 	}
 	if s.directoryLock != nil {
 		err = errors.Join(err, s.directoryLock.Close())

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
@@ -14,7 +15,7 @@ import (
 const (
 	suspensionFileName = historyFileName + ".suspended"
 	// unreadHistoryFileName lacks unreadableSuffix, because it holds no data that an erasure must reach.
-	unreadHistoryFileName = historyFileName + ".unread"
+	unreadHistoryFileName = historyFileName + unreadSuffix
 )
 
 // suspension holds the boots that left the history only because of I/O errors, which may be transient.
@@ -25,6 +26,10 @@ type suspension struct {
 	Successor id.Boot
 	// UnreadableNames are the files that must be read before Boots count again.
 	UnreadableNames []string
+	// ExpectedCounts are the stored counts that may belong to unreadable log files.
+	ExpectedCounts entryCounts `json:",omitempty"`
+	// FoundCounts are the entries of the log files that were loaded while a counts file was unreadable.
+	FoundCounts entryCounts `json:",omitempty"`
 }
 
 // readSuspension returns the zero value unless the stored suspension precedes history, and names has all its files.
@@ -76,7 +81,8 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 	fileSystem := s.config.FS
 	getPath := func(name string) string { return fileSystem.PathJoin(s.config.Directory, name) }
 	if len(unreadableNames) > 0 {
-		suspended = suspension{Boots: slices.Concat(suspended.Boots, history), Successor: s.config.Boot, UnreadableNames: slices.Concat(suspended.UnreadableNames, unreadableNames)}
+		suspended.Boots, suspended.Successor = slices.Concat(suspended.Boots, history), s.config.Boot
+		suspended.UnreadableNames = slices.Concat(suspended.UnreadableNames, unreadableNames)
 		history = nil
 	}
 	if len(suspended.UnreadableNames) == 0 {
@@ -86,7 +92,11 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 		if slices.Contains(unreadableNames, unreadHistoryFileName) {
 			err = fileSystem.Rename(getPath(historyFileName), getPath(unreadHistoryFileName))
 		}
+		if name := s.getUnreadName(countsFileName); err == nil && slices.Contains(unreadableNames, name) {
+			err = fileSystem.Rename(s.getCountsPath(), getPath(name))
+		}
 		if err == nil {
+			s.retainCounts(&suspended)
 			err = s.writeSuspension(suspended)
 		}
 		if err == nil {
@@ -96,7 +106,14 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 		}
 		s.config.Logger.Error("cannot store the suspended log boot history", "error", err)
 	}
-	for _, name := range []string{suspensionFileName, unreadHistoryFileName} {
+	names, err := fileSystem.List(s.config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if name != suspensionFileName && !strings.HasSuffix(name, unreadSuffix) {
+			continue
+		}
 		if err := fileSystem.Remove(getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) { // recordBoot syncs the directory.
 			return nil, err
 		}
@@ -133,7 +150,8 @@ func (s *Store) releaseSuspendedName(name string, earlierBoots bootHistory) erro
 	if !slices.Contains(s.suspended.UnreadableNames, name) {
 		return nil
 	}
-	next := suspension{Boots: slices.Concat(earlierBoots, s.suspended.Boots), Successor: s.suspended.Successor, UnreadableNames: slices.Clone(s.suspended.UnreadableNames)}
+	next := s.suspended
+	next.Boots, next.UnreadableNames = slices.Concat(earlierBoots, next.Boots), slices.Clone(next.UnreadableNames)
 	next.markReadable(name)
 	store := s.writeSuspension
 	if len(next.UnreadableNames) == 0 {

@@ -33,6 +33,8 @@ type unreadableFile struct {
 	failedOffsets []int
 	// isComplete is true once a load has read all pages. Only then is isCorrupt valid.
 	isComplete, isCorrupt bool
+	// foundCounts has the number of valid entries in the last load.
+	foundCounts entryCounts
 }
 
 // addUnreadableFiles indexes the readable batches of the files at paths. It belongs to Open.
@@ -59,8 +61,7 @@ func (s *Store) loadReadablePages(ctx context.Context, target *unreadableFile) e
 	if err != nil {
 		return errors.Join(err, handle.Close())
 	}
-	counts, _ := s.readCounts() // As at a start, unreadable counts prove no loss.
-	err = s.scanFile(file, content, counts, func(stored entry, located location) {
+	err = s.scanFile(file, content, s.expectedCounts, func(stored entry, located location) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if known := s.segments[stored.segment]; known == nil || !known.hasIntactCopy(located) {
@@ -73,6 +74,7 @@ func (s *Store) loadReadablePages(ctx context.Context, target *unreadableFile) e
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	target.loaded, target.failedOffsets, target.isComplete, target.isCorrupt = file, failedOffsets, len(failedOffsets) == 0, err != nil
+	target.foundCounts = entryCounts{file.salt: file.synced.count}
 	return nil
 }
 
@@ -110,12 +112,13 @@ func (s *Store) readPages(ctx context.Context, file *logFile) (content []byte, f
 func (s *Store) runUnreadableFileLoader() {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	var nextProbeTime time.Time
-	for (len(s.unreadableFiles) > 0 || slices.Contains(s.suspended.UnreadableNames, unreadHistoryFileName)) && s.waitForFileCheck() {
+	for (len(s.unreadableFiles) > 0 || slices.Contains(s.suspended.UnreadableNames, unreadHistoryFileName) ||
+		len(s.suspended.listComparableCounts()) > 0) && s.waitForFileCheck() {
 		var failure error
 		var probeDuration time.Duration
 		mayProbe := !time.Now().Before(nextProbeTime)
 		if startTime := time.Now(); mayProbe {
-			failure = s.reloadHistory()
+			failure = errors.Join(s.reloadHistory(), s.reloadCounts())
 			probeDuration = time.Since(startTime)
 		}
 		for _, file := range slices.Clone(s.unreadableFiles) {
@@ -188,6 +191,7 @@ func (s *Store) drainUnreadableFile(file *unreadableFile) error {
 	}
 	name := s.config.FS.PathBase(file.path)
 	if !file.isCorrupt { // A corrupt file stays in the suspension, which its deletion invalidates.
+		s.suspended.addFoundCounts(file.foundCounts)
 		if err := s.releaseSuspendedName(name, nil); err != nil {
 			return err
 		}
