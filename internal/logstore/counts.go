@@ -139,7 +139,17 @@ func (s *Store) openCounts(stored storedCounts) error {
 	if err := s.replaceCountsFile(c.content); !errors.Is(err, unix.ENOSPC) {
 		return err
 	}
-	return nil // scrubCounts repeats the attempt.
+	if path, size := s.findReserveFile(len(c.content)); size > 0 {
+		_ = s.writeCountsFile(path, c.encodeExtended(size))
+	}
+	return nil // scrubCounts repeats a failed attempt.
+}
+
+// encodeExtended returns c.content with unused slots up to size bytes.
+func (c *countsFile) encodeExtended(size int) []byte {
+	content := encodeEmptyCounts(size)
+	copy(content, c.content[:len(c.owners)*countSlotSize])
+	return content
 }
 
 func (c *countsFile) assignSlot(index int, file *logFile) {
@@ -203,9 +213,7 @@ func (s *Store) reserveCountSlot(file *logFile) error {
 	c.acquireLock()
 	defer c.lock.Release(1)
 	if !slices.Contains(c.owners, nil) {
-		content := encodeEmptyCounts(2 * len(c.content))
-		copy(content, c.content[:len(c.owners)*countSlotSize])
-		if err := s.replaceCountsFile(content); err != nil {
+		if err := s.replaceCountsFile(c.encodeExtended(2 * len(c.content))); err != nil {
 			return err
 		}
 	}

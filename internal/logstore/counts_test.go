@@ -121,7 +121,7 @@ func TestRunningStoreReplacesDestroyedCounts(t *testing.T) {
 }
 
 func TestUnreadableCountsAreALossUntilTheyProveTheOpposite(t *testing.T) {
-	for _, failingPaths := range [][]string{{countsPath}, {countsPath, firstFilePath}} {
+	for _, failingPaths := range [][]string{{countsPath}, {countsPath, firstFilePath}, {testDirectory}} {
 		for _, expected := range []SealState{intactState, zeroedState} {
 			for _, restartCount := range []id.Boot{0, 1, 2} {
 				synctest.Test(t, func(t *testing.T) {

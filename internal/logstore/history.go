@@ -178,7 +178,10 @@ func (s *Store) replaceWithSpare(path, sparePath string, content []byte) error {
 		return err
 	}
 	_, err = file.WriteAt(content, 0)
-	if err := errors.Join(err, unix.Ftruncate(int(file.Fd()), int64(len(content))), file.Sync(), file.Close()); err != nil {
+	if info, statErr := file.Stat(); statErr != nil || info.Size() != int64(len(content)) {
+		err = errors.Join(err, unix.Ftruncate(int(file.Fd()), int64(len(content))))
+	}
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	linkErr := fileSystem.Link(path, previousPath)

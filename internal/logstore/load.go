@@ -41,7 +41,7 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	suspended, err := s.readSuspension(history, names)
+	suspended, err := s.readSuspension(history, isHistoryUnreadable, names)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (s *Store) loadDirectory() error {
 	}
 	var unreadablePaths, unreadableNames, skippedPaths []string
 	if isHistoryUnreadable {
-		unreadableNames = []string{unreadHistoryFileName}
+		unreadableNames = []string{s.getUnreadName(historyFileName)}
 	}
 	requiresCounts := hasCountsFlag(historyContent) || isHistoryUnreadable
 	s.counts.isRequired.Store(requiresCounts)
@@ -94,7 +94,7 @@ func (s *Store) loadDirectory() error {
 		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
 			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
 			skippedPaths = append(skippedPaths, path)
-			if slices.Contains(suspended.UnreadableNames, name) && s.hasBadSector(path) {
+			if suspended.mayDependOn(name) && s.hasBadSector(path) {
 				suspended = suspension{}
 			}
 		case isMediaError(err):
@@ -128,6 +128,7 @@ func (s *Store) loadDirectory() error {
 		skippedPaths = append(skippedPaths, path)
 	}
 	s.addUnreadableFiles(skippedPaths)
+	defer s.createReserveFiles() // The manifest needs the space more.
 	return s.writeManifest()
 }
 

@@ -1,22 +1,20 @@
 package logstore
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/fileio"
 	"github.com/varve-storage/varve/internal/id"
 )
 
-const (
-	suspensionFileName = historyFileName + ".suspended"
-	// unreadHistoryFileName lacks unreadableSuffix, because it holds no data that an erasure must reach.
-	unreadHistoryFileName = historyFileName + unreadSuffix
-)
+const suspensionFileName = historyFileName + ".suspended"
 
 // suspension holds the boots that left the history only because of I/O errors, which may be transient.
 // Field names are part of the stored format.
@@ -28,14 +26,22 @@ type suspension struct {
 	UnreadableNames []string
 	// ExpectedCounts are the stored counts that may belong to unreadable log files.
 	ExpectedCounts entryCounts `json:",omitempty"`
-	// FoundCounts are the entries of the log files that were loaded while a counts file was unreadable.
+	// FoundCounts are the entries of the log files that were loaded while a counts file or a suspension was unreadable.
 	FoundCounts entryCounts `json:",omitempty"`
+	// LoadedNames are the formerly unreadable log files that an unread suspension may list.
+	LoadedNames []string `json:",omitempty"`
 }
 
 // readSuspension returns the zero value unless the stored suspension precedes history, and names has all its files.
-func (s *Store) readSuspension(history bootHistory, names []string) (suspension, error) {
-	isMissing := func(name string) bool { return !slices.Contains(names, name) }
-	if len(history) == 0 || isMissing(suspensionFileName) {
+// If I/O errors leave that unknown, the result lists the name under which updateSuspension keeps the stored one.
+func (s *Store) readSuspension(history bootHistory, isHistoryUnreadable bool, names []string) (suspension, error) {
+	unread := suspension{UnreadableNames: []string{s.getUnreadName(suspensionFileName)}}
+	switch {
+	case !slices.Contains(names, suspensionFileName):
+		return suspension{}, nil
+	case isHistoryUnreadable:
+		return unread, nil
+	case len(history) == 0:
 		return suspension{}, nil
 	}
 	path := s.config.FS.PathJoin(s.config.Directory, suspensionFileName)
@@ -44,25 +50,30 @@ func (s *Store) readSuspension(history bootHistory, names []string) (suspension,
 		content, err = s.readEnvelope(suspensionMagic, path)
 		return err
 	})
-	if err != nil && !errors.Is(err, ErrCorrupt) && !isMediaError(err) {
+	if isMediaError(err) {
+		unread.Successor = history[0]
+		return unread, nil
+	} else if err != nil && !errors.Is(err, ErrCorrupt) {
 		return suspension{}, err
 	}
 	var stored suspension
-	isValid := json.Unmarshal(content, &stored) == nil && stored.Successor == history[0] && !slices.ContainsFunc(stored.UnreadableNames, isMissing)
-	if !isValid {
+	if isValid := json.Unmarshal(content, &stored) == nil && stored.Successor == history[0] && stored.hasAllFiles(names); !isValid {
 		return suspension{}, nil
 	}
-	if slices.Contains(stored.UnreadableNames, unreadHistoryFileName) {
-		earlier, _, err := s.readHistory(unreadHistoryFileName)
-		if err != nil {
-			return suspension{}, err
+	err = s.retryMediaErrors(s.config.Directory, func() (err error) {
+		for err == nil && stored.findPredecessorName() != "" {
+			stored, err = s.mergePredecessor(stored)
 		}
-		if len(earlier) > 0 {
-			stored.Boots = slices.Concat(earlier, stored.Boots)
-			stored.markReadable(unreadHistoryFileName)
-		}
+		return err
+	})
+	if isMediaError(err) {
+		return stored, nil
 	}
-	return stored, nil
+	return stored, err
+}
+
+func (p *suspension) hasAllFiles(names []string) bool {
+	return !slices.ContainsFunc(p.UnreadableNames, func(name string) bool { return !slices.Contains(names, name) })
 }
 
 // hasBadSector reports whether the header of the unreadable log file at path is readable. Such a file permits
@@ -71,8 +82,16 @@ func (s *Store) hasBadSector(path string) bool {
 	return !isMediaError(s.probePage(path, 0))
 }
 
+// mayDependOn reports whether p or an unread predecessor may list name.
+func (p *suspension) mayDependOn(name string) bool {
+	return slices.Contains(p.UnreadableNames, name) || p.hasUnreadSuspension()
+}
+
 func (p *suspension) markReadable(name string) {
-	p.UnreadableNames = slices.DeleteFunc(p.UnreadableNames, func(other string) bool { return other == name })
+	if strings.HasSuffix(name, unreadableSuffix) && p.hasUnreadSuspension() && !slices.Contains(p.UnreadableNames, name) {
+		p.LoadedNames = append(slices.Clip(p.LoadedNames), name)
+	}
+	p.UnreadableNames = slices.DeleteFunc(slices.Clone(p.UnreadableNames), func(other string) bool { return other == name })
 }
 
 // updateSuspension adds the files that became unreadable at this start to suspended, stores it, and returns the history that counts.
@@ -89,11 +108,10 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 		history = slices.Concat(suspended.Boots, history)
 	} else {
 		var err error
-		if slices.Contains(unreadableNames, unreadHistoryFileName) {
-			err = fileSystem.Rename(getPath(historyFileName), getPath(unreadHistoryFileName))
-		}
-		if name := s.getUnreadName(countsFileName); err == nil && slices.Contains(unreadableNames, name) {
-			err = fileSystem.Rename(s.getCountsPath(), getPath(name))
+		for _, name := range []string{historyFileName, suspensionFileName, countsFileName} {
+			if unreadName := s.getUnreadName(name); err == nil && slices.Contains(suspended.UnreadableNames, unreadName) {
+				err = fileSystem.Rename(getPath(name), getPath(unreadName))
+			}
 		}
 		if err == nil {
 			s.retainCounts(&suspended)
@@ -106,53 +124,55 @@ func (s *Store) updateSuspension(suspended suspension, history bootHistory, unre
 		}
 		s.config.Logger.Error("cannot store the suspended log boot history", "error", err)
 	}
+	return history, s.removeSuspensionFiles() // recordBoot syncs the directory.
+}
+
+func (s *Store) removeSuspensionFiles() error {
+	fileSystem := s.config.FS
 	names, err := fileSystem.List(s.config.Directory)
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range names {
 		if name != suspensionFileName && !strings.HasSuffix(name, unreadSuffix) {
 			continue
 		}
-		if err := fileSystem.Remove(getPath(name)); err != nil && !errors.Is(err, fs.ErrNotExist) { // recordBoot syncs the directory.
-			return nil, err
+		if err := fileSystem.Remove(fileSystem.PathJoin(s.config.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	return history, nil
+	return err
 }
 
+// writeSuspension pads the file with spaces, so that it can replace a reserve file and later become one.
 func (s *Store) writeSuspension(suspended suspension) error {
 	content, err := json.Marshal(suspended)
 	if err != nil {
 		return err
 	}
-	return fileio.ReplaceFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, suspensionFileName), encodeEnvelope(suspensionMagic, content))
+	path, minSize := s.config.FS.PathJoin(s.config.Directory, suspensionFileName), len(content)+envelopeSize
+	encodePadded := func(size int) []byte {
+		return encodeEnvelope(suspensionMagic, slices.Concat(content, bytes.Repeat([]byte{' '}, size-minSize)))
+	}
+	err = fileio.ReplaceFile(s.config.FS, path, encodePadded(max(minReserveSize, alignUp(minSize))))
+	if errors.Is(err, unix.ENOSPC) {
+		if reservePath, size := s.findReserveFile(minSize); size > 0 {
+			return s.replaceWithSpare(path, reservePath, encodePadded(size))
+		}
+	}
+	return err
 }
 
-// reloadHistory reads the history that was unreadable at a start, if the suspension lists it.
-func (s *Store) reloadHistory() error {
-	if !slices.Contains(s.suspended.UnreadableNames, unreadHistoryFileName) {
-		return nil
-	}
-	content, err := s.readEnvelope(historyMagic, s.config.FS.PathJoin(s.config.Directory, unreadHistoryFileName))
-	if errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
-		s.suspended = suspension{}
-	}
-	if err != nil {
-		return fmt.Errorf("read %s: %w", unreadHistoryFileName, err)
-	}
-	return s.releaseSuspendedName(unreadHistoryFileName, decodeHistory(content))
-}
-
-// releaseSuspendedName removes name from the suspension of a running store, and prepends earlierBoots
-// to its boots. After the last name, those return to the history. The caller must repeat a failed call.
-func (s *Store) releaseSuspendedName(name string, earlierBoots bootHistory) error {
-	if !slices.Contains(s.suspended.UnreadableNames, name) {
+// releaseSuspendedName removes name from the suspension of a running store. The caller must repeat a failed call.
+func (s *Store) releaseSuspendedName(name string, found entryCounts) error {
+	if !s.suspended.mayDependOn(name) {
 		return nil
 	}
 	next := s.suspended
-	next.Boots, next.UnreadableNames = slices.Concat(earlierBoots, next.Boots), slices.Clone(next.UnreadableNames)
+	next.addFoundCounts(found)
 	next.markReadable(name)
+	return s.replaceSuspension(next)
+}
+
+// replaceSuspension stores next. If it lists no file, its boots return to the history instead.
+func (s *Store) replaceSuspension(next suspension) error {
 	store := s.writeSuspension
 	if len(next.UnreadableNames) == 0 {
 		store = s.endSuspension
@@ -178,6 +198,6 @@ func (s *Store) endSuspension(ended suspension) error {
 	s.mutex.Lock()
 	s.history = history
 	s.mutex.Unlock()
-	_ = errors.Join(s.removeDurably(suspensionFileName), s.removeDurably(unreadHistoryFileName)) // The next start ignores and removes them.
+	_ = errors.Join(s.removeSuspensionFiles(), fileio.SyncDirectory(s.config.FS, s.config.Directory)) // The next start ignores and removes them.
 	return nil
 }

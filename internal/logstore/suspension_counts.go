@@ -10,6 +10,7 @@ import (
 
 // A counts file that a start cannot read is kept as counts.BOOT.unread. The history stays suspended until
 // it has been compared with the entries that were found, because any log file may have lost its end.
+// unreadSuffix differs from unreadableSuffix, because such files hold no data that an erasure must reach.
 const unreadSuffix = ".unread"
 
 func (s *Store) getUnreadName(name string) string {
@@ -28,6 +29,15 @@ func mergeCounts(preferred, other entryCounts) entryCounts {
 	return merged
 }
 
+func lacksEntries(found, expected entryCounts) bool {
+	for fileSalt, count := range found {
+		if count < expected[fileSalt] {
+			return true
+		}
+	}
+	return false
+}
+
 // retainCounts adds to suspended what the checks of its unreadable files need, because the counts file is overwritten and log files are reused.
 func (s *Store) retainCounts(suspended *suspension) {
 	found, unmatched := entryCounts{}, maps.Clone(s.expectedCounts)
@@ -40,7 +50,7 @@ func (s *Store) retainCounts(suspended *suspension) {
 }
 
 func (p *suspension) addFoundCounts(found entryCounts) {
-	if slices.ContainsFunc(p.UnreadableNames, isUnreadCountsName) {
+	if slices.ContainsFunc(p.UnreadableNames, isUnreadCountsName) || p.hasUnreadSuspension() {
 		p.FoundCounts = mergeCounts(p.FoundCounts, found)
 	}
 }
@@ -59,11 +69,7 @@ func (s *Store) compareCounts(name string, found entryCounts) error {
 	if err != nil {
 		return fmt.Errorf("read %s: %w", name, err)
 	}
-	hasLoss := !stored.isComplete
-	for fileSalt, count := range found {
-		hasLoss = hasLoss || count < stored.counts[fileSalt]
-	}
-	if hasLoss {
+	if !stored.isComplete || lacksEntries(found, stored.counts) {
 		s.config.Logger.Error("log entry counts are corrupt or exceed the entries found; earlier segments count as lost on this node", "file", name)
 		return ErrCorrupt
 	}

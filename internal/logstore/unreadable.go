@@ -112,13 +112,13 @@ func (s *Store) readPages(ctx context.Context, file *logFile) (content []byte, f
 func (s *Store) runUnreadableFileLoader() {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	var nextProbeTime time.Time
-	for (len(s.unreadableFiles) > 0 || slices.Contains(s.suspended.UnreadableNames, unreadHistoryFileName) ||
+	for (len(s.unreadableFiles) > 0 || s.suspended.findPredecessorName() != "" ||
 		len(s.suspended.listComparableCounts()) > 0) && s.waitForFileCheck() {
 		var failure error
 		var probeDuration time.Duration
 		mayProbe := !time.Now().Before(nextProbeTime)
 		if startTime := time.Now(); mayProbe {
-			failure = errors.Join(s.reloadHistory(), s.reloadCounts())
+			failure = errors.Join(s.reloadPredecessors(), s.reloadCounts())
 			probeDuration = time.Since(startTime)
 		}
 		for _, file := range slices.Clone(s.unreadableFiles) {
@@ -190,9 +190,9 @@ func (s *Store) drainUnreadableFile(file *unreadableFile) error {
 		return nil
 	}
 	name := s.config.FS.PathBase(file.path)
-	if !file.isCorrupt { // A corrupt file stays in the suspension, which its deletion invalidates.
-		s.suspended.addFoundCounts(file.foundCounts)
-		if err := s.releaseSuspendedName(name, nil); err != nil {
+	file.isCorrupt = file.isCorrupt || lacksEntries(file.foundCounts, s.expectedCounts) // reloadPredecessors may have added counts since the load.
+	if !file.isCorrupt {                                                                // A corrupt file stays in the suspension, which its deletion invalidates.
+		if err := s.releaseSuspendedName(name, file.foundCounts); err != nil {
 			return err
 		}
 	}
