@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -33,6 +34,8 @@ type unreadableFile struct {
 	failedOffsets []int
 	// isComplete is true once a load has read all pages. Only then is isCorrupt valid.
 	isComplete, isCorrupt bool
+	// isLoading is true until the first load has tried all pages or has failed, and during later ones.
+	isLoading atomic.Bool
 	// foundCounts has the number of valid entries in the last load.
 	foundCounts entryCounts
 }
@@ -43,6 +46,7 @@ func (s *Store) addUnreadableFiles(paths []string) {
 	defer cancel()
 	for _, path := range paths {
 		file := &unreadableFile{path: path}
+		file.isLoading.Store(true)
 		s.unreadableFiles = append(s.unreadableFiles, file)
 		if ctx.Err() == nil {
 			_ = s.loadReadablePages(ctx, file) // runUnreadableFileLoader repeats a failed load.
@@ -51,7 +55,9 @@ func (s *Store) addUnreadableFiles(paths []string) {
 }
 
 // loadReadablePages indexes the valid entries of target that have no copy in an intact file.
-func (s *Store) loadReadablePages(ctx context.Context, target *unreadableFile) error {
+func (s *Store) loadReadablePages(ctx context.Context, target *unreadableFile) (err error) {
+	target.isLoading.Store(true)
+	defer func() { target.isLoading.Store(errors.Is(err, context.DeadlineExceeded)) }()
 	handle, err := s.openHandle(target.path)
 	if err != nil {
 		return err
@@ -148,6 +154,7 @@ func (s *Store) reloadFile(file *unreadableFile) error {
 		s.forgetUnreadableFile(file)
 		return nil
 	} else if err != nil {
+		file.isLoading.Store(false)
 		return err
 	}
 	if len(file.failedOffsets) > 0 {
@@ -208,6 +215,18 @@ func (s *Store) forgetUnreadableFile(file *unreadableFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreadableFiles = slices.DeleteFunc(s.unreadableFiles, func(other *unreadableFile) bool { return other == file })
+}
+
+// CheckLoaded fails while the store searches a file with I/O errors for intact batches.
+func (s *Store) CheckLoaded() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.unreadableFiles {
+		if file.isLoading.Load() {
+			return fmt.Errorf("still loading the readable pages of %s", file.path)
+		}
+	}
+	return nil
 }
 
 // CheckUnreadableFiles fails while a file remains that EraseDiscarded cannot erase, and from which discarded batches can return to the index.

@@ -245,7 +245,7 @@ func (r *segmentRead) fetchBatches(ctx context.Context, mayHold func(id.Node) bo
 	results, err := callHedged(ctx, nodes, policy, func(ctx context.Context, node id.Node) ([]logstore.Batch, error) {
 		process := r.client.getRegisteredMember(node)
 		for _, segment := range r.segments {
-			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end})
+			batches, err := r.callMember(ctx, node, readRequest{Segment: segment.ID, From: r.from, End: r.end, IsSalvage: r.skipsUnreadable})
 			if r.skipsUnreadable && errors.Is(err, logstore.ErrUnreadable) {
 				r.hasSkippedCopy.Store(true)
 				continue

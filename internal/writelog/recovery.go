@@ -172,7 +172,7 @@ func (c *Client) repeatOutdatedSeals(ctx context.Context, incomplete []sealReply
 }
 
 func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member catalog.Member, replies chan<- sealReply) {
-	request := sealRequest{Segment: segment.ID, Boot: member.Boot}
+	request := sealRequest{Segment: segment.ID, Boot: member.Boot, IsSalvage: segment.acceptsLoss}
 	reply := sealReply{segment: segment, member: member}
 	err := retry.UntilSuccess(ctx, func() (err error) {
 		reply.process = c.getRegisteredMember(member.Node)

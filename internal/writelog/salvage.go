@@ -38,7 +38,7 @@ func (c *Client) WaitForUnreadableRecord(ctx context.Context, volumeID id.Volume
 }
 
 // Salvage is Recover for a log that fails with ErrDataLost. It waits for every member that is
-// not destroyed, and cuts the log after the last whole request before the first missing or unreadable record.
+// not destroyed, and for its load of damaged files. It cuts the log after the last whole request before the first missing or unreadable record.
 // recordLoss edits the volume record in each transaction that may discard acknowledged requests.
 func (c *Client) Salvage(ctx context.Context, volume catalog.Volume, recordLoss func(*catalog.Volume)) (catalog.Volume, error) {
 	volume, err := c.recoverLog(ctx, volume, recordLoss)

@@ -17,6 +17,44 @@ import (
 	"github.com/varve-storage/varve/internal/writelog/writelogtest"
 )
 
+func TestSalvageWaitsForASlowLoadOverBadSectors(t *testing.T) {
+	for _, segmentState := range []string{"open", "closed"} {
+		t.Run(segmentState, func(t *testing.T) {
+			var isFailing atomic.Bool
+			config := writelogtest.Config{NodeCount: 3, WrapDisk: func(_ id.Node, disk vfs.FS) vfs.FS {
+				return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					// The unused second half of the file is bad. A start reads it whole, and then renames it.
+					isBad := operation.Path == "/log/00000001.log" || operation.Path == "/log/00000001.log.unreadable" && operation.Offset >= 512<<10
+					if operation.Kind == errorfs.OpFileReadAt && isBad && isFailing.Load() {
+						time.Sleep(2 * time.Second)
+						return syscall.EIO
+					}
+					return nil
+				}))
+			}}
+			runWithConfig(t, config, func(t *testing.T, f *fixture) {
+				writer := f.openWriter("node0")
+				writer.writeEach("a", "b")
+				writer.Abort()
+				volume, members := f.raiseEpoch(), f.listMembers()
+				if segmentState == "closed" {
+					volume = f.recoverLog("node1", volume)
+				}
+				isFailing.Store(true)
+				for _, member := range members {
+					f.RestartNode(member)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+				defer cancel()
+				f.ctx = ctx
+				salvaged, err := f.GetNode("node1").Client.Salvage(ctx, volume, func(*catalog.Volume) {})
+				require.NoError(t, err)
+				require.Equal(t, []string{"a", "b"}, f.readPayloads("node1", salvaged))
+			})
+		})
+	}
+}
+
 func TestOnlyASalvageGivesUpARecordThatStaysUnreadable(t *testing.T) {
 	for _, outcome := range []string{"error passes", "open segment", "closed segment"} {
 		t.Run(outcome, func(t *testing.T) {

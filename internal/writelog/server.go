@@ -124,11 +124,19 @@ func (s *Server) handleOpen(ctx context.Context, _ id.Node, request openRequest)
 }
 
 func (s *Server) handleSeal(ctx context.Context, _ id.Node, request sealRequest) (logstore.SealState, error) {
+	if err := s.store.CheckLoaded(); err != nil && request.IsSalvage {
+		return logstore.SealState{}, err
+	}
 	return s.store.Seal(ctx, request.Segment, request.Boot)
 }
 
 func (s *Server) handleRead(_ context.Context, _ id.Node, request readRequest) ([]logstore.Batch, error) {
-	return s.store.ReadBatches(request.Segment, request.From, request.End, readChunkSize)
+	loadErr := s.store.CheckLoaded() // The load may end after the miss.
+	batches, err := s.store.ReadBatches(request.Segment, request.From, request.End, readChunkSize)
+	if len(batches) == 0 && request.IsSalvage {
+		return nil, cmp.Or(loadErr, err)
+	}
+	return batches, err
 }
 
 func (s *Server) handleCopy(ctx context.Context, _ id.Node, request copyRequest) (id.Boot, error) {

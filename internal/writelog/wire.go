@@ -40,10 +40,14 @@ type (
 	sealRequest struct {
 		Segment id.Segment
 		Boot    id.Boot
+		// IsSalvage makes a member refuse while it may still find records in a damaged file.
+		IsSalvage bool `cbor:",omitempty"`
 	}
 	readRequest struct {
 		Segment   id.Segment
 		From, End id.Sequence
+		// IsSalvage makes such a member refuse instead of reporting a miss.
+		IsSalvage bool `cbor:",omitempty"`
 	}
 	copyRequest struct {
 		Volume  id.Volume
