@@ -45,33 +45,19 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	var counts storedCounts
-	err = s.retryMediaErrors(s.getCountsPath(), func() (err error) {
-		counts, err = s.readCounts(countsFileName)
-		return err
-	})
-	if err != nil && !isMediaError(err) {
+	counts, areCountsLost, unreadableNames, err := s.loadCounts(hasCountsFlag(historyContent) || isHistoryUnreadable)
+	if err != nil {
 		return err
 	}
-	areCountsUnreadable := err != nil
 	s.expectedCounts = mergeCounts(suspended.ExpectedCounts, counts.counts)
 	hasLoss := len(missingNames) > 0
 	if hasLoss {
 		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
 	}
-	var unreadablePaths, unreadableNames, skippedPaths []string
+	hasLoss = hasLoss || areCountsLost
+	var unreadablePaths, skippedPaths []string
 	if isHistoryUnreadable {
-		unreadableNames = []string{s.getUnreadName(historyFileName)}
-	}
-	requiresCounts := hasCountsFlag(historyContent) || isHistoryUnreadable
-	s.counts.isRequired.Store(requiresCounts)
-	switch {
-	case requiresCounts && areCountsUnreadable:
-		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath())
-		unreadableNames = append(unreadableNames, s.getUnreadName(countsFileName))
-	case requiresCounts && !counts.isComplete:
-		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
-		hasLoss = true
+		unreadableNames = append(unreadableNames, s.getUnreadName(historyFileName))
 	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
@@ -130,6 +116,26 @@ func (s *Store) loadDirectory() error {
 	s.addUnreadableFiles(skippedPaths)
 	defer s.createReserveFiles() // The manifest needs the space more.
 	return s.writeManifest()
+}
+
+// loadCounts reads the counts file for a start. If isRequired, a damaged one is a loss, and an unreadable one suspends the history.
+func (s *Store) loadCounts(isRequired bool) (counts storedCounts, isLost bool, unreadableNames []string, err error) {
+	s.counts.isRequired.Store(isRequired)
+	err = s.retryMediaErrors(s.getCountsPath(), func() (err error) {
+		counts, err = s.readCounts(countsFileName)
+		return err
+	})
+	switch {
+	case err != nil && !isMediaError(err):
+		return counts, false, nil, err
+	case isRequired && err != nil:
+		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath(), "error", err)
+		unreadableNames = []string{s.getUnreadName(countsFileName)}
+	case isRequired && !counts.isComplete:
+		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
+		isLost = true
+	}
+	return counts, isLost, unreadableNames, nil
 }
 
 // retryMediaErrors repeats read while it gives an I/O error. All reads of a start share one
