@@ -8,10 +8,12 @@ Found by a model testing the core under faults, from the code. Three nodes could
 
 At first that needed a restart. Now the running node repeats the reads. It indexes a file that has become readable, copies its batches to other files, updates the suspension or the history, and only then deletes the file, so a crash at any step loses nothing. Renaming the file back was rejected: a crash between that and the history's write would lose the history. Failing the start would let one bad sector keep a node down.
 
-**Open.** The history stays lost if `boots` or `boots.suspended` is unreadable at a further start, or if the disk is full or the node crashes while a start stores or restores it.
-No fix was built. An unreadable suspension would have to be kept and chained to the next one, with the files that were deleted in between, and a full disk needs a spare file like `boots.spare`.
-A mistake there would hide a loss, whereas this limit only reports a false one.
+The history still stayed lost if the disk was full, or if `boots` or `boots.suspended` was unreadable at a further start. A full disk now uses one of three reserve files.
+An unreadable suspension is kept under another name. A new one lists it, and records the files and entry counts that are loaded until both can be merged.
+The merge drops the earlier boots if they do not directly precede the later ones, or if a file is missing or shorter than its count.
 
-**Cost:** two more file names, which older releases ignore.
+**Limit.** A node that crashes while its start stores or restores the suspension still loses its history. So does one whose reserve files are used up or too small on a full disk. Neither hides a loss.
 
-**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestKnownIssueHistoryIsLostWithoutAUsableSuspensionFile`.
+**Cost:** more files, with 96 KiB of reserve, which older releases ignore.
+
+**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestHistoryIsRestoredWithoutAUsableSuspensionFile`, `TestUnreadSuspensionHidesNoLoss`.

@@ -32,3 +32,5 @@ A third series, of 40 s runs, includes the entry counts of log files. Commit lat
 | CPU per write, µs | 1,131, 1,040, 996 | 1,094, 1,095, 1,269 |
 | Forced attach, ms | 61 to 78 | 78 to 87 |
 | Time that the machine's CPUs waited for their host, s | 14, 8, 1 | 3, 6, 12 |
+
+All three series precede the [second sync of each log commit](bug-zeroed-end-of-log-file-is-not-detected.md).
