@@ -153,6 +153,10 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	case state == stateDown:
 		addFinding(&status.Warnings, "node %s is down; start it, or run `varve node remove %s --destroyed` if its disk is gone", node.Name, node.Name)
 	}
+	if expiry := report.CredentialExpiry; expiry != 0 && time.Now().After(expiry.Time()) { // The report came over an older connection.
+		addFinding(&status.Problems, "node %s: its credential expired at %s, so new connections to and from it fail; "+
+			"install a join file from `varve credential rotate --join`, and send the node SIGHUP", node.Name, expiry.Time().Format(time.RFC3339))
+	}
 	for _, problem := range report.Problems {
 		addFinding(&status.Problems, "node %s: %s", node.Name, problem)
 	}
