@@ -4,7 +4,7 @@ Found by a model testing kernel NBD. A write to `nr_requests` while the node was
 
 **Cause.** The node read `queue/io_timeout` before it passed the socket. The writer of an attribute holds that lock while it waits for the requests in flight. The node's own tuning of a new queue could leave such a writer behind in a crash.
 
-**Fix.** The socket is passed without any access to `queue/`. A writable whole disk always gets its timeouts in the same message, instead of only after an interrupted resize. The resend interval is restored afterwards, by a step that the next offer of a socket does not wait for.
+**Fix.** The socket is passed without any access to `queue/`. The same message always sets the [dead connection timeout](bug-whole-disk-nbd-waits-after-second-restart.md), instead of only after an interrupted resize. The resend interval is restored afterwards, by a step that the next offer of a socket does not wait for.
 
 **Cost:** one more child process per reconnection.
 

@@ -203,3 +203,24 @@ func TestContextAbortsResizeThatWaitsForRead(t *testing.T) {
 	require.NoError(t, s.Prune(func(Key) (bool, error) { return true, nil }))
 	require.Error(t, read.Wait())
 }
+
+func TestUnpartitionedNBDDeviceResendsPromptlyAfterTwoRestarts(t *testing.T) {
+	const defaultRequestTimeout = 30 * time.Second
+	s := newTestSet(t)
+	s.config.CanUseFormat2 = func() bool { return false }
+	file := attachAndOpen(t, s, testKey, newTestBackend())
+	requireKernelNBD(t, file)
+	s.Suspend(testKey)
+	var write errgroup.Group
+	startTransfers(&write, file.WriteAt, generateBlocks(t, 1), testOffset) // Its timer starts at the next reconnection.
+	backend, waitAndRelease := newBlockingBackend(t, errStopped)
+	waitForAttach := startAttach(t, s, backend)
+	waitAndRelease(1)
+	start := time.Now()
+	require.NoError(t, waitForAttach())
+	s.Suspend(testKey)
+
+	require.NoError(t, startAttach(t, s, newTestBackend())())
+	require.NoError(t, write.Wait())
+	require.Less(t, time.Since(start), defaultRequestTimeout*2/3)
+}

@@ -208,6 +208,8 @@ func (s *Set) resumeDevice(ctx context.Context, e *entry, backend blockio.Backen
 		} else if err := e.session.startFUSEServer(connection); err != nil {
 			e.stopSession()
 			return err
+		} else {
+			e.session.completeSetup()
 		}
 	}
 	if e.session.isDisconnected.Load() {

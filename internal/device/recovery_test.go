@@ -127,3 +127,43 @@ func TestRemovedDeviceIsReplacedWhileItIsOpen(t *testing.T) {
 	}
 	require.Error(t, getError(removed.WriteAt(generateBlocks(t, 1), 0)))
 }
+
+func TestRestartCompletesOnlyAnInterruptedQueueSetup(t *testing.T) {
+	for name, isInterrupted := range map[string]bool{"interrupted creation": true, "operator's setting": false} {
+		t.Run(name, func(t *testing.T) {
+			s, backend := newTestSet(t), newTestBackend()
+			file := attachAndOpen(t, s, testKey, backend)
+			queueDirectory := filepath.Join("/sys/block", s.entries[testKey].device.GetName(), "queue")
+			readSettings := func() map[string]string {
+				settings := map[string]string{}
+				for _, attribute := range []string{"scheduler", "wbt_lat_usec", "write_cache", "io_timeout"} {
+					content, _ := os.ReadFile(filepath.Join(queueDirectory, attribute))
+					settings[attribute] = string(content)
+				}
+				return settings
+			}
+			writeSetting := func(attribute, value string) {
+				require.NoError(t, os.WriteFile(filepath.Join(queueDirectory, attribute), []byte(value), 0))
+			}
+			expected := readSettings()
+			if strings.Contains(expected["scheduler"], "mq-deadline") {
+				writeSetting("scheduler", "mq-deadline")
+			}
+			if expected["wbt_lat_usec"] != "" {
+				writeSetting("wbt_lat_usec", "2000")
+			}
+			switch {
+			case !isInterrupted:
+				expected = readSettings()
+			case strings.Contains(file.Name(), "loop"):
+				writeSetting("write_cache", "write back")
+			default:
+				writeSetting("io_timeout", "30000")
+			}
+
+			s = restartSet(t, s, func() {})
+			require.Equal(t, file.Name(), attachAndOpen(t, s, testKey, backend).Name())
+			require.Equal(t, expected, readSettings())
+		})
+	}
+}

@@ -39,8 +39,8 @@ type session struct {
 	// resizeMutex is held for writing during the resize of an unpartitioned NBD device. It precedes mutex.
 	resizeMutex  sync.RWMutex
 	deferredStop sync.Once
-	// resendIntervalMutex limits the reconnections to one child process that may wait for the requests in flight.
-	resendIntervalMutex sync.Mutex
+	// setupMutex limits the reconnections to one child process that may wait for the requests in flight.
+	setupMutex sync.Mutex
 	// isDisconnected means that another process has removed the NBD device.
 	isDisconnected atomic.Bool
 
@@ -186,11 +186,9 @@ func (s *session) reconnectNBDDevice() {
 		if s.ctx.Err() != nil || !s.device.Exists() {
 			return nil
 		}
-		err := s.connectNBDDevice(func(ctx context.Context, socket *os.File) error {
-			return s.device.Reconnect(ctx, socket, s.IsReadOnly())
-		})
+		err := s.connectNBDDevice(s.device.Reconnect)
 		if err == nil {
-			s.restoreResendInterval()
+			s.completeSetup()
 		} else if s.ctx.Err() == nil {
 			if isDisconnected, _ := s.device.IsDisconnected(s.ctx); isDisconnected { // The next attempt repeats a failed query.
 				s.logger.Error("block device has failed, because another process has disconnected it")
@@ -203,12 +201,12 @@ func (s *session) reconnectNBDDevice() {
 	})
 }
 
-// restoreResendInterval may wait for the requests in flight. If the kernel has ignored the socket, connectNBDDevice offers another meanwhile.
-func (s *session) restoreResendInterval() {
-	s.resendIntervalMutex.Lock()
-	defer s.resendIntervalMutex.Unlock()
-	if err := s.device.RestoreResendInterval(s.ctx); err != nil && s.ctx.Err() == nil {
-		s.logger.Warn("cannot restore the resend interval of the block device", "error", err)
+// completeSetup may wait for the requests in flight. If the kernel has ignored the socket, connectNBDDevice offers another meanwhile.
+func (s *session) completeSetup() {
+	s.setupMutex.Lock()
+	defer s.setupMutex.Unlock()
+	if err := s.device.CompleteSetup(s.ctx); err != nil && s.ctx.Err() == nil {
+		s.logger.Warn("cannot complete the queue settings of the block device", "error", err)
 	}
 }
 

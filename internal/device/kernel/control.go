@@ -30,6 +30,7 @@ const (
 	operationDeleteWhenClosed operation = "delete-when-closed"
 	// operationSetResendInterval is for an NBD device.
 	operationSetResendInterval operation = "set-resend-interval"
+	operationCompleteSetup     operation = "complete-setup"
 	// operationQueryDisconnected is for an NBD device. It prints a boolean.
 	operationQueryDisconnected operation = "query-disconnected"
 	// operationQueryBacking is for controlRequest.LoopPaths, and has no Device.
@@ -59,9 +60,9 @@ func (d Device) Create(ctx context.Context, source *os.File, sizeBytes uint64, r
 }
 
 // Reconnect offers socket to an NBD device. The kernel takes it only once it has seen the old one close.
-// It waits for no change of a queue attribute. RestoreResendInterval must follow.
-func (d Device) Reconnect(ctx context.Context, socket *os.File, readOnly bool) error {
-	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect, ReadOnly: readOnly}, socket)
+// It waits for no change of a queue attribute. CompleteSetup must follow.
+func (d Device) Reconnect(ctx context.Context, socket *os.File) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationReconnect}, socket)
 	return err
 }
 
@@ -84,7 +85,14 @@ func (d Device) Resize(ctx context.Context, sizeBytes uint64) error {
 	return err
 }
 
-// RestoreResendInterval must follow the Resize or Reconnect of an NBD device. It may wait for the requests in flight, but does not block Reconnect.
+// CompleteSetup applies the queue settings and timeouts that an interrupted Create or Resize has left out, and otherwise
+// changes nothing. It may wait for the requests in flight, but does not block Reconnect.
+func (d Device) CompleteSetup(ctx context.Context) error {
+	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationCompleteSetup})
+	return err
+}
+
+// RestoreResendInterval must follow the Resize of an NBD device. It may wait for the requests in flight, but does not block Reconnect.
 func (d Device) RestoreResendInterval(ctx context.Context) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationSetResendInterval})
 	return err

@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"os"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/retry"
 )
 
-const loopControlPath = "/dev/loop-control"
+const (
+	loopControlPath  = "/dev/loop-control"
+	writeThroughMode = "write through"
+)
 
 // deleteLoopNode deletes the name of a removed loop device. It fails with EBUSY while the device is open.
 func (d Device) deleteLoopNode() error {
@@ -36,6 +38,12 @@ func (d Device) callLoopControl(command uint) error {
 }
 
 func controlLoop(request controlRequest) error {
+	if request.Operation == operationCompleteSetup { // It does not open the device, so a detach does not take it for a user.
+		if request.readAttribute("queue/write_cache") == writeThroughMode {
+			return nil
+		}
+		return request.tuneLoopQueue()
+	}
 	if request.Operation == operationCreate {
 		if err := request.callLoopControl(unix.LOOP_CTL_ADD); err != nil {
 			return fmt.Errorf("LOOP_CTL_ADD: %w", err)
@@ -75,10 +83,13 @@ func configureLoop(loop int, request controlRequest) error {
 	if err := errors.Join(unix.IoctlLoopConfigure(loop, &config), unix.Close(file)); err != nil {
 		return fmt.Errorf("LOOP_CONFIGURE: %w", err)
 	}
-	var tuning errgroup.Group // Concurrent changes share one freeze of the queue.
-	tuning.Go(request.disableQueueScheduling)
+	return request.tuneLoopQueue()
+}
+
+// tuneLoopQueue writes the cache mode last, so that it marks a complete setup.
+func (d Device) tuneLoopQueue() error {
 	// Every acknowledged write is durable, and a flush would only stall the loop driver's worker.
-	return errors.Join(request.tuneQueue("write_cache", "write through"), tuning.Wait())
+	return errors.Join(d.disableQueueScheduling(), d.tuneQueue("write_cache", writeThroughMode))
 }
 
 func useDescriptor(path string, flags int, use func(descriptor int) error) error {

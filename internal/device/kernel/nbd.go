@@ -89,12 +89,12 @@ func controlNBD(request controlRequest) error {
 	case operationCreate:
 		return createNBDDevice(request)
 	case operationReconnect:
-		// A resize may have been interrupted. Nothing under queue/ may be read to find out: the
-		// writer of an attribute holds the lock of all of them while it waits for the requests in flight.
-		if request.CanResizeBlockReconnect() && !request.ReadOnly {
-			addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
-		}
+		// A resize may have been interrupted. Nothing under queue/ may be read to find out: the writer of an attribute holds the lock
+		// of all of them while it waits for the requests in flight. Of the two timeouts of a resize, only this one fails a request.
+		attributes.Uint64(nbdAttributeDeadConnectionTimeout, deadConnectionTimeoutSeconds)
 		return passSocket(nbdCommandReconfigure, attributes)
+	case operationCompleteSetup:
+		return request.completeNBDSetup()
 	case operationResize:
 		// The driver accepts no socket while a resize waits for the requests in flight, so only a timeout can end those
 		// of a dead server. It applies the timeouts of a message after the size, so the second message restores them.
@@ -143,13 +143,27 @@ func createNBDDevice(request controlRequest) error {
 	if err := passSocket(nbdCommandConnect, attributes); err != nil {
 		return err
 	}
-	if err := request.writeResendInterval(); err != nil {
-		return err
-	}
-	if err := request.disableQueueScheduling(); err != nil || !request.IsPartitioned {
+	if err := request.tuneNBDQueue(); err != nil || !request.IsPartitioned {
 		return err
 	}
 	return request.resizePartition()
+}
+
+// tuneNBDQueue writes the resend interval last, so that it marks a complete setup.
+func (d Device) tuneNBDQueue() error {
+	return errors.Join(d.disableQueueScheduling(), d.writeResendInterval())
+}
+
+func (d Device) completeNBDSetup() error {
+	if d.readAttribute("queue/io_timeout") == resendIntervalMilliseconds {
+		return nil
+	}
+	attributes := newNBDAttributes(d)
+	addTimeouts(attributes, 0, deadConnectionTimeoutSeconds)
+	if err := sendNBDCommand(nbdCommandReconfigure, attributes); err != nil {
+		return err
+	}
+	return d.tuneNBDQueue()
 }
 
 func passSocket(command uint8, attributes *netlink.AttributeEncoder) error {
