@@ -47,7 +47,10 @@ func (e *exporter) Export(ctx context.Context, request volume.Export, backend vo
 	if err != nil || !request.Device {
 		return info, err
 	}
-	if info.Device, err = e.devices.Attach(ctx, getDeviceKey(request), backend, request.SectorSize); err != nil {
+	info.Device, err = e.devices.Attach(ctx, getDeviceKey(request), backend, request.SectorSize)
+	if errors.Is(err, context.Canceled) && ctx.Err() == nil { // Close has begun, or backend has stopped.
+		return volume.ExportInfo{}, fmt.Errorf("%w: it has stopped serving the block device; see `varve cluster status`, and repeat the command", volume.ErrNodeUnavailable)
+	} else if err != nil {
 		return volume.ExportInfo{}, fmt.Errorf("%w: %w", volume.ErrDeviceUnavailable, err)
 	}
 	return info, nil
