@@ -17,4 +17,5 @@ That first fix missed two cases, which both left the blocks in a log file of a s
 **Cost.** The next `cluster gc` after such a start erases, even if nothing was purged. Each erasure writes the serial of each node to its disks and to the catalog.
 
 **Test.** `TestDestroyedNodeRequestsAnErasureWhenItRegistersAgain`, `TestOlderDiskRequestsAnErasure`,
-`TestDrainedNodeRequestsAnErasureWhenItJoinsAgain`, `TestImageOfAnIdleNodeFromBeforeAnErasureRequestsAnother`.
+`TestDrainedNodeRequestsAnErasureWhenItJoinsAgain`, `TestImageOfAnIdleNodeFromBeforeAnErasureRequestsAnother`,
+`TestInvalidationOfDiskImagesFailsUntilTheSerialIsRecorded`.
