@@ -9,10 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
+
+// failureProbeTimeout bounds the wait of hasFailed for a file system that is frozen or waits for its device.
+const failureProbeTimeout = 5 * time.Second
 
 // getStagedPath returns the mount point in a staging directory. The driver owns it, because only
 // removing a mount point ends the copies of a mount in the private namespaces of containers.
@@ -28,6 +32,22 @@ type volumeMount struct {
 	isReadOnly   bool
 	// otherPaths are the other mount points of the same source.
 	otherPaths []string
+}
+
+// hasFailed reports whether a writable file system has shut down or aborted its journal, as after a write to a full pool.
+// It removes an absent attribute, because ext4 notices an aborted journal only when it starts a transaction.
+func (m *volumeMount) hasFailed() bool {
+	if m.filesystem == rawBlock || m.isReadOnly {
+		return false
+	}
+	result := make(chan error, 1)
+	go func() { result <- unix.Removexattr(m.path, "trusted.varve.probe") }()
+	select {
+	case err := <-result:
+		return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS)
+	case <-time.After(failureProbeTimeout): // A failed file system answers without I/O.
+		return false
+	}
 }
 
 type mountTable []*mountinfo.Info

@@ -53,7 +53,11 @@ func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePubli
 	if published != nil && (staged == nil || published.deviceNumber != staged.deviceNumber) {
 		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount of another device", request.TargetPath)
 	}
-	if staged, err = s.restageIfStale(ctx, request, staged, filesystem); err != nil {
+	staged, err = s.restageIfStale(ctx, request, staged, filesystem)
+	if err == nil && published == nil && staged.hasFailed() {
+		staged, err = s.restageFailedFilesystem(ctx, request, staged)
+	}
+	if err != nil {
 		return err
 	}
 	mode := request.VolumeCapability.AccessMode.Mode
@@ -79,6 +83,21 @@ func (s *nodeService) restageIfStale(ctx context.Context, request *spec.NodePubl
 	if isCurrent, err := s.isMountCurrent(ctx, request.VolumeId, staged); err != nil || isCurrent {
 		return staged, err
 	}
+	return s.restageVolume(ctx, request, filesystem)
+}
+
+// restageFailedFilesystem fails while any namespace has another mount of staged, because the kernel then reuses its superblock.
+func (s *nodeService) restageFailedFilesystem(ctx context.Context, request *spec.NodePublishVolumeRequest, staged *volumeMount) (*volumeMount, error) {
+	if len(staged.otherPaths) == 0 {
+		if restaged, err := s.restageVolume(ctx, request, staged.filesystem); err != nil || !restaged.hasFailed() {
+			return restaged, err
+		}
+	}
+	return nil, status.Errorf(codes.FailedPrecondition, "the file system of volume %q has failed, and is mounted again once no pod uses it; "+
+		"delete its other pods, and free space if `varve cluster status` reports a full pool", request.VolumeId)
+}
+
+func (s *nodeService) restageVolume(ctx context.Context, request *spec.NodePublishVolumeRequest, filesystem Filesystem) (*volumeMount, error) {
 	if err := writeRestageMarker(request.StagingTargetPath); err != nil {
 		return nil, err
 	}

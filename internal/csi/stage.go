@@ -82,8 +82,8 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	}
 	stagedPath := getStagedPath(request.StagingTargetPath)
 	staged, err := findMount(stagedPath)
-	if err == nil && staged != nil && staged.deviceNumber != deviceNumber {
-		staged, err = nil, s.removeMount(stagedPath) // It belongs to a fenced attachment.
+	if err == nil && staged != nil && (staged.deviceNumber != deviceNumber || len(staged.otherPaths) == 0 && staged.hasFailed()) {
+		staged, err = nil, s.removeMount(stagedPath) // It belongs to a fenced attachment, or needs a replay of its journal.
 	}
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -54,6 +55,43 @@ func TestVolumeWithoutUnstageIsReleased(t *testing.T) {
 		mount.writeRandomData()
 		mount.unmountVolume()
 		requireCode(t, codes.FailedPrecondition, mount.publishVolume(false))
+	}
+}
+
+// shutDownFilesystem fails the file system of mount, as a refused write to its journal does.
+func shutDownFilesystem(t *testing.T, mount *podMount) {
+	const shutdownRequest, noLogFlush = 0x8004587d, 2 // FS_IOC_SHUTDOWN and FS_SHUTDOWN_FLAGS_NOLOGFLUSH
+	directory, err := os.Open(mount.targetPath)
+	require.NoError(t, err)
+	require.NoError(t, unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, noLogFlush))
+	require.NoError(t, directory.Close())
+}
+
+func TestNewPodGetsNoFailedFilesystem(t *testing.T) {
+	t.Parallel()
+	driver := startDriver(t, startCluster(t), "a-0")
+	for _, filesystem := range []string{"ext4", "xfs"} {
+		first := driver.mountVolume(t, driver.provisionVolume(t, newCreateRequest(filesystem, filesystem)))
+		content, second := first.writeRandomData(), *first
+		second.targetPath += " 2"
+		shutDownFilesystem(t, first)
+		require.NoError(t, first.publishVolume(false), "a repeated call leaves the running pod its mount")
+		err := second.publishVolume(false)
+		requireCode(t, codes.FailedPrecondition, err)
+		require.ErrorContains(t, err, "has failed")
+
+		require.NoError(t, first.unpublishVolume())
+		retryWhileBusy(t, func() error { return second.publishVolume(false) })
+		second.requireData(content)
+		content = second.writeRandomData()
+
+		shutDownFilesystem(t, &second)
+		require.NoError(t, second.unpublishVolume())
+		retryWhileBusy(t, first.stageVolume)
+		require.NoError(t, first.publishVolume(false))
+		first.requireData(content)
+		first.writeRandomData()
+		first.unmountVolume()
 	}
 }
 
