@@ -58,7 +58,9 @@ it again or use --abort. With several volumes or --selector, the JSON output is 
 		}
 		var volumes []*varvev1.Volume
 		if request.Names, request.WarmTime = names, durationpb.New(warmTime); abort {
-			volumes, err = abortMoves(ctx, cluster, names)
+			if volumes, err = abortMoves(ctx, cluster, names); selector != "" && ctx.Err() == nil {
+				err = errors.Join(err, checkGroupHasStayed(ctx, cluster, selector, names))
+			}
 		} else {
 			request.CommandAge = durationpb.New(time.Since(start))
 			volumes, err = app.moveVolumes(ctx, cluster, &request, wait)
@@ -105,14 +107,57 @@ func listMovedVolumes(ctx context.Context, cluster *client.Client, selector labe
 		if move.Direction != "outgoing" || move.Peer != peer || moved == nil || moved.DeletedTime != nil || !selector.Matches(moved.Labels) {
 			continue
 		}
-		_, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: move.Volume})
+		names = append(names, move.Volume)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return listUnusedNames(ctx, cluster, names)
+}
+
+func listUnusedNames(ctx context.Context, cluster *client.Client, names []string) (unusedNames []string, _ error) {
+	for _, name := range names {
+		_, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: name})
 		if status.Code(err) == codes.NotFound {
-			names = append(names, move.Volume)
+			unusedNames = append(unusedNames, name)
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	return names, err
+	return unusedNames, nil
+}
+
+// checkGroupHasStayed fails for each other volume that may match selector, and has left since the start of the last move of one of abortedNames.
+func checkGroupHasStayed(ctx context.Context, cluster *client.Client, selector string, abortedNames []string) error {
+	parsed, parseErr := labels.ParseSelector(selector)
+	moves, listErr := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{IncludeClosed: true})
+	if err := cmp.Or(parseErr, listErr); err != nil {
+		return err
+	}
+	slices.SortFunc(moves, func(a, b *varvev1.Move) int { return a.StartedTime.AsTime().Compare(b.StartedTime.AsTime()) })
+	lastMoves := map[string]*varvev1.Move{}
+	for _, move := range moves {
+		lastMoves[move.Volume] = move
+	}
+	moves = slices.DeleteFunc(moves, func(move *varvev1.Move) bool { return move != lastMoves[move.Volume] || move.Direction != "outgoing" })
+	firstIndex := slices.IndexFunc(moves, func(move *varvev1.Move) bool {
+		return move.State == "aborted" && slices.Contains(abortedNames, move.Volume)
+	})
+	if firstIndex < 0 {
+		return nil
+	}
+	var names []string
+	for _, move := range moves {
+		mayMatch := move.DestinationVolume == nil || parsed.Matches(move.DestinationVolume.Labels) // Only the destination has the labels.
+		if mayMatch && move.ImportedTime.AsTime().After(moves[firstIndex].StartedTime.AsTime()) && !slices.Contains(abortedNames, move.Volume) {
+			names = append(names, move.Volume)
+		}
+	}
+	names, err := listUnusedNames(ctx, cluster, names)
+	if err == nil {
+		_, err = abortMoves(ctx, cluster, names) // Each refusal names the owner and the command that moves the volume back.
+	}
+	return err
 }
 
 func abortMoves(ctx context.Context, cluster *client.Client, names []string) (volumes []*varvev1.Volume, err error) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/client"
 	"github.com/varve-storage/varve/internal/config"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
@@ -81,4 +83,32 @@ func TestPairingAndRefusals(t *testing.T) {
 
 	east.Run(t, "cluster", "unpair", "west")
 	require.Contains(t, west.RequireFailure(t, 1, "volume", "move", "small", "--to", "east"), "not paired")
+}
+
+func TestAbortWithASelectorReportsTheVolumesThatHaveMoved(t *testing.T) {
+	runInParallel(t)
+	source := harness.StartCluster(t, "--clusters", "a,b")
+	for name, team := range map[string]string{"earlier": "shop", "kept": "shop", "moved": "shop", "unrelated": "bank"} {
+		source.Run(t, "volume", "create", name, "--size", "1Mi", "--label", "team="+team)
+	}
+	abortArguments := []string{"volume", "move", "--selector", "team=shop", "--abort"}
+	source.Run(t, "volume", "move", "earlier", "--to", "b", "--wait")
+	source.Run(t, abortArguments...)
+
+	// This is the state after an interruption between two cut-overs.
+	configuration, err := config.LoadClient(source.ConfigPath)
+	require.NoError(t, err)
+	sourceClient, err := client.New(configuration.Clusters[0])
+	require.NoError(t, err)
+	defer func() { _ = sourceClient.Close() }()
+	_, err = sourceClient.PrepareMove(harness.NewContext(t), &varvev1.PrepareMoveRequest{Names: []string{"kept", "moved"}, Peer: "b"})
+	require.NoError(t, err)
+	source.Run(t, "volume", "move", "moved", "unrelated", "--to", "b", "--wait")
+	for range 2 {
+		message := source.RequireFailure(t, 1, abortArguments...)
+		require.Contains(t, message, `already owns volume "moved"`)
+		require.Equal(t, 1, strings.Count(message, "already owns"))
+	}
+	waitUntilNoMoveIsOpen(t, source)
+	source.AttachVolume(t, "kept")
 }
