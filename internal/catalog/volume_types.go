@@ -33,6 +33,8 @@ type Volume struct {
 	Ancestors []id.Volume `cbor:",omitempty"`
 	// FormerIDs are the IDs that the volume had before its moves, oldest first.
 	FormerIDs []id.Volume `cbor:",omitempty"`
+	// ImportedTime is the PublishedTime at which the volume last arrived. It is zero after a node of an earlier release has rewritten the record.
+	ImportedTime clock.Timestamp `cbor:",omitempty"`
 	// EarliestTime is the oldest restorable instant.
 	EarliestTime clock.Timestamp
 	// DeletedAt is non-zero while the volume is deleted but recoverable.

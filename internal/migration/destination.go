@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/varve-storage/varve/internal/block"
@@ -15,10 +16,11 @@ import (
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
 const (
-	// maxStampWait is the longest wait for the last imported stamp. It is only exceeded if a cluster time steps during the move.
+	// maxStampWait is the longest wait for the last imported stamp. Only a step of a cluster time exceeds it.
 	maxStampWait = 2 * time.Second
 	// publishPagesTimeout bounds what the pages for the first publishes add to a cut-over.
 	publishPagesTimeout = 250 * time.Millisecond
@@ -144,7 +146,9 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 	if err := s.stageSnapshots(ctx, move, snapshots); err != nil {
 		return err
 	}
-	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil {
+	// After a step back of the source, its ambiguous instants reach until the stamp.
+	isStampAmbiguous := slices.ContainsFunc(source.AmbiguousTimes, func(instants clock.Interval) bool { return instants.Contains(source.PublishedTime) })
+	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil && (!isStampAmbiguous || !errors.Is(err, ErrRefused)) {
 		return err
 	}
 	manifest := registry.NewManifest(source, snapshots)
@@ -172,7 +176,7 @@ func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) e
 
 // commitImport records the move in the history of index, and creates the volume with the resulting root.
 func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest *registry.Manifest, index *timeindex.Index) error {
-	now, imports := s.readTime(), []id.Move{move.ID}
+	now, imports := max(s.readTime(), manifest.Volume.PublishedTime+1), []id.Move{move.ID}
 	event := timeindex.Event{Time: now, Kind: timeindex.EventMove, Detail: fmt.Sprintf("from cluster %s to cluster %s", move.Peer, s.Cluster)}
 	update, err := index.Prepare(ctx, timeindex.Change{Events: []timeindex.Event{event}})
 	if err != nil {
@@ -180,7 +184,11 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest
 	}
 	defer index.Discard(update)
 	record := newDetachedCopy(manifest.Volume, move.Volume, move.Name)
-	record.Root, record.Imports = update.Root, imports
+	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
+	record.Root, record.Imports, record.ImportedTime = update.Root, imports, record.PublishedTime
+	if _, isAhead := datapath.MarkAmbiguousTimes(&record, s.Clock.ReadInterval(), now); isAhead {
+		record.PublishedTime = now // A catalog restore orders the copies of a volume by it.
+	}
 	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), s.acceptMove(move, manifest.Volume.Root, func(move *registry.Move) {
 		move.ImportedAt = now
 		blockCount, _ := index.EstimateRetainedData()

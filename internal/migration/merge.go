@@ -152,7 +152,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 		return err
 	}
 	record := m.newCandidate(move, manifest.Volume)
-	record.Imports = []id.Move{move.ID}
+	record.Imports, record.ImportedTime = []id.Move{move.ID}, record.PublishedTime
 	editMove := func(move *registry.Move) {
 		move.StartedAt = remote.StartedAt // The nodes record the move again, and a later restore dates the arrival by that.
 		move.Root, move.ImportedAt, move.RestoreTime = record.Root, max(record.PublishedTime+1, remote.StartedAt), m.restore.Time

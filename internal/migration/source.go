@@ -12,6 +12,7 @@ import (
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/retry"
 	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/volume/datapath"
 )
 
 // pollTimePerMove limits the polls of all hydrating moves together to 10 per second.
@@ -71,6 +72,7 @@ func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
 			return fmt.Errorf("volume %q changed after its fence", record.Name)
 		}
 		record.PublishedTime = max(record.PublishedTime, fencedAt)
+		datapath.MarkAmbiguousTimes(record, s.Clock.ReadInterval(), record.PublishedTime)
 		return nil
 	}, catalog.AddPin(pin), s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
 		if !move.Root.IsZero() {
@@ -136,7 +138,7 @@ func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided 
 	case err != nil:
 	case decided.State.IsImported():
 		err = s.Catalog.RemoveVolume(ctx, record, changeMove(func(move *registry.Move) error {
-			move.ImportedAt, move.Departed = s.readTime(), &record
+			move.ImportedAt, move.Departed = max(s.readTime(), record.PublishedTime+1), &record
 			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
 		}))
 	case decided.State == registry.Aborted:

@@ -64,7 +64,7 @@ func (t *Trimmer) checkExpiry(ctx context.Context, volume catalog.Volume, times 
 	if state.Hold {
 		return errClusterHeld
 	}
-	volume.AmbiguousTimes = append(state.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
+	volume.AmbiguousTimes = append(state.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
 	// A bound needs no check if the instant beside it is expired already, so a request can be repeated or extended.
 	if volume.FindExpiredTimes(times.From).IsZero() && volume.FindExpiredTimes(times.From+1).IsZero() {
 		if err := checkInstant(volume, times.From, now.Latest); err != nil {

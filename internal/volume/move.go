@@ -59,7 +59,7 @@ func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (ca
 	}
 	volume, err := r.config.Catalog.GetVolume(ctx, volumeID)
 	volume.Hold, volume.RetentionGaps = volume.Hold || state.Hold, state.ListVolumeGaps(volume)
-	for _, ambiguous := range state.ListAmbiguousTimes(volume.PublishedTime) {
+	for _, ambiguous := range state.ListVolumeAmbiguities(volume) {
 		volume.AddAmbiguousTimes(ambiguous)
 	}
 	return volume, err

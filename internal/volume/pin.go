@@ -118,7 +118,7 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 	}
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
 	p.epochs.closeLoss(&volume)
-	volume.AmbiguousTimes = append(clockState.ListAmbiguousTimes(volume.PublishedTime), volume.AmbiguousTimes...)
+	volume.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
 	return state, checkInstant(volume, instant, now)
 }
 

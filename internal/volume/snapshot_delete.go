@@ -48,7 +48,7 @@ func (s *Snapshots) DeleteRedundantSnapshot(ctx context.Context, volumeName, nam
 	var current catalog.Volume
 	readVolume := catalog.RequireVolume(volume, func(stored catalog.Volume) error {
 		current = stored
-		current.AmbiguousTimes = append(clockState.ListAmbiguousTimes(stored.PublishedTime), stored.AmbiguousTimes...)
+		current.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(stored), stored.AmbiguousTimes...)
 		return nil
 	})
 	requireRestorable := catalog.RequireSnapshotState(catalog.Snapshot{Volume: volume.ID, Name: name}, func(snapshot catalog.Snapshot) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 )
 
@@ -66,6 +67,19 @@ func (s State) ListAmbiguousTimes(lastStamp clock.Timestamp) []clock.Interval {
 	for _, step := range s.Steps {
 		if step.hasSkippedTime() && lastStamp > step.Before {
 			ranges = append(ranges, clock.Interval{Earliest: step.After.Add(-step.Size), Latest: step.Before.Add(step.Size + maxStepLag)})
+		}
+	}
+	return ranges
+}
+
+// ListVolumeAmbiguities is ListAmbiguousTimes without the skipped instants at which another cluster owned volume.
+// A step back applies to those too, because it repeats them here.
+func (s State) ListVolumeAmbiguities(volume catalog.Volume) []clock.Interval {
+	ranges := State{Pending: s.Pending}.ListAmbiguousTimes(volume.PublishedTime)
+	s.Pending = Ambiguity{}
+	for _, skipped := range s.ListAmbiguousTimes(volume.PublishedTime) {
+		if skipped.Earliest = max(skipped.Earliest, volume.ImportedTime+1); skipped.Earliest <= skipped.Latest {
+			ranges = append(ranges, skipped)
 		}
 	}
 	return ranges
