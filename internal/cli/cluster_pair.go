@@ -48,7 +48,7 @@ the gateways, or to renew the peer credentials.`,
 		if remote.Cluster, err = loadPeerCluster(peerConfig, peerName, local.Cluster.Name); err != nil {
 			return err
 		}
-		isAdded, err := configuration.AddPeerCluster(remote.Cluster)
+		isChanged, err := configuration.AddPeerCluster(remote.Cluster)
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ the gateways, or to renew the peer credentials.`,
 			return err
 		}
 		peer, err := client.PairClusters(ctx, local, remote, bitsPerSecond)
-		if err == nil && isAdded {
+		if err == nil && isChanged {
 			err = configuration.Save(app.configPath)
 		}
 		if err != nil {

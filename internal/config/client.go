@@ -87,13 +87,21 @@ func (c *Cluster) normalize() (err error) {
 	return nil
 }
 
-// AddPeerCluster adds cluster without its authority key, unless c already has it.
-func (c *Client) AddPeerCluster(cluster Cluster) (isAdded bool, err error) {
+// AddPeerCluster adds cluster without its authority key. If c already has it without that key,
+// and with a credential of the same role and name, only that credential is replaced.
+func (c *Client) AddPeerCluster(cluster Cluster) (isChanged bool, err error) {
 	if known, err := c.SelectCluster(cluster.Name); err == nil {
 		if !known.hasIssued(cluster.Credential) {
 			return false, fmt.Errorf("the configuration already has a different cluster named %q; remove that entry first", cluster.Name)
 		}
-		return false, nil
+		previous, previousErr := known.Credential.GetIdentity()
+		current, currentErr := cluster.Credential.GetIdentity()
+		isRotated := previous.Role == current.Role && previous.Name == current.Name && previous.Serial != current.Serial
+		if err := errors.Join(previousErr, currentErr); err != nil || known.Authority != nil || !isRotated {
+			return false, err
+		}
+		c.Clusters[slices.IndexFunc(c.Clusters, func(entry Cluster) bool { return entry.Name == known.Name })].Credential = cluster.Credential
+		return true, nil
 	}
 	cluster.Authority = nil
 	c.Clusters = append(c.Clusters, cluster)
