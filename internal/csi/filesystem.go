@@ -54,6 +54,9 @@ func (f Filesystem) ListMountOptions() []string {
 	return slices.Clone(filesystemProfiles[f].mountOptions)
 }
 
+var errNeedsCheck = errors.New("ext4 has recorded an error, as on a full pool, and grows only after a check; " +
+	"stop all pods of the claim, and the driver runs e2fsck before the next one starts")
+
 // growToDevice grows a mounted file system, if it is smaller than its device.
 func (f Filesystem) growToDevice(ctx context.Context, devicePath, mountPath string) error {
 	if f == xfs {
@@ -63,25 +66,30 @@ func (f Filesystem) growToDevice(ctx context.Context, devicePath, mountPath stri
 		return runProgram(ctx, "xfs_growfs", "-d", mountPath)
 	}
 	// resize2fs queries every mounted loop device, and blocks while the node of any of them is down.
-	if isGrowable, err := canGrowExt4(devicePath); err != nil || !isGrowable {
+	isGrowable, hasErrorFlag, err := inspectExt4(devicePath)
+	if err != nil || !isGrowable {
 		return err
+	}
+	if hasErrorFlag {
+		return errNeedsCheck
 	}
 	return runProgram(ctx, "resize2fs", devicePath)
 }
 
-// canGrowExt4 reports whether a device is larger than the size in its ext4 superblock.
-func canGrowExt4(devicePath string) (bool, error) {
+// inspectExt4 reports whether a device is larger than the size in its ext4 superblock, and whether that records an error.
+func inspectExt4(devicePath string) (isGrowable, hasErrorFlag bool, _ error) {
+	const stateOffset, errorFlag = 0x3a, 2
 	const superblockOffset, blockCountLowOffset, blockCountHighOffset, logBlockSizeOffset = 1024, 0x4, 0x150, 0x18
 	device, err := os.Open(devicePath)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	var superblock [1024]byte
 	_, readErr := device.ReadAt(superblock[:], superblockOffset)
 	readField := func(offset int) uint64 { return uint64(binary.LittleEndian.Uint32(superblock[offset:])) }
 	blockCount, blockSize := readField(blockCountHighOffset)<<32|readField(blockCountLowOffset), uint64(1024)<<readField(logBlockSizeOffset)
 	deviceSize, sizeErr := getDeviceSize(devicePath)
-	return uint64(deviceSize) > blockCount*blockSize, errors.Join(readErr, sizeErr, device.Close())
+	return uint64(deviceSize) > blockCount*blockSize, superblock[stateOffset]&errorFlag != 0, errors.Join(readErr, sizeErr, device.Close())
 }
 
 // runProgram ends the program if the driver dies, so that it cannot race with the driver's successor.

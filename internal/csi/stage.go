@@ -3,6 +3,7 @@ package csi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -101,7 +102,30 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 		return err
 	}
 	// After a clone or a rollback the file system can be smaller than the volume.
-	return filesystem.growToDevice(ctx, attachment.GetDevice(), stagedPath)
+	err = filesystem.growToDevice(ctx, attachment.GetDevice(), stagedPath)
+	if errors.Is(err, errNeedsCheck) && (staged == nil || len(staged.otherPaths) == 0) {
+		err = s.checkAndGrowExt4(ctx, request, attachment)
+	}
+	if errors.Is(err, errNeedsCheck) { // It works at its present size, and NodeExpandVolume reports the cause.
+		s.Logger.Warn("cannot grow a file system", "volume", request.VolumeId, "error", err)
+		return nil
+	}
+	return err
+}
+
+func (s *nodeService) checkAndGrowExt4(ctx context.Context, request *spec.NodeStageVolumeRequest, attachment *varvev1.Attachment) error {
+	stagedPath := getStagedPath(request.StagingTargetPath)
+	if err := s.removeMount(stagedPath); err != nil {
+		return err
+	}
+	// Exit status 1 means a repair, so the superblock decides whether the check has succeeded.
+	if err := runProgram(ctx, "e2fsck", "-p", attachment.GetDevice()); err != nil {
+		s.Logger.Warn("the check of a file system has findings", "volume", request.VolumeId, "result", err)
+	}
+	if err := s.mountFilesystem(ctx, request, attachment, ext4); err != nil {
+		return err
+	}
+	return ext4.growToDevice(ctx, attachment.GetDevice(), stagedPath)
 }
 
 func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeStageVolumeRequest, attachment *varvev1.Attachment, filesystem Filesystem) error {

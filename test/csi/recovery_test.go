@@ -95,6 +95,32 @@ func TestNewPodGetsNoFailedFilesystem(t *testing.T) {
 	}
 }
 
+func TestStageChecksAnExt4WithAnErrorBeforeItGrows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	driver, programDirectory := startDriver(t, cluster, "a-0"), t.TempDir()
+	// This replaces the kernel's condition for growth, which needs CAP_SYS_RESOURCE.
+	script := "#!/bin/sh\ndumpe2fs -h $1 | grep 'state: *clean$' && touch $0.succeeded\n"
+	scriptPath := filepath.Join(programDirectory, "resize2fs")
+	harness.RunProgram(t, "sh", "-c", `printf %s "$0" >"$1" && chmod +x "$1"`, script, scriptPath)
+	driver.stopProcess(syscall.SIGKILL)
+	driver.startProcess(t, "PATH="+programDirectory+":"+os.Getenv("PATH"))
+	mount := driver.mountVolume(t, driver.provisionVolume(t, newCreateRequest("orders", "ext4")))
+	content := mount.writeRandomData()
+	mount.unmountVolume()
+	var attachment struct{ Device string }
+	cluster.RunJSON(t, &attachment, "volume", "attach", "orders", "--node", "a-0", "--device")
+	harness.RunProgram(t, "debugfs", "-w", "-R", "set_super_value state 3", attachment.Device)
+	cluster.Run(t, "volume", "detach", "orders")
+	cluster.Run(t, "volume", "resize", "orders", "--size", "4Gi")
+
+	require.NoError(t, mount.stageVolume())
+	require.FileExists(t, scriptPath+".succeeded")
+	require.NoError(t, mount.publishVolume(false))
+	mount.requireData(content)
+	mount.unmountVolume()
+}
+
 func TestPublishReplacesDeviceThatDiedWithNodeAndHolder(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

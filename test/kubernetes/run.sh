@@ -54,7 +54,7 @@ build_sidecar external-snapshotter/v8/cmd/snapshot-controller v8.7.1
 build_sidecar node-driver-registrar/cmd/csi-node-driver-registrar v1.3.1-0.20261123145223-94d9281501c9
 go build -ldflags='-s -w' -o "$work_directory/varve" ../../cmd/varve
 
-build_image varve '["varve"]' "$work_directory/varve" sh modprobe mount umount mkfs.ext4 resize2fs mkfs.xfs xfs_growfs
+build_image varve '["varve"]' "$work_directory/varve" sh modprobe mount umount mkfs.ext4 e2fsck resize2fs mkfs.xfs xfs_growfs
 build_image provisioner '["csi-provisioner"]' csi-provisioner
 build_image resizer '["csi-resizer"]' csi-resizer
 build_image snapshotter '["csi-snapshotter"]' csi-snapshotter
