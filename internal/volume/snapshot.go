@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/timeindex"
 	"github.com/varve-storage/varve/internal/volume/destage"
@@ -58,8 +59,9 @@ func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string,
 		result = newSnapshot(volumeName, snapshot)
 		return err
 	})
-	// The instant of a repeated request may have expired since.
-	if errors.Is(err, ErrTimeOutOfRange) {
+	// The instant of a repeated request may have expired since. After a clock step, a snapshot
+	// of the present can have an ambiguous or future time, and need not be the state of that instant.
+	if errors.Is(err, ErrTimeOutOfRange) && s.hasInstantExpired(ctx, volumeName, at.Time) {
 		snapshots, _ := s.ListSnapshots(ctx, volumeName) // err is reported instead.
 		for _, existing := range snapshots {
 			if existing.Name == name && existing.Time == at.Time && existing.DeletedAt == 0 {
@@ -68,6 +70,11 @@ func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string,
 		}
 	}
 	return result, err
+}
+
+func (s *Snapshots) hasInstantExpired(ctx context.Context, volumeName string, instant clock.Timestamp) bool {
+	volume, err := s.registry.getVolume(ctx, volumeName)
+	return err == nil && (instant < volume.EarliestTime || !volume.FindExpiredTimes(instant).IsZero())
 }
 
 // ListSnapshots returns the snapshots of a volume, or of all volumes if volumeName is
