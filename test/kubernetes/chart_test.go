@@ -51,6 +51,8 @@ func TestAPIServerAcceptsChart(t *testing.T) {
 	}
 	require.Equal(t, "driver provisioner resizer", getContainers())
 
+	require.Equal(t, "true", plane.RunKubectl("get", "daemonset/varve-node", "--namespace", controlplane.Namespace, "--output=jsonpath={..hostPID}"))
+
 	plane.InstallSnapshotCRDs()
 	flags := files.getChartFlags("--set=storageClasses.archive.retention=90d,storageClasses.archive.fsType=xfs", "--set=node.extraDisks={/nvme1}")
 	_, err := plane.TryHelm("upgrade", flags...)

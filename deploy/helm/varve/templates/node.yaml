@@ -18,6 +18,8 @@ spec:
       serviceAccountName: {{ .Release.Name }}-node
       automountServiceAccountToken: false
       hostNetwork: true
+      # A detach must find the pods that have a raw block device open.
+      hostPID: true
       initContainers:
         - name: load-modules
           image: {{ required "set images.varve to the image that you built from the Dockerfile" .Values.images.varve | quote }}
