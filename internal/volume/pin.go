@@ -91,11 +91,19 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 	if volume.LostTail != nil {
 		volume.AmbiguousTimes = nil // The publish below may shrink a range. The pinned record is checked again.
 	}
-	if err := checkInstant(volume, instant, now); err != nil {
+	isUndo := instant != 0 && instant == volume.LastRestore.UndoTime
+	checkVolume := func(volume catalog.Volume) error {
+		if isUndo { // Its stamp selects the state before that restore, even if a clock step has made it ambiguous or put it in the future.
+			volume.AmbiguousTimes = nil
+			return checkInstant(volume, instant, max(now, instant))
+		}
+		return checkInstant(volume, instant, now)
+	}
+	if err := checkVolume(volume); err != nil {
 		return pinnedState{}, err
 	}
 	// The barrier must start after every acknowledgement that precedes the instant.
-	if err := clock.WaitUntilPast(ctx, p.config.Clock, cmp.Or(instant, now)); err != nil {
+	if err := clock.WaitUntilPast(ctx, p.config.Clock, min(cmp.Or(instant, now), now)); err != nil {
 		return pinnedState{}, err
 	}
 	if instant == 0 || instant > volume.PublishedTime {
@@ -119,7 +127,7 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
 	p.epochs.closeLoss(&volume)
 	volume.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
-	return state, checkInstant(volume, instant, now)
+	return state, checkVolume(volume)
 }
 
 // pinWithoutHistory pins a new root that retains no instant but that of source. releasePin must follow.
