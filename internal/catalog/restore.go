@@ -105,6 +105,10 @@ func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {
 	v.MarkLostWrites(max(restore.Time, backupTime))
 	// A salvaged record may predate the end of a format, while its log has the user's later writes.
 	v.Formatting = false
+	if v.Attachment != nil {
+		// A salvaged record may lack acknowledged writes. Devices and sockets resume by this ID, so changing it fences their clients.
+		v.Attachment.ID += id.Attachment(v.Epoch)
+	}
 	if restore.IsUnconfirmed {
 		v.Leaving = UnconfirmedMove
 	}

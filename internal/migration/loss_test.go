@@ -177,9 +177,13 @@ func TestSalvagedWriterResumesOnlyAfterThePeerHasAnswered(t *testing.T) {
 		a.crashAndRestore(catalog.Backup{Entries: replica.Entries})
 
 		time.Sleep(time.Minute)
+		restored, err := a.Catalog.GetVolumeByName(m.ctx, volumeName)
+		require.NoError(m.t, err)
 		require.Nil(m.t, a.exporter.GetBackend(writer.ID))
+		require.Nil(m.t, a.exporter.GetBackend(restored.Attachment.ID))
 		b.startNodes()
-		m.waitUntil("the writer resumes", func() bool { return a.exporter.GetBackend(writer.ID) != nil })
+		m.waitUntil("the writer resumes", func() bool { return a.exporter.GetBackend(restored.Attachment.ID) != nil })
+		require.True(m.t, a.exporter.GetBackend(writer.ID) == nil, "the replica may lack writes of the previous client")
 		require.Nil(m.t, a.exporter.GetBackend(view.ID), "the view may have been detached since")
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/nbd"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
@@ -73,6 +74,24 @@ func TestSalvagedCatalogKeepsUnpublishedWrites(t *testing.T) {
 	cluster.AttachVolume(t, "saved", "--force").RequireContent(t, 0, content)
 	// The replica may lack the commit of a later log segment.
 	require.Contains(t, cluster.RequireFailure(t, 1, "volume", "attach", "saved", "--at", afterLastWrite), "writes were lost")
+}
+
+// No replica shows whether it lacks commits, so a client's cache may be newer than the restored content.
+func TestClientCannotResumeOnASalvagedCatalog(t *testing.T) {
+	t.Parallel()
+	const size = 64 << 10
+	cluster, backupPath, content := harness.StartCluster(t), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
+	previous := cluster.CreateAndAttachVolume(t, "saved", size, "--node", "a-1")
+	previous.WriteBytes(t, 0, content)
+	cluster.KillNodes(t, "a-1", "a-2", "a-3", "a-4")
+	cluster.StopAllNodes(t)
+	cluster.Run(t, "cluster", "salvage", "--data-dir", cluster.GetNode(t, "a-0").DataDirectory, "--out", backupPath)
+	restoreLostCatalog(t, cluster, backupPath)
+
+	require.Equal(t, "a-1", cluster.ShowVolume(t, "saved").AttachedNode)
+	cluster.AttachVolume(t, "saved", "--node", "a-1").RequireContent(t, 0, content)
+	_, err := nbd.Dial(harness.NewContext(t), previous.URI)
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
 func TestRestoredCatalogRefusesInstantsThatLackWrites(t *testing.T) {
