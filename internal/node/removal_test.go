@@ -11,10 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/repair"
 	"github.com/varve-storage/varve/internal/transport/transporttest"
 )
 
@@ -131,5 +133,28 @@ func TestDrainEndsWhenItsNodeIsActiveAgain(t *testing.T) {
 				require.Equal(t, 6, members.GetSnapshot().CountNodes())
 			})
 		})
+	}
+}
+
+func TestDrainStatusNamesBlocksVoteAndLog(t *testing.T) {
+	t.Parallel()
+	service := &clusterService{process: &process{catalog: catalog.New(catalogtest.NewStore())}}
+	_, err := service.catalog.CreateVolume(t.Context(), catalog.Volume{Name: "data", Segments: []catalog.Segment{{Members: []catalog.Member{{Node: "n1"}, {Node: "n2"}}}}})
+	require.NoError(t, err)
+	status := &varvev1.ClusterStatus{CatalogAvailable: true}
+	service.addDrainStatus(t.Context(), status, &observation{
+		pool: repair.ClusterStatus{TableVersion: 1, DrainWaits: map[id.Node]string{"n0": "other nodes to copy its blocks"}},
+		nodes: []membership.Node{
+			{Name: "n0", State: membership.Draining, Voter: true}, {Name: "n1", State: membership.Draining, Voter: true},
+			{Name: "n2", State: membership.Draining}, {Name: "n3", State: membership.Draining}, {Name: "n4", State: membership.Active, Voter: true},
+		},
+	})
+	expected := []string{
+		"^the drain of node n0 waits for other nodes to copy", "^the drain of node n1 waits for another node to take over its vote",
+		"^the drain of node n2 waits for its logs .* volume data$", "^node n3 is drained",
+	}
+	require.Len(t, status.Warnings, len(expected))
+	for index, pattern := range expected {
+		require.Regexp(t, pattern, status.Warnings[index])
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/blockstore"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/placement"
@@ -49,6 +50,34 @@ func TestDrainNamesTheNodeInMaintenanceThatItWaitsFor(t *testing.T) {
 		require.Contains(t, f.getStatus().DrainWaits[holders[1]], "node "+string(holders[0])+", which is down")
 
 		f.Members.UpdateNode(holders[0], func(node *membership.Node) { node.MaintenanceEnd = time.Now() })
+		f.waitUntilConverged()
+		require.Empty(t, f.getStatus().DrainWaits)
+	})
+}
+
+func TestDrainNamesTheFullOwnerThatItWaitsFor(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var fullName id.Node
+		f := newFixture(t, pooltest.ClusterOptions{NodeCount: 4, PartitionCount: 1, ConfigureStore: func(name id.Node, config *blockstore.Config) {
+			if name == fullName {
+				config.CapacityBytes = 4 << 20
+			}
+		}})
+		holders := f.GetNode("n0").ListHolders(block.Hash{})
+		drained, spare := holders[0], holders[placement.OwnerCount]
+		fullName = spare
+		f.StartNode(spare, f.killNode(spare))
+		f.waitUntilConverged()
+		for _, owner := range holders[:placement.OwnerCount] {
+			f.storeBlocks(owner, pooltest.GenerateBlocks(1, 1200), 0)
+		}
+		f.Members.SetState(drained, membership.Draining)
+		time.Sleep(time.Minute)
+		require.Contains(t, f.getStatus().DrainWaits[drained], "space on node "+string(spare))
+
+		fullName = ""
+		f.StartNode(spare, f.killNode(spare))
 		f.waitUntilConverged()
 		require.Empty(t, f.getStatus().DrainWaits)
 	})
