@@ -53,6 +53,7 @@ func (p *process) openPool() error {
 	p.tables = placement.NewCache(placement.CacheConfig{Catalog: p.catalog, Logger: p.logger})
 	p.poolServer = pool.NewServer(pool.ServerConfig{
 		Endpoint: p.endpoint, Store: p.blocks, Tables: p.tables, Scheduler: p.scheduler,
+		HasUnreadableDisk: func() bool { return len(p.directories.failures) > 0 || p.blocks.HasSkippedData() },
 	})
 	p.pool = pool.NewClient(pool.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Tables: p.tables, Local: p.poolServer,

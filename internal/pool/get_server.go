@@ -23,6 +23,8 @@ const (
 	maxForegroundReadBlocks, maxBackgroundReadBlocks = 32 * MaxHashesPerGet, 2 * MaxHashesPerGet
 	minReadWeight                                    = 16
 	maxPendingReads                                  = 4096
+	// incompleteSearchMarker follows the copies in the reply to a search if ServerConfig.HasUnreadableDisk is true.
+	incompleteSearchMarker = 1
 )
 
 var errReadRefused = errors.New("read queue is full")
@@ -137,6 +139,7 @@ func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchR
 	if err != nil {
 		return nil, err
 	}
+	hadUnreadableDisk := s.hasUnreadableDisk() // A disk can return or fail during the read.
 	err = s.RunUnderTable(ctx, from, request.Version, func(*placement.Table) error {
 		result := make(chan error, 1)
 		s.config.Store.StartGetMany(hashes, func(copies []block.Encoded, err error) {
@@ -145,7 +148,14 @@ func (s *Server) handleSearch(ctx context.Context, from id.Node, request searchR
 		})
 		return <-result
 	})
+	if hadUnreadableDisk || s.hasUnreadableDisk() {
+		reply = append(reply, incompleteSearchMarker)
+	}
 	return reply, err
+}
+
+func (s *Server) hasUnreadableDisk() bool {
+	return s.config.HasUnreadableDisk != nil && s.config.HasUnreadableDisk()
 }
 
 // handleVerify makes the store discard a copy that a reader found corrupt, which starts its repair.

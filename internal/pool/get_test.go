@@ -3,6 +3,7 @@ package pool_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -132,6 +133,19 @@ func TestNotFoundRequiresEveryHolderThatIsNotDestroyed(t *testing.T) {
 	f.Members.SetState(holders[4], membership.Destroyed)
 	_, err = client.Get(f.ctx, hashes[1], pool.GetOptions{})
 	require.ErrorIs(t, err, pool.ErrNotFound)
+}
+
+func TestNotFoundNamesAHolderWithAnUnreadableDisk(t *testing.T) {
+	f, holders := newSinglePartitionFixture(t)
+	for _, hasUnreadableDisk := range []bool{true, false} {
+		f.GetNode(holders[4]).HasUnreadableDisk.Store(hasUnreadableDisk)
+		_, err := f.GetNode(holders[0]).Client.Get(f.ctx, block.Hash{1}, pool.GetOptions{})
+		require.ErrorIs(t, err, pool.ErrNotFound)
+		require.Equal(t, hasUnreadableDisk, errors.Is(err, pool.ErrUnreadableDisk))
+		if hasUnreadableDisk {
+			require.ErrorContains(t, err, "node "+string(holders[4]))
+		}
+	}
 }
 
 func TestUnavailableStoreIsNotAbsence(t *testing.T) {

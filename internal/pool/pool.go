@@ -29,6 +29,8 @@ import (
 var (
 	// ErrNotFound reports that no holder has an intact copy of a block.
 	ErrNotFound = errors.New("block not found")
+	// ErrUnreadableDisk accompanies ErrNotFound if a holder has not searched all its disks, so that the block can return.
+	ErrUnreadableDisk = errors.New("a missing or unreadable disk may have it")
 	// ErrFull reports that too few holders of a block have space for it.
 	ErrFull = errors.New("block pool is full")
 	// ErrUnavailable reports that too few holders of a block are reachable. Only PutOptions.FailsFast causes it.

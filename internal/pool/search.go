@@ -36,6 +36,8 @@ type search struct {
 	roundTimeout time.Duration
 	// unanswered has the indexes that each holder left open in the last failed round.
 	unanswered map[id.Node][]int
+	// incompleteHolder is a holder that has answered with incompleteSearchMarker, if any.
+	incompleteHolder id.Node
 }
 
 type searchReply struct {
@@ -64,7 +66,11 @@ func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes 
 				return nil
 			}
 		}
-		return retry.Permanent(fmt.Errorf("%w: %s", ErrNotFound, hashes[s.remaining[0]]))
+		err := fmt.Errorf("%w: %s", ErrNotFound, hashes[s.remaining[0]])
+		if s.incompleteHolder != "" {
+			err = fmt.Errorf("%w; %w: restart node %s with that disk or, if it is lost, with another one or without its --extra-disk", err, ErrUnreadableDisk, s.incompleteHolder)
+		}
+		return retry.Permanent(err)
 	})
 }
 
@@ -150,6 +156,9 @@ func (s *search) deliverReply(reply searchReply, indexes []int) error {
 			s.remaining = slices.Delete(s.remaining, position, position+1)
 			s.deliver(index, encoded, content.Bytes)
 		}
+	}
+	if len(reply.blocks) > 0 && reply.blocks[0] == incompleteSearchMarker {
+		s.incompleteHolder = reply.holder
 	}
 	return nil
 }

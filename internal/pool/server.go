@@ -31,6 +31,8 @@ type ServerConfig struct {
 	Store     Store
 	Tables    *placement.Cache
 	Scheduler *scheduling.Scheduler
+	// HasUnreadableDisk, if set, reports whether the node may have copies that Store does not find.
+	HasUnreadableDisk func() bool
 }
 
 // Server answers puts and gets from one node's block store.

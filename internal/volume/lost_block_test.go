@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
@@ -78,4 +80,39 @@ func TestPartialWriteToALostPatchNeverExposesOlderBytes(t *testing.T) {
 	d.writeData(0, generateData(4, sectorSize))
 	f.publishVolume("data")
 	d.requireData(0, append(generateData(4, sectorSize), generateData(3, block.Size-sectorSize)...))
+}
+
+// writeDuringPatchAbsence writes a sector while gets of its block's patch fail with getErr, and returns the error of a later read.
+func writeDuringPatchAbsence(t *testing.T, getErr error) error {
+	f := newFixture(t, volumetest.Options{})
+	d, content := f.createStableDisk("data"), generateBlock(1)
+	d.writeData(0, content)
+	f.publishVolume("data")
+	sectors := generateData(2, 2*sectorSize)
+	patchHash := d.publishPatch(content, sectors[:sectorSize])
+	d.writeData(block.Size, content) // The patched block exists again.
+	require.NoError(t, getError(f.manager.Salvage(f.ctx, "data", false)))
+	var getCount atomic.Int32
+	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(_ context.Context, hash block.Hash, _ pool.GetOptions) error {
+		if hash == patchHash && getCount.Add(1) <= 4 { // An attempt to destage gets the patch twice.
+			return getErr
+		}
+		return nil
+	}})
+	d.writeData(sectorSize, sectors[sectorSize:])
+	require.NoError(t, getError(f.manager.Salvage(f.ctx, "data", false)))
+	if err := d.Read(f.ctx, 0, make([]byte, block.Size)); err != nil {
+		require.ErrorIs(t, err, pool.ErrNotFound)
+		return err
+	}
+	d.requireData(0, append(sectors, content[len(sectors):]...))
+	return nil
+}
+
+func TestPartialWriteKeepsAPatchOnAnUnreadableDisk(t *testing.T) {
+	require.NoError(t, writeDuringPatchAbsence(t, errors.Join(pool.ErrNotFound, pool.ErrUnreadableDisk)))
+}
+
+func TestKnownIssuePartialWriteDropsAPatchOnDisksThatCountAsLost(t *testing.T) {
+	testenv.ExpectFailure(t, writeDuringPatchAbsence(t, pool.ErrNotFound))
 }

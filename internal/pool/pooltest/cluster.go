@@ -79,6 +79,8 @@ type Node struct {
 	Client           *pool.Client
 	// ListLosses is for the placement controller. OnStart may set it.
 	ListLosses func() []id.Node
+	// HasUnreadableDisk is for Server.
+	HasUnreadableDisk atomic.Bool
 
 	onLoss     atomic.Pointer[func(blockstore.HashRange)]
 	lifetime   context.Context
@@ -138,7 +140,9 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	node.Tables = placement.NewCache(placement.CacheConfig{Catalog: node.Catalog})
 	store := c.openStore(node)
 	node.Endpoint = c.options.NewEndpoint(name)
-	node.Server = pool.NewServer(pool.ServerConfig{Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler})
+	node.Server = pool.NewServer(pool.ServerConfig{
+		Endpoint: node.Endpoint, Store: store, Tables: node.Tables, Scheduler: node.Scheduler, HasUnreadableDisk: node.HasUnreadableDisk.Load,
+	})
 	node.Client = pool.NewClient(pool.ClientConfig{
 		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Tables: node.Tables,
 		Local: node.Server, CacheBytes: cmp.Or(c.options.CacheBytes, -1),

@@ -140,7 +140,8 @@ func (i Image) patchLostBases(ctx context.Context, bases []blockBase) (err error
 			continue
 		}
 		readError = base.readError
-		if base.state.patch, err = i.collectPatch(ctx, base); errors.Is(err, pool.ErrNotFound) {
+		// The replacement of a patch is permanent, so the writes stay in the log while a disk can return with it.
+		if base.state.patch, err = i.collectPatch(ctx, base); errors.Is(err, pool.ErrNotFound) && !errors.Is(err, pool.ErrUnreadableDisk) {
 			base.state.patch, base.state.hasLostPatch = newPatch().addSources(base.sources), true
 		} else if err != nil {
 			return err
