@@ -33,4 +33,13 @@ A third series, of 40 s runs, includes the entry counts of log files. Commit lat
 | Forced attach, ms | 61 to 78 | 78 to 87 |
 | Time that the machine's CPUs waited for their host, s | 14, 8, 1 | 3, 6, 12 |
 
-All three series precede the [second sync of each log commit](bug-zeroed-end-of-log-file-is-not-detected.md).
+All three series precede the [second sync of each log commit](bug-zeroed-end-of-log-file-is-not-detected.md). A fourth, of 40 s runs on a quiet host, includes it.
+The medians rise by 78% for commit p50, 52% for commit p99 and 27% for CPU. Restores were not timed.
+
+| Measure | `d6f845c` | `e3687cb` |
+| --- | --- | --- |
+| Commit p50 of the busiest volume, ms | 1.12, 1.11, 1.18 | 1.91, 1.99, 2.19 |
+| Commit p99 of the busiest volume, ms | 3.30, 2.96, 3.17 | 4.67, 4.80, 4.90 |
+| CPU per write, µs | 1,054, 1,040, 1,098 | 1,300, 1,342, 1,459 |
+| Forced attach, ms | 61 to 74 | 73 to 99 |
+| Time that the machine's CPUs waited for their host, s | 0.5, 0.6, 0.4 | 0.2, 2.0, 0.6 |
