@@ -150,6 +150,61 @@ func TestUnreadableCountsAreALossUntilTheyProveTheOpposite(t *testing.T) {
 	}
 }
 
+func TestUnreadHistoryDecidesWhetherCountsAreRequired(t *testing.T) {
+	t.Parallel()
+	const historyPath = testDirectory + "/" + historyFileName
+	for name, injectFault := range countsFaults {
+		for _, expected := range []Integrity{IntegrityUnknown, IntegrityLost} {
+			for _, failingPath := range []string{historyPath, testDirectory} {
+				for restartCount := range id.Boot(3) {
+					synctest.Test(t, func(t *testing.T) {
+						disk := createUsedDisk(t)
+						injectFault(t, disk)
+						if expected == IntegrityUnknown { // An earlier release writes no flag.
+							history := encodeEnvelope(historyMagic, byteOrder.AppendUint64(nil, uint64(firstBoot)))
+							require.NoError(t, fileio.ReplaceFile(disk, historyPath, history))
+						}
+						var isReadable atomic.Bool
+						failing := failPathsUntil(disk, &isReadable, failingPath)
+						store := openStore(t, failing, firstBoot+1)
+						require.Equal(t, IntegrityLost, store.sealAndVerify(testSegment).Integrity)
+						for index := range restartCount {
+							require.NoError(t, store.Close())
+							isReadable.Store(index == restartCount-1)
+							store = openStore(t, failing, firstBoot+2+index)
+						}
+						isReadable.Store(true)
+						time.Sleep(time.Minute)
+						require.Equal(t, expected, store.sealAndVerify(testSegment).Integrity, "%s, %s, %d restarts", name, failingPath, restartCount)
+						require.NoError(t, store.Close())
+						require.Equal(t, expected, openStore(t, disk, firstBoot+9).sealAndVerify(testSegment).Integrity)
+					})
+				}
+			}
+		}
+	}
+}
+
+// On a full disk, release 0.2.0 deletes an empty log file before it stores its boot, and does not update the manifest.
+func TestKnownIssueInterruptedRollbackOnAFullDiskCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
+		require.NoError(t, store.Close())
+		require.NoError(t, disk.Remove(store.spareFiles[0].path))
+		state := openStore(t, disk, firstBoot+1).sealAndVerify(testSegment)
+		require.Equal(t, intactState.Runs, state.Runs)
+		var violation error
+		if state.Integrity == IntegrityLost {
+			violation = errors.New("the segment counts as lost although the deleted file had no entries")
+		}
+		testenv.ExpectFailure(t, violation)
+	})
+}
+
 // failPathsUntil is failReadsWithPrefixes until isReadable is set.
 func failPathsUntil(disk vfs.FS, isReadable *atomic.Bool, pathPrefixes ...string) vfs.FS {
 	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

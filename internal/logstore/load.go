@@ -54,10 +54,12 @@ func (s *Store) loadDirectory() error {
 	if hasLoss {
 		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
 	}
-	hasLoss = hasLoss || areCountsLost
 	var unreadablePaths, skippedPaths []string
 	if isHistoryUnreadable {
 		unreadableNames = append(unreadableNames, s.getUnreadName(historyFileName))
+	} else if areCountsLost {
+		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
+		hasLoss = true
 	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
@@ -95,6 +97,8 @@ func (s *Store) loadDirectory() error {
 	}
 	if hasLoss {
 		suspended, history, unreadableNames = suspension{}, nil, nil
+	} else if areCountsLost { // Only the unreadable history shows whether they are required.
+		suspended.LacksCounts = true
 	}
 	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
 		return err
@@ -132,7 +136,6 @@ func (s *Store) loadCounts(isRequired bool) (counts storedCounts, isLost bool, u
 		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath(), "error", err)
 		unreadableNames = []string{s.getUnreadName(countsFileName)}
 	case isRequired && !counts.isComplete:
-		s.config.Logger.Error("log entry counts are missing or corrupt; earlier segments count as lost on this node", "file", s.getCountsPath())
 		isLost = true
 	}
 	return counts, isLost, unreadableNames, nil

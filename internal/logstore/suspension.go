@@ -30,6 +30,8 @@ type suspension struct {
 	FoundCounts entryCounts `json:",omitempty"`
 	// LoadedNames are the formerly unreadable log files that an unread suspension may list.
 	LoadedNames []string `json:",omitempty"`
+	// LacksCounts is true if the start that could not read the history found no complete counts. That is a loss if the history requires them.
+	LacksCounts bool `json:",omitempty"`
 }
 
 // readSuspension returns the zero value unless the stored suspension precedes history, and names has all its files.

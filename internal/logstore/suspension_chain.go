@@ -49,10 +49,20 @@ func (s *Store) mergePredecessor(suspended suspension) (suspension, error) {
 	}
 	suspended.markReadable(name) // A corrupt file adds no boots.
 	if magic == historyMagic {
-		suspended.Boots = slices.Concat(decodeHistory(content), suspended.Boots)
+		suspended.mergeHistory(name, content)
 		return suspended, nil
 	}
 	return suspended.mergeEarlier(content, names), nil
+}
+
+// mergeHistory adds the boots in content, the unread history name, unless it requires counts that were lost.
+func (p *suspension) mergeHistory(name string, content []byte) {
+	if !hasCountsFlag(content) { // The unread counts of the same start are optional.
+		p.markReadable(countsFileName + strings.TrimPrefix(name, historyFileName))
+	} else if p.LacksCounts {
+		return
+	}
+	p.Boots = slices.Concat(decodeHistory(content), p.Boots)
 }
 
 // mergeEarlier returns p unchanged unless content is a suspension that directly precedes it and has had no loss since.
