@@ -109,17 +109,22 @@ func (s *Store) loadDirectory() error {
 	if err := s.recordBoot(history, counts); err != nil {
 		return err
 	}
-	for _, path := range unreadablePaths {
-		if err := fileSystem.Rename(path, path+unreadableSuffix); err != nil {
+	s.addUnreadableFiles(append(skippedPaths, s.renameUnreadableFiles(unreadablePaths)...))
+	defer s.createReserveFiles() // The manifest needs the space more.
+	return s.writeManifest()
+}
+
+// renameUnreadableFiles adds unreadableSuffix to paths where it can, and returns the resulting paths.
+func (s *Store) renameUnreadableFiles(paths []string) (currentPaths []string) {
+	for _, path := range paths {
+		if err := s.config.FS.Rename(path, path+unreadableSuffix); err != nil {
 			s.config.Logger.Error("cannot rename unreadable log file", "file", path, "error", err)
 		} else {
 			path += unreadableSuffix
 		}
-		skippedPaths = append(skippedPaths, path)
+		currentPaths = append(currentPaths, path)
 	}
-	s.addUnreadableFiles(skippedPaths)
-	defer s.createReserveFiles() // The manifest needs the space more.
-	return s.writeManifest()
+	return currentPaths
 }
 
 // loadCounts reads the counts file for a start. If isRequired, a damaged one is a loss, and an unreadable one suspends the history.
