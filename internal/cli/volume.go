@@ -259,7 +259,7 @@ func newVolumeSalvageCommand(app *application) *cobra.Command {
 	}
 	request := &varvev1.SalvageVolumeRequest{}
 	command.Flags().BoolVar(&request.AcceptInexactTimes, "accept-inexact-times", false,
-		"allow the instants that are refused as ambiguous; each may select an earlier or a later state")
+		"allow the past instants that are refused as ambiguous; each may select an earlier or a later state")
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
 		request.Name = arguments[0]
 		return cluster.SalvageVolume(ctx, request)

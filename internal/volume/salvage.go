@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/timeindex"
 )
 
@@ -12,7 +13,8 @@ import (
 // write before the first lost one. It changes nothing if the log is complete.
 //
 // The instants at which lost writes may have existed are refused afterwards. With
-// acceptInexactTimes, those and all other ambiguous instants select writes by their stamps.
+// acceptInexactTimes, those and all other ambiguous instants of the past select writes by their stamps.
+// Future ones stay ambiguous, because a writer acknowledges writes before their stamps within such a range.
 func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bool) (info Info, err error) {
 	defer translateError(&err)
 	volume, err := f.registry.getVolume(ctx, name)
@@ -25,12 +27,29 @@ func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bo
 	if err != nil {
 		return Info{}, err
 	}
+	var now clock.Interval
+	if acceptInexactTimes {
+		// A node that has missed a step back would take future instants for past ones.
+		if now, err = clock.ReadConfirmed(ctx, f.config.Clock); err != nil {
+			return Info{}, err
+		}
+	}
 	return f.registry.updateVolume(ctx, name, func(volume *catalog.Volume) error {
 		if acceptInexactTimes {
-			volume.AmbiguousTimes = nil
+			volume.AmbiguousTimes = listRangesAfter(volume.AmbiguousTimes, now.Latest)
 		}
 		return nil
 	})
+}
+
+// listRangesAfter returns the parts of ranges that are after instant.
+func listRangesAfter(ranges []clock.Interval, instant clock.Timestamp) (later []clock.Interval) {
+	for _, instants := range ranges {
+		if instants.Latest > instant {
+			later = append(later, clock.Interval{Earliest: max(instants.Earliest, instant+1), Latest: instants.Latest})
+		}
+	}
+	return later
 }
 
 // publishUnlessLost also returns ErrDataLost for a record that stays unreadable, for which a publish would wait.
