@@ -89,6 +89,19 @@ func (x *Index) ReadHistory(ctx context.Context, from, to clock.Timestamp, bucke
 	return history, err
 }
 
+// HasEventAfter reports whether isMatch accepts an event after instant.
+func (x *Index) HasEventAfter(ctx context.Context, instant clock.Timestamp, isMatch func(Event) bool) (isFound bool, err error) {
+	state := x.state.Load()
+	err = state.view.pages.traverseTimeline(ctx, state.root.events, timelineVisitor{
+		selectSubtree: func(ref *timelineRef, _ uint64) bool { return !isFound && ref.lastTime > instant },
+		visitRecord: func(r *record, _ uint64) error {
+			isFound = isFound || r.kind == recordEvent && r.time > instant && isMatch(*r.event)
+			return nil
+		},
+	})
+	return isFound, err
+}
+
 func (h *History) readEvents(ctx context.Context, state *indexState, from, to clock.Timestamp) error {
 	return state.view.pages.traverseTimeline(ctx, state.root.events, timelineVisitor{
 		selectSubtree: func(ref *timelineRef, _ uint64) bool { return ref.lastTime >= from && ref.firstTime < to },

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
@@ -91,15 +92,13 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 	if volume.LostTail != nil {
 		volume.AmbiguousTimes = nil // The publish below may shrink a range. The pinned record is checked again.
 	}
-	isUndo := instant != 0 && instant == volume.LastRestore.UndoTime
-	checkVolume := func(volume catalog.Volume) error {
-		if isUndo { // Its stamp selects the state before that restore, even if a clock step has made it ambiguous or put it in the future.
-			volume.AmbiguousTimes = nil
-			return checkInstant(volume, instant, max(now, instant))
-		}
-		return checkInstant(volume, instant, now)
+	// An undo time selects the state before its restore, even if a clock step has made it ambiguous or put it in the future.
+	checkUndoTime := func(volume catalog.Volume) error {
+		volume.AmbiguousTimes = nil
+		return checkInstant(volume, instant, max(now, instant))
 	}
-	if err := checkVolume(volume); err != nil {
+	mayBeUndoTime := instant != 0 && instant <= volume.LastRestore.UndoTime
+	if err := checkInstant(volume, instant, now); err != nil && (!mayBeUndoTime || checkUndoTime(volume) != nil) {
 		return pinnedState{}, err
 	}
 	// The barrier must start after every acknowledgement that precedes the instant.
@@ -127,8 +126,34 @@ func (p *pinner) pinTime(ctx context.Context, volume catalog.Volume, instant clo
 	state := pinnedState{volume: volume, pin: pin, time: cmp.Or(instant, max(now, volume.PublishedTime)), isNewest: instant == 0}
 	p.epochs.closeLoss(&volume)
 	volume.AmbiguousTimes = append(clockState.ListVolumeAmbiguities(volume), volume.AmbiguousTimes...)
-	return state, checkVolume(volume)
+	refusal := checkInstant(volume, instant, now)
+	if refusal != nil && mayBeUndoTime && checkUndoTime(volume) == nil {
+		if isUndoTime, err := p.isUndoTime(ctx, state); err != nil || isUndoTime {
+			return state, err
+		}
+	}
+	return state, refusal
 }
+
+// isUndoTime reports whether state.time is the undo time of a restore in the history of state.
+func (p *pinner) isUndoTime(ctx context.Context, state pinnedState) (bool, error) {
+	if state.time == state.volume.LastRestore.UndoTime {
+		return true, nil
+	}
+	index, err := p.destage.OpenIndex(ctx, state.pin.Root, state.pin.Imports, pool.GetOptions{})
+	if err != nil {
+		return false, err
+	}
+	defer index.Close()
+	// The time of an event is raised to that of the previous one, so only its detail identifies the instant.
+	suffix := formatUndoDetail(state.time)
+	return index.HasEventAfter(ctx, state.time, func(event timeindex.Event) bool {
+		return event.Kind == timeindex.EventRestore && strings.HasSuffix(event.Detail, suffix)
+	})
+}
+
+// formatUndoDetail returns the end of the detail of a restore event. It must match the stored events of all releases.
+func formatUndoDetail(undoTime clock.Timestamp) string { return "; undo with " + undoTime.String() }
 
 // pinWithoutHistory pins a new root that retains no instant but that of source. releasePin must follow.
 func (p *pinner) pinWithoutHistory(ctx context.Context, source pinnedState) (pinnedState, error) {

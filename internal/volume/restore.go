@@ -162,7 +162,7 @@ func (r *Restorer) publishRestore(
 	if last.To == restore.To && last.Sequence == restore.Sequence && isUndoRetained {
 		restore.UndoTime = last.UndoTime
 	}
-	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: fmt.Sprintf("to %s; undo with %s", restore.To, restore.UndoTime)}
+	event := timeindex.Event{Time: stamp, Kind: timeindex.EventRestore, Detail: "to " + restore.To.String() + formatUndoDetail(restore.UndoTime)}
 	isAmbiguous := false
 	err = publisher.Publish(ctx, nil, destage.Change{
 		Index:   timeindex.Change{Time: stamp, RestoreTo: view, Events: []timeindex.Event{event}},

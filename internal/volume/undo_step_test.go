@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/volume"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
@@ -34,13 +33,18 @@ func TestRestoreIsUndoneAfterACorrectedClockStep(t *testing.T) {
 	}
 }
 
-func TestKnownIssueEarlierUndoTimeIsRefusedAfterAClockStep(t *testing.T) {
+func TestEarlierUndoTimeIsAcceptedAfterAClockStep(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	undo := f.restoreAfterCorrectedStep()
 	f.restoreVolume("data", undo)
 	_, err := f.manager.Map(f.ctx, "data", 0, undo)
-	if err != nil {
-		require.ErrorIs(t, err, volume.ErrTimeOutOfRange)
+	require.NoError(t, err)
+
+	f.attachVolume("data", 1).writeData(0, generateBlock(4))
+	for _, reason := range []string{"in the future", "ambiguous"} {
+		requireSameBytes(t, generateBlock(3), f.readAt("data", undo)[:block.Size])
+		_, err = f.manager.Map(f.ctx, "data", 0, volume.Instant{Time: undo.Time - 1})
+		require.ErrorContains(t, err, reason)
+		f.Clock.Advance(20 * time.Minute)
 	}
-	testenv.ExpectFailure(t, err)
 }
