@@ -12,7 +12,7 @@ The history still stayed lost if the disk was full, or if `boots` or `boots.susp
 An unreadable suspension is kept under another name. A new one lists it, and records the files and entry counts that are loaded until both can be merged.
 The merge drops the earlier boots if they do not directly precede the later ones, or if a file is missing or shorter than its count.
 
-**Limit.** A node that crashes while its start stores or restores the suspension still loses its history. So does one whose reserve files are used up or too small on a full disk. Neither hides a loss.
+**Limit.** A node that crashes while its start stores or restores the suspension still loses its history. So does one whose reserve files are used up or too small on a full disk. Neither hides a loss. These tests expect their failure: `TestKnownIssueCrashDuringAStartLosesTheSuspendedHistory`, `TestKnownIssueFullDiskWithoutReserveFilesLosesTheSuspendedHistory`.
 
 **Cost:** more files, with 96 KiB of reserve, which older releases ignore.
 
