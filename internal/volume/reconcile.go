@@ -53,7 +53,7 @@ func (w *Writers) observeAttachments(attached []catalog.AttachedVolume) {
 	}
 	w.mutex.Unlock()
 	for volumeID := range epochs {
-		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
+		w.queueReconciliation(volumeID)
 	}
 }
 
@@ -66,8 +66,18 @@ func (w *Writers) observeWriteLimits(entry catalog.AttachedVolume) {
 	}
 }
 
+// queueReconciliation starts a reconciliation of volumeID, unless one has yet to read the catalog.
+func (w *Writers) queueReconciliation(volumeID id.Volume) {
+	if _, isQueued := w.queuedReconciliations.LoadOrStore(volumeID, nil); !isQueued {
+		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
+	}
+}
+
 func (w *Writers) reconcileInBackground(volumeID id.Volume) {
-	attachment, err := w.reconcileAttachment(w.tasks.ctx, volumeID)
+	attachment, err := w.runClaim(w.tasks.ctx, volumeID, func() (*localAttachment, error) {
+		w.queuedReconciliations.Delete(volumeID) // Before the read, so that a later change queues another task.
+		return w.reconcileLocked(w.tasks.ctx, volumeID)
+	})
 	if attachment == nil {
 		w.devices.pruneDevices()
 	}
@@ -77,35 +87,38 @@ func (w *Writers) reconcileInBackground(volumeID id.Volume) {
 // reconcileAttachment makes this node run a writer if and only if the catalog attaches
 // the volume here. It returns nil if the catalog does not.
 func (w *Writers) reconcileAttachment(ctx context.Context, volumeID id.Volume) (*localAttachment, error) {
-	return w.runClaim(ctx, volumeID, func() (*localAttachment, error) {
-		for {
-			volume, err := w.config.Catalog.GetVolume(ctx, volumeID)
-			if err != nil && !errors.Is(err, catalog.ErrNotFound) {
-				return nil, err
-			}
-			existing := w.getAttachment(volumeID)
-			if existing != nil && existing.epoch != volume.Epoch {
-				existing.cancel()
-				existing = nil
-			}
-			if volume.Attachment == nil || volume.Attachment.Node != w.config.Self {
-				return nil, nil
-			}
-			if existing != nil || volume.Leaving == catalog.UnconfirmedMove { // The confirmation raises the epoch.
-				return existing, nil
-			}
-			attachment, err := w.claimVolume(ctx, volume, func(current *catalog.Volume) error {
-				if current.Epoch != volume.Epoch || current.Attachment == nil {
-					return datapath.ErrFenced
-				}
-				current.Attachment.Boot = w.config.Boot
-				return nil
-			})
-			if !isFenced(err) {
-				return attachment, err
-			}
+	return w.runClaim(ctx, volumeID, func() (*localAttachment, error) { return w.reconcileLocked(ctx, volumeID) })
+}
+
+// reconcileLocked is reconcileAttachment for a caller that holds the claim lock of volumeID.
+func (w *Writers) reconcileLocked(ctx context.Context, volumeID id.Volume) (*localAttachment, error) {
+	for {
+		volume, err := w.config.Catalog.GetVolume(ctx, volumeID)
+		if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+			return nil, err
 		}
-	})
+		existing := w.getAttachment(volumeID)
+		if existing != nil && existing.epoch != volume.Epoch {
+			existing.cancel()
+			existing = nil
+		}
+		if volume.Attachment == nil || volume.Attachment.Node != w.config.Self {
+			return nil, nil
+		}
+		if existing != nil || volume.Leaving == catalog.UnconfirmedMove { // The confirmation raises the epoch.
+			return existing, nil
+		}
+		attachment, err := w.claimVolume(ctx, volume, func(current *catalog.Volume) error {
+			if current.Epoch != volume.Epoch || current.Attachment == nil {
+				return datapath.ErrFenced
+			}
+			current.Attachment.Boot = w.config.Boot
+			return nil
+		})
+		if !isFenced(err) {
+			return attachment, err
+		}
+	}
 }
 
 func (w *Writers) runClaim(ctx context.Context, volumeID id.Volume, claim func() (*localAttachment, error)) (*localAttachment, error) {
@@ -210,6 +223,6 @@ func (w *Writers) removeAttachment(volumeID id.Volume, attachment *localAttachme
 	close(attachment.removed)
 	w.devices.pruneDevices()
 	if retry.Sleep(w.tasks.ctx, writerRestartDelay) == nil {
-		w.tasks.startTask(func() { w.reconcileInBackground(volumeID) })
+		w.queueReconciliation(volumeID)
 	}
 }

@@ -29,6 +29,8 @@ type Writers struct {
 
 	// claimLocks makes raising an epoch and registering its attachment one step.
 	claimLocks [64]*semaphore.Weighted
+	// queuedReconciliations has the ID of each volume whose background reconciliation waits for its claim lock.
+	queuedReconciliations sync.Map
 
 	mutex       sync.Mutex
 	attachments map[id.Volume]*localAttachment
