@@ -98,6 +98,10 @@ func parseID[ID id.Volume | id.Attachment | id.Move](fieldName, text string) (ID
 }
 
 func formatVolume(info volume.Info) *varvev1.Volume {
+	var attachmentID *string
+	if info.AttachmentID != nil {
+		attachmentID = new(info.AttachmentID.String())
+	}
 	return &varvev1.Volume{
 		Name: info.Name, Id: info.ID.String(), SizeBytes: info.SizeBytes, SectorSize: uint32(info.SectorSize),
 		Retention: durationpb.New(info.Retention), Labels: info.Labels, Hold: info.Hold, Hydrated: info.Hydrated, HasMoved: info.HasMoved,
@@ -109,6 +113,7 @@ func formatVolume(info volume.Info) *varvev1.Volume {
 		CreatedTime:   FormatTimestamp(info.CreatedAt),
 		EarliestTime:  FormatTimestamp(info.EarliestTime),
 		DeletedTime:   FormatTimestamp(info.DeletedAt),
+		AttachmentId:  attachmentID,
 	}
 }
 

@@ -102,6 +102,8 @@ type Attachment struct {
 	Node   id.Node
 	Boot   id.Boot
 	Device bool `cbor:",omitempty"`
+	// RequestHash is Attempt.HashRequest of the attach request. It is zero after a node of an earlier release has rewritten the record.
+	RequestHash uint64 `cbor:",omitempty"`
 }
 
 // WriteRate describes the writes of a volume up to Time. Package space computes it.

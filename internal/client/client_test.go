@@ -36,6 +36,7 @@ type fakeCluster struct {
 	nodes         []*fakeNode
 	epoch         atomic.Uint64
 	isDetached    atomic.Bool
+	attachmentID  atomic.Pointer[string]
 	// beforeAttach, if set, runs once, when the first attach request arrives.
 	beforeAttach atomic.Pointer[func(*fakeNode)]
 	attachErrors chan error
@@ -57,7 +58,7 @@ func (n *fakeNode) Ping(ctx context.Context, _ *varvev1.PingRequest) (*varvev1.P
 
 func (n *fakeNode) GetVolume(ctx context.Context, _ *varvev1.GetVolumeRequest) (*varvev1.Volume, error) {
 	n.cluster.lastCatalogIDs.Store(new(metadata.ValueFromIncomingContext(ctx, varvev1.CatalogKey)))
-	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load(), AttachedNode: n.getAttachedNode()}, nil
+	return &varvev1.Volume{Id: "1", Epoch: n.cluster.epoch.Load(), AttachedNode: n.getAttachedNode(), AttachmentId: n.cluster.attachmentID.Load()}, nil
 }
 
 func (n *fakeNode) getAttachedNode() string {
@@ -210,6 +211,34 @@ func TestRestoreKeepsItsPreconditionAfterAnUnknownOutcome(t *testing.T) {
 	_, err := cluster.RestoreVolume(cluster.ctx, &varvev1.RestoreVolumeRequest{Precondition: &varvev1.Precondition{VolumeId: "1"}})
 	require.Equal(t, codes.Aborted, status.Code(err))
 	require.EqualValues(t, 1, cluster.epoch.Load())
+}
+
+func TestPreconditionIsRenewedAfterAnUnknownOutcomeOnlyWithinOneAttachment(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]func(*fakeCluster) (any, error){
+		"attach": func(c *fakeCluster) (any, error) {
+			return c.AttachVolume(c.ctx, &varvev1.AttachVolumeRequest{Force: true})
+		},
+		"restore": func(c *fakeCluster) (any, error) {
+			return c.RestoreVolume(c.ctx, &varvev1.RestoreVolumeRequest{Force: true})
+		},
+	} {
+		for attachmentID, expected := range map[string]codes.Code{"first": codes.OK, "second": codes.Aborted} {
+			t.Run(name+"/"+attachmentID, func(t *testing.T) {
+				t.Parallel()
+				cluster := startFakeCluster(t)
+				cluster.attachmentID.Store(new("first"))
+				cluster.beforeAttach.Store(new(func(node *fakeNode) {
+					cluster.epoch.Add(2)
+					cluster.attachmentID.Store(&attachmentID)
+					node.isUnready.Store(true)
+					<-cluster.ctx.Done()
+				}))
+				_, err := call(cluster)
+				require.Equal(t, expected, status.Code(err))
+			})
+		}
+	}
 }
 
 func TestDetachAndDeleteDoNotFenceTheWriterThatFollowsTheirOwnFence(t *testing.T) {

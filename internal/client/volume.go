@@ -62,18 +62,25 @@ func mayHaveSuccessor(volume *varvev1.Volume, precondition *varvev1.Precondition
 	return hasUnknownOutcome || volume.Epoch > precondition.Epoch+1
 }
 
+// hasOnlyWriterRestarted reports whether the epoch has risen within one attachment since previous, which may be nil.
+// Every attach, detach, restore and delete that raises the epoch ends the attachment, so none has taken effect.
+func hasOnlyWriterRestarted(previous, current *varvev1.Volume) bool {
+	return previous.GetAttachmentId() != "" && previous.GetAttachmentId() == current.GetAttachmentId() && current.Epoch > previous.Epoch
+}
+
 // unknownOutcomeKey is the context key of a *bool that Invoke sets when it abandons an attempt that a node may have received.
 type unknownOutcomeKey struct{}
 
 // callWithPrecondition runs call. If *precondition is nil, it stores the volume's present state there, and
 // repeats both if the state changed in between. After an attempt with an unknown outcome, it also renews a given precondition.
 // The change may be the request's own, followed by those of other clients, so a precondition is renewed
-// only if canResume accepts the new state, and never for another volume of the same name.
+// only if canResume or hasOnlyWriterRestarted accepts the new state, and never for another volume of the same name.
 func callWithPrecondition[Response any](ctx context.Context, c *Client, name string, precondition **varvev1.Precondition,
 	canResume func(volume *varvev1.Volume, hasUnknownOutcome bool) bool, call func(context.Context) (*Response, error),
 ) (response *Response, err error) {
 	isAutomatic, hasUnknownOutcome := *precondition == nil, false
 	callCtx := context.WithValue(ctx, unknownOutcomeKey{}, &hasUnknownOutcome)
+	var previous *varvev1.Volume
 	// The backoff ends a duel between two clients that fence each other.
 	_ = retry.UntilSuccess(ctx, func() error {
 		if isRenewal := err != nil; isRenewal || isAutomatic {
@@ -82,9 +89,10 @@ func callWithPrecondition[Response any](ctx context.Context, c *Client, name str
 				err = readErr
 				return retry.Permanent(err)
 			}
-			if isRenewal && (volume.Id != (*precondition).VolumeId || !canResume(volume, hasUnknownOutcome)) {
+			if isRenewal && (volume.Id != (*precondition).VolumeId || !hasOnlyWriterRestarted(previous, volume) && !canResume(volume, hasUnknownOutcome)) {
 				return retry.Permanent(err)
 			}
+			previous = volume
 			*precondition = &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch, DetachCount: volume.DetachCount}
 		}
 		if response, err = call(callCtx); status.Code(err) == codes.Aborted && (isAutomatic || hasUnknownOutcome) {

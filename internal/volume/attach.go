@@ -24,7 +24,7 @@ type Attachments struct {
 }
 
 // Attach makes a node the only writer of a volume, and returns once it serves I/O.
-// Without Force, an attachment that the node already has is returned as it is.
+// Without Force, an attachment that the node already has is returned as it is. So is one that an earlier attempt of the request has created.
 func (a *Attachments) Attach(ctx context.Context, request AttachRequest) (Attachment, error) {
 	volume, err := a.registry.getVolume(ctx, request.Name)
 	if err != nil {
@@ -91,7 +91,11 @@ func callAttachTarget[Request any](
 }
 
 func isRepeatedAttach(volume catalog.Volume, request AttachRequest) bool {
-	return !request.Force && volume.Attachment != nil && volume.Attachment.Node == request.Node
+	attachment := volume.Attachment
+	if attachment == nil || attachment.Node != request.Node {
+		return false
+	}
+	return !request.Force || attachment.RequestHash != 0 && attachment.RequestHash == request.Attempt.HashRequest()
 }
 
 func (p *peerClient) isUp(name id.Node) bool {
@@ -105,7 +109,7 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 		return Attachment{}, err
 	}
 	if isRepeatedAttach(volume, request) {
-		if volume.Formatting && !request.ForFormat {
+		if volume.Formatting && !request.ForFormat && !request.Force { // With Force, the format began after the first attempt.
 			if err := a.FinishFormat(ctx, volume.Name, volume.Attachment.ID); err != nil {
 				return Attachment{}, err
 			}
@@ -113,6 +117,7 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 		return a.writers.repeatAttach(ctx, volume, request.Device)
 	}
 	record := catalog.Attachment{ID: id.NewRandom[id.Attachment](), Node: a.config.Self, Boot: a.config.Boot, Device: request.Device}
+	record.RequestHash = request.Attempt.HashRequest()
 	attachment, err := a.writers.runClaim(ctx, volume.ID, func() (*localAttachment, error) {
 		return a.writers.claimVolume(ctx, volume, func(volume *catalog.Volume) error {
 			if volume.Attachment != nil && volume.Attachment.ID == record.ID {

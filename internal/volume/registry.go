@@ -27,7 +27,7 @@ func (r *Registry) DescribeRecord(volume catalog.Volume) Info {
 	info.ExpiredTimes, info.LastExpiry, info.Usage = volume.ExpiredTimes, volume.LastExpiry, r.getUsage(volume)
 	info.EarliestTime = max(info.EarliestTime, volume.FindExpiredTimes(volume.EarliestTime).To)
 	if volume.Attachment != nil {
-		info.AttachedNode = volume.Attachment.Node
+		info.AttachedNode, info.AttachmentID = volume.Attachment.Node, new(volume.Attachment.ID)
 	}
 	if count := len(volume.Segments); count > 0 && !volume.Segments[count-1].Closed {
 		for _, member := range volume.Segments[count-1].Members {

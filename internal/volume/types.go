@@ -69,6 +69,8 @@ type Info struct {
 	DetachCount uint64 `cbor:",omitempty"`
 	// AttachedNode is empty for a detached volume.
 	AttachedNode id.Node
+	// AttachmentID is nil for a detached volume.
+	AttachmentID *id.Attachment `cbor:",omitempty"`
 	// LogNodes are the members of the newest open log segment.
 	LogNodes []id.Node
 	// Hydrated is false while blocks may still be in another cluster only.

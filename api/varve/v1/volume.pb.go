@@ -66,7 +66,10 @@ type Volume struct {
 	// The volume has arrived by a move, which gave it a new id. Releases before this field leave it false.
 	HasMoved bool `protobuf:"varint,25,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// Changes with every DetachVolume that keeps the epoch, even if it finds nothing to detach. Releases before this field leave it unset.
-	DetachCount   *uint64 `protobuf:"varint,26,opt,name=detach_count,json=detachCount,proto3,oneof" json:"detach_count,omitempty"`
+	DetachCount *uint64 `protobuf:"varint,26,opt,name=detach_count,json=detachCount,proto3,oneof" json:"detach_count,omitempty"`
+	// The id of the writer's Attachment. It stays when a node restarts the writer, which raises the epoch.
+	// Unset while the volume is detached, and in releases before this field.
+	AttachmentId  *string `protobuf:"bytes,27,opt,name=attachment_id,json=attachmentId,proto3,oneof" json:"attachment_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *Volume) GetDetachCount() uint64 {
 		return *x.DetachCount
 	}
 	return 0
+}
+
+func (x *Volume) GetAttachmentId() string {
+	if x != nil && x.AttachmentId != nil {
+		return *x.AttachmentId
+	}
+	return ""
 }
 
 // TimeRange is the instants strictly between two times. Neither is a snapshot.
@@ -2896,7 +2906,7 @@ var File_varve_v1_volume_proto protoreflect.FileDescriptor
 
 const file_varve_v1_volume_proto_rawDesc = "" +
 	"\n" +
-	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf8\b\n" +
+	"\x15varve/v1/volume.proto\x12\bvarve.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1bgoogle/protobuf/empty.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\t\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1d\n" +
@@ -2926,13 +2936,15 @@ const file_varve_v1_volume_proto_rawDesc = "" +
 	"\vsector_size\x18\x11 \x01(\rR\n" +
 	"sectorSize\x12\x1b\n" +
 	"\thas_moved\x18\x19 \x01(\bR\bhasMoved\x12&\n" +
-	"\fdetach_count\x18\x1a \x01(\x04H\x02R\vdetachCount\x88\x01\x01\x1a9\n" +
+	"\fdetach_count\x18\x1a \x01(\x04H\x02R\vdetachCount\x88\x01\x01\x12(\n" +
+	"\rattachment_id\x18\x1b \x01(\tH\x03R\fattachmentId\x88\x01\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
 	"\x0f_source_instantB\x0e\n" +
 	"\f_last_expiryB\x0f\n" +
-	"\r_detach_count\"\x94\x01\n" +
+	"\r_detach_countB\x10\n" +
+	"\x0e_attachment_id\"\x94\x01\n" +
 	"\tTimeRange\x12%\n" +
 	"\x04from\x18\x01 \x01(\v2\x11.varve.v1.InstantR\x04from\x12!\n" +
 	"\x02to\x18\x02 \x01(\v2\x11.varve.v1.InstantR\x02to\x12*\n" +
