@@ -6,6 +6,10 @@ Found by a model testing the systemd unit in a guest. A program had the device o
 
 **Fix.** The script compares the device numbers of open and mapped files, and follows loop devices that have the device's file in `/dev` or a bind mount of it.
 
-**Not changed.** By reading, it still misses a lazily unmounted file system, a busy btrfs, and a loop device on another device file.
+The script also missed a lazily unmounted file system and a busy btrfs, because no `mountinfo` has their device's number. It now looks in `/sys/fs`, where ext4, XFS and btrfs list a device until they release it.
+An `O_EXCL` open would cover every type, but `sh` has none. It also fails under an idle LVM or LUKS mapping, which would delay each shutdown by 5 minutes.
 
-**Test.** `TestShutdownScriptFindsADeviceThatIsOpenUnderAnotherPath`.
+**Open.** It misses a loop device on another device file, such as one that a container created: `losetup --associated` compares inodes, and the kernel reports only that file's path and inode, not the device that it names.
+By reading, it also misses a lazily unmounted file system of another type.
+
+**Test.** `TestShutdownScriptFindsADeviceThatIsOpenUnderAnotherPath`, `TestShutdownScriptFindsAFileSystemWithoutAMountPoint`, `TestKnownIssueShutdownScriptMissesALoopDeviceOnAnotherDeviceFile`.

@@ -1,40 +1,95 @@
 package device
 
 import (
+	"crypto/rand"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 func TestShutdownScriptFindsADeviceThatIsOpenUnderAnotherPath(t *testing.T) {
-	s := newTestSet(t)
-	file := attachAndOpen(t, s, testKey, newTestBackend())
-	if !strings.Contains(file.Name(), "loop") {
-		t.Skip("the guest with kernel NBD has no source tree")
-	}
-	script, err := os.ReadFile("../../deploy/systemd/unmount-devices")
-	require.NoError(t, err)
-	var attributes unix.Stat_t
-	require.NoError(t, unix.Stat(file.Name(), &attributes))
-	otherPath := filepath.Join("/dev", "varve-test-"+s.ownerID) // Other file systems may have the option nodev.
-	require.NoError(t, unix.Mknod(otherPath, attributes.Mode, int(attributes.Rdev)))
+	path := attachUnusedDevice(t)
+	otherPath := copyDeviceFile(t, path)
 	other, err := os.Open(otherPath)
 	require.NoError(t, os.Remove(otherPath))
 	require.NoError(t, err)
 	defer func() { _ = other.Close() }()
-	require.NoError(t, file.Close())
+	require.Equal(t, path+"\n", runShutdownScript(t, path))
+}
 
-	// Only the script's functions run, and only on this device, so that it unmounts nothing of other tests.
+func TestShutdownScriptFindsAFileSystemWithoutAMountPoint(t *testing.T) {
+	path := attachUnusedDevice(t)
+	output, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "mkfs.ext4"), "-q", path, "16M").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	// This is the state after a lazy unmount, and the mount namespaces of other tests cannot inherit it.
+	descriptor, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+	require.NoError(t, err)
+	fileSystem := os.NewFile(uintptr(descriptor), "ext4")
+	defer func() { _ = fileSystem.Close() }()
+	require.NoError(t, unix.FsconfigSetString(descriptor, "source", path))
+	require.NoError(t, unix.FsconfigCreate(descriptor))
+	require.Equal(t, path+"\n", runShutdownScript(t, path))
+
+	require.NoError(t, fileSystem.Close())
+	for start := time.Now(); runShutdownScript(t, path) != ""; {
+		require.Less(t, time.Since(start), testTimeout, "the script waits for an unused device")
+	}
+}
+
+func TestKnownIssueShutdownScriptMissesALoopDeviceOnAnotherDeviceFile(t *testing.T) {
+	path := attachUnusedDevice(t)
+	losetup := testenv.RequireProgram(t, "losetup")
+	otherPath := copyDeviceFile(t, path)
+	output, err := exec.CommandContext(t.Context(), losetup, "--find", "--show", otherPath).Output()
+	require.NoError(t, os.Remove(otherPath))
+	require.NoError(t, err)
+	loopDevice, err := os.Open(strings.TrimSpace(string(output)))
+	require.NoError(t, err)
+	defer func() {
+		require.NoError(t, errors.Join(unix.IoctlSetInt(int(loopDevice.Fd()), unix.LOOP_CLR_FD, 0), loopDevice.Close()))
+	}()
+	var violation error
+	if !strings.Contains(runShutdownScript(t, path), loopDevice.Name()+"\n") {
+		violation = errors.New("the script does not wait for the open loop device")
+	}
+	testenv.ExpectFailure(t, violation)
+}
+
+func attachUnusedDevice(t *testing.T) (path string) {
+	file := attachAndOpen(t, newTestSet(t), testKey, newTestBackend())
+	if !strings.Contains(file.Name(), "loop") {
+		t.Skip("the guest with kernel NBD has no source tree")
+	}
+	require.NoError(t, file.Close())
+	return file.Name()
+}
+
+func copyDeviceFile(t *testing.T, path string) (otherPath string) {
+	var attributes unix.Stat_t
+	require.NoError(t, unix.Stat(path, &attributes))
+	otherPath = filepath.Join("/dev", "varve-test-"+rand.Text()) // Other file systems may have the option nodev.
+	require.NoError(t, unix.Mknod(otherPath, attributes.Mode, int(attributes.Rdev)))
+	return otherPath
+}
+
+// runShutdownScript returns the busy devices. Only the script's functions run, and only on path, so that it unmounts nothing of other tests.
+func runShutdownScript(t *testing.T, path string) string {
+	script, err := os.ReadFile("../../deploy/systemd/unmount-devices")
+	require.NoError(t, err)
 	_, functions, hasStart := strings.Cut(string(script), "|| exit 0\n")
 	functions, _, hasEnd := strings.Cut(functions, "\nwhile ")
 	require.True(t, hasStart && hasEnd && strings.Contains(functions, "list_devices() {"))
-	command := functions + `list_devices() { lsblk --noheadings --raw --output PATH,MAJ:MIN "$0"; }; unmount_devices`
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", command, file.Name()).Output()
+	command := functions + `list_devices() { list_stack "$0"; }; unmount_devices`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", command, path).Output()
 	require.NoError(t, err)
-	require.Equal(t, file.Name()+"\n", string(output))
+	return string(output)
 }
