@@ -29,6 +29,9 @@ const (
 // VolumeCollection holds the records of type Volume.
 const VolumeCollection = "volume"
 
+// SnapshotCollection has the Snapshot records.
+const SnapshotCollection = "snapshot"
+
 // Catalog is typed access to a Store. It is safe for concurrent use.
 type Catalog struct {
 	store Store
@@ -58,7 +61,7 @@ func New(store Store) *Catalog {
 	c.volumeNames = NewCollection[id.Volume](c, "volume-name")
 	c.attachments = NewCollection[AttachedVolume](c, "attachment")
 	c.pins = NewCollection[Pin](c, "pin")
-	c.snapshots = NewCollection[Snapshot](c, "snapshot")
+	c.snapshots = NewCollection[Snapshot](c, SnapshotCollection)
 	c.gcState = NewCollection[GCState](c, "gc-state")
 	c.restores = NewCollection[Restore](c, "restore")
 	c.rootSets = NewCollection[rootSet](c, backupKeyPrefix+"set")

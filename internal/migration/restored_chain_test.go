@@ -1,14 +1,19 @@
 package migration
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/migration/registry"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // runWithThreeClusters pairs a, b and c, which do not hydrate, and backs them up while a has the volume.
@@ -179,6 +184,70 @@ func TestRestoreOfAllClustersRecoversAChainThroughRelease020(t *testing.T) {
 		}
 		r.waitUntilSettled()
 		r.requireEveryWrite()
+	})
+}
+
+// restoreChainThroughRelease020 moves the volume through b, which runs release 0.2.0, and restores all clusters.
+// editSourceDisk gets each disk of the stopped cluster a, and the last state of its catalog.
+func (r *scenarioRun) restoreChainThroughRelease020(editSourceDisk func(disk vfs.FS, replica catalog.Backup)) {
+	a, b := r.getCluster('a'), r.getCluster('b')
+	r.moveAlongRoute("bc")
+	b.lacksChainedReopen = true
+	replica := a.createBackup()
+	for _, c := range r.clusters {
+		c.crashNodes()
+	}
+	for _, disk := range a.disks {
+		editSourceDisk(disk, replica)
+	}
+	for _, disk := range b.disks {
+		require.NoError(r.t, disk.RemoveAll("/membership/moves"))
+	}
+	for _, c := range r.clusters {
+		c.restoreCatalog(r.backups[c])
+	}
+	for _, c := range r.clusters {
+		c.isHydrationDisabled = false
+		c.startNodes()
+		time.Sleep(reconcileInterval / 4) // Cluster b then releases a before the next attempt of c to verify the blocks.
+	}
+	r.waitUntilSettled()
+}
+
+func TestRestoreWithAReplicaKeepsTheSnapshotsOfAChain(t *testing.T) {
+	for name, hasRecords := range map[string]bool{"current release": true, "release 0.2.0": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithThreeClusters(t, func(r *scenarioRun) {
+				a := r.getCluster('a')
+				r.restoreChainThroughRelease020(func(disk vfs.FS, replica catalog.Backup) {
+					if !hasRecords {
+						require.NoError(r.t, disk.RemoveAll("/membership/moves"))
+					}
+					known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: disk, Path: knownPeersPath}, a.Logger)
+					require.NoError(r.t, errors.Join(err, known.AddMovesOfReplica(r.backups[a], replica)))
+				})
+				r.requireEveryWrite()
+			})
+		})
+	}
+}
+
+func TestKnownIssueRestoredChainLosesSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.restoreChainThroughRelease020(func(disk vfs.FS, _ catalog.Backup) {
+			require.NoError(r.t, disk.RemoveAll("/membership/moves")) // Release 0.2.0 writes no such records.
+		})
+		r.requireExactHistory(r.getOnlyCopy(), r.getLastWriteNumber())
+		snapshots, err := r.owner.Volumes.ListSnapshots(r.ctx, volumeName)
+		require.NoError(r.t, err)
+		var violation error
+		if len(snapshots) != r.getLastWriteNumber() {
+			warning, err := r.owner.DescribeRestoreWait(r.ctx)
+			require.NoError(r.t, err)
+			require.Contains(r.t, warning, "could not recover")
+			violation = fmt.Errorf("volume %q has %d snapshots, expected %d", volumeName, len(snapshots), r.getLastWriteNumber())
+		}
+		testenv.ExpectFailure(r.t, violation)
 	})
 }
 

@@ -54,12 +54,22 @@ func (k *KnownPeers) getMoveFile(name string) catalog.CacheFile {
 	return catalog.CacheFile{FS: k.file.FS, Path: filepath.Join(k.getMovesDirectory(), name)}
 }
 
-// saveMove ignores a move without a cut-over.
-func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest, snapshotRoots ...block.Hash) error {
+func (m Move) isHydratingDeparture() bool {
+	return m.Direction == Outgoing && m.State == Hydrating && m.Volume != 0
+}
+
+// saveMove ignores a move without a cut-over. It sorts snapshots, which are those of the move's volume.
+func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest, snapshots ...catalog.Snapshot) error {
 	if record.Value.ImportedAt == 0 {
 		return nil
 	}
-	recorded := RecordedMove{Move: record.Value, SnapshotRoots: snapshotRoots, Revision: record.Revision}
+	recorded := RecordedMove{Move: record.Value, Revision: record.Revision}
+	if recorded.Move.isHydratingDeparture() {
+		slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
+		for _, snapshot := range snapshots[:min(len(snapshots), maxRecordedRootCount)] {
+			recorded.SnapshotRoots = append(recorded.SnapshotRoots, snapshot.Root)
+		}
+	}
 	if recorded.Move.Departed = nil; recorded.Move.Direction == Incoming {
 		recorded.Manifest = manifest
 	}
@@ -100,13 +110,18 @@ func (k *KnownPeers) AddMovesOfReplica(backup, replica catalog.Backup) error {
 	for _, page := range pages {
 		pagesByKey[page.Key] = page.Value
 	}
+	snapshots, _ := catalog.ListBackupRecords[catalog.Snapshot](replica, catalog.SnapshotCollection) // A damaged record must not prevent the restore.
+	snapshotsByVolume := map[id.Volume][]catalog.Snapshot{}
+	for _, snapshot := range snapshots {
+		snapshotsByVolume[snapshot.Value.Volume] = append(snapshotsByVolume[snapshot.Value.Volume], snapshot.Value)
+	}
 	err := errors.Join(openErr, closedErr, manifestsErr, pagesErr)
 	for _, record := range slices.Concat(open, closed) {
 		if err == nil && (record.Value.EndedAt == 0 || record.Value.EndedAt >= backup.CreatedAt) {
 			manifest, joinErr := manifestsByKey[record.Key].JoinPages(func(index int) ([]catalog.Snapshot, error) {
 				return pagesByKey[getManifestPageKey(record.Value.ID, index)], nil
 			})
-			err = errors.Join(joinErr, k.saveMove(record, manifest))
+			err = errors.Join(joinErr, k.saveMove(record, manifest, snapshotsByVolume[record.Value.Volume]...))
 		}
 	}
 	return err
@@ -211,18 +226,11 @@ func (r *Registry) recordMove(ctx context.Context, moveID id.Move) error {
 	if err != nil && !errors.Is(err, ErrUnknownMove) {
 		return err
 	}
-	var snapshotRoots []block.Hash
-	if move := record.Value; move.Direction == Outgoing && move.State == Hydrating && move.Volume != 0 {
-		snapshots, err := r.catalog.ListSnapshots(ctx, move.Volume)
-		if err != nil {
-			return errors.Join(err, r.knownPeers.saveMove(record, nil))
-		}
-		slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
-		for _, snapshot := range snapshots[:min(len(snapshots), maxRecordedRootCount)] {
-			snapshotRoots = append(snapshotRoots, snapshot.Root)
-		}
+	if record.Value.isHydratingDeparture() {
+		snapshots, err := r.catalog.ListSnapshots(ctx, record.Value.Volume)
+		return errors.Join(err, r.knownPeers.saveMove(record, nil, snapshots...))
 	}
-	return r.knownPeers.saveMove(record, manifest, snapshotRoots...)
+	return r.knownPeers.saveMove(record, manifest)
 }
 
 // ExpireRecordedMoves deletes this node's copies of the moves that no backup predates.
