@@ -42,6 +42,8 @@ type decision struct {
 type departures struct {
 	timeByName        map[string]clock.Timestamp
 	hydratingByVolume map[id.Volume]id.Move
+	// isUnverifiedByName is the result of findUnverifiedDepartures.
+	isUnverifiedByName map[string]bool
 }
 
 func findDepartures(moves []registry.Move) departures {
@@ -58,17 +60,32 @@ func findDepartures(moves []registry.Move) departures {
 	return found
 }
 
+// findUnverifiedDepartures returns the names of the adopted departures to a former peer.
+// A merge stores those as completed, although their hydration may never have ended.
+func findUnverifiedDepartures(moves []registry.Move, peers []registry.Peer, restore catalog.Restore) map[string]bool {
+	isUnverified, skippedPeers := map[string]bool{}, slices.Concat(restore.UnpairedPeers, restore.DestroyedPeers)
+	for _, move := range moves {
+		isPaired := slices.ContainsFunc(peers, func(peer registry.Peer) bool { return peer.Name == move.Peer })
+		if move.IsAdopted && (!isPaired || move.IsPeerReplaced(peers) || slices.Contains(skippedPeers, move.Peer)) {
+			isUnverified[move.Name] = true
+		}
+	}
+	return isUnverified
+}
+
 // selectOwners confirms, renames or removes each unconfirmed volume, and fails if one is left.
 func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) error {
 	decisions, err := s.listDecisions(ctx)
 	if err != nil {
 		return err
 	}
-	moves, err := s.Registry.ListMoves(ctx, true)
-	if err != nil {
+	moves, movesErr := s.Registry.ListMoves(ctx, true)
+	peers, peersErr := s.Registry.ListPeers(ctx)
+	if err := errors.Join(movesErr, peersErr); err != nil {
 		return err
 	}
 	departed := findDepartures(moves)
+	departed.isUnverifiedByName = findUnverifiedDepartures(moves, peers, restore)
 	var claimants []catalog.Volume
 	for _, decided := range decisions {
 		if decided.verdict == verdictOwn && decided.record.ClaimedName != "" {
@@ -197,7 +214,7 @@ func (s *Service) applyDecision(ctx context.Context, decided decision, restore c
 	record, name := decided.record, getLineage(decided.record).Name
 	// A volume can have had a writer before a node reported a peer. And if no cluster
 	// remembers its departure, no move retains the blocks that the owner has yet to pull.
-	mayHaveUniqueData := record.Epoch > restore.GetEpoch() ||
+	mayHaveUniqueData := record.Epoch > restore.GetEpoch() || decided.cause.IsHydrating && departed.isUnverifiedByName[name] ||
 		decided.cause.IsHydrating && !decided.isStoredAtDestination && departed.timeByName[name] < record.PublishedTime ||
 		!decided.cause.descendsFrom(record, departed.timeByName[name])
 	switch {

@@ -279,3 +279,23 @@ func TestRestoreKeepsAnOlderCopyBesideAHydratingOwnerOnlyAfterALoss(t *testing.T
 		})
 	}
 }
+
+func TestRestoreKeepsACopyWhoseHydratingOwnerIsUnpaired(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		a, b, c := r.getCluster('a'), r.getCluster('b'), r.getCluster('c')
+		r.moveAlongRoute("b")
+		b.crashNodes()
+		c.crashNodes()
+		a.crashAndRestore(r.backups[a])
+		require.NoError(r.t, a.RemovePeer(r.ctx, "b"))
+		b.startNodes()
+		c.startNodes() // It forwards the claim of b.
+		r.waitUntil("cluster a is confirmed", func() bool {
+			restore, err := a.Catalog.GetRestore(r.ctx)
+			return err == nil && !restore.IsUnconfirmed
+		})
+		owners, renamed := r.listCopies()
+		require.Equal(r.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		r.requireExactHistory(renamed[0], 1)
+	})
+}
