@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/migration"
@@ -56,6 +57,13 @@ func (p *process) useKnownPeers(ctx context.Context) error {
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath(knownPeersPath)}, p.logger)
 	if err != nil {
 		return err
+	}
+	if err := p.moves.Registry.AddSucceededDepartures(ctx, known, func(backupTime clock.Timestamp, isDecided map[string]bool) []registry.Move {
+		auditLog := p.environment.NewAuditLog(p.getDataPath(auditDirectoryName), p.logger)
+		departures, _ := findLoggedDepartures(auditLog, catalog.Backup{CreatedAt: backupTime}, isDecided)
+		return departures
+	}); err != nil { // A full disk must not prevent the start.
+		p.logger.Warn("cannot record the moves that the audit log has since the restored backup", "error", err)
 	}
 	return p.moves.Registry.UseKnownPeers(ctx, known)
 }

@@ -69,7 +69,11 @@ func AddKnownPeers(dataDirectory string, backup, replica catalog.Backup) error {
 // for the moves that its connection has prepared, or else for every prepared move that is not aborted.
 // prepared has the remaining moves of an earlier release, which another node may have cut over.
 func listAuditedDepartures(dataDirectory string, backup catalog.Backup, isDecided map[string]bool) (departures, prepared []registry.Move) {
-	auditLog := audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default())
+	return findLoggedDepartures(audit.NewLog(filepath.Join(dataDirectory, auditDirectoryName), slog.Default()), backup, isDecided)
+}
+
+// findLoggedDepartures is listAuditedDepartures for an open log.
+func findLoggedDepartures(auditLog *audit.Log, backup catalog.Backup, isDecided map[string]bool) (departures, prepared []registry.Move) {
 	records, _ := auditLog.ListRequests(backup.CreatedAt.Time(), "PrepareMove", "AbortMove", "CommitMove") // listAuditedPeers reports a failure.
 	warmingMoves, _ := registry.ListWarmingDepartures(backup)                                              // An undecodable record is skipped.
 	preparesByName := map[string]audit.Record{}

@@ -145,12 +145,48 @@ func (k *KnownPeers) FindDecidedMoves(replica catalog.Backup) (map[string]bool, 
 // and a State if it has succeeded. A merge uses one only if the peer that backup has under that name is unpaired or replaced.
 // One without a Peer counts for each peer of backup. One to a later peer counts only if it has succeeded, and gets no PeerIdentity.
 func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Revision, departures []Move) error {
-	peers, peersErr := catalog.ListBackupRecords[Peer](backup, catalog.PeerCollection)
+	records, err := catalog.ListBackupRecords[Peer](backup, catalog.PeerCollection)
+	if err != nil {
+		return err
+	}
+	var peers []Peer
+	for _, record := range records {
+		peers = append(peers, record.Value)
+	}
+	return k.saveDepartures(peers, revision, departures)
+}
+
+// AddSucceededDepartures is AddPossibleDepartures for the start of a node, because `cluster restore` runs only on voters.
+// It does nothing unless a restore is unconfirmed. It omits the departures without a State, which a voter's replica may show as aborted.
+func (r *Registry) AddSucceededDepartures(
+	ctx context.Context, known *KnownPeers, listDepartures func(backupTime clock.Timestamp, isDecided map[string]bool) []Move,
+) error {
+	restore, err := r.catalog.GetRestore(ctx)
+	if err != nil || !restore.IsUnconfirmed {
+		return err
+	}
+	backupTimes, timesErr := r.catalog.GetBackupTimes(ctx)
+	peers, peersErr := r.ListPeers(ctx)
+	moves, movesErr := r.ListMoves(ctx, true)
+	isDecided, decidedErr := known.FindDecidedMoves(catalog.Backup{})
+	if err := errors.Join(timesErr, peersErr, movesErr, decidedErr); err != nil || backupTimes.Latest == 0 {
+		return err
+	}
+	for _, move := range moves { // A salvaged replica has the moves since its newest backup.
+		if move.ImportedAt != 0 {
+			isDecided[move.ID.String()] = true
+		}
+	}
+	departures := slices.DeleteFunc(listDepartures(backupTimes.Latest, isDecided), func(move Move) bool { return !move.State.IsImported() })
+	return known.saveDepartures(peers, restore.BackupRevision+1, departures)
+}
+
+func (k *KnownPeers) saveDepartures(peers []Peer, revision id.Revision, departures []Move) error {
 	lastMoveTimes := map[string]clock.Timestamp{}
-	err := errors.Join(peersErr, k.visitMoves(func(recorded RecordedMove) error {
+	err := k.visitMoves(func(recorded RecordedMove) error {
 		lastMoveTimes[recorded.Move.Name] = max(lastMoveTimes[recorded.Move.Name], recorded.Move.ImportedAt)
 		return nil
-	}))
+	})
 	for _, move := range departures {
 		if err != nil || lastMoveTimes[move.Name] >= move.ImportedAt {
 			continue
@@ -159,8 +195,8 @@ func (k *KnownPeers) AddPossibleDepartures(backup catalog.Backup, revision id.Re
 		move.Direction, move.State, move.StartedAt, move.EndedAt = Outgoing, Completed, move.ImportedAt, move.ImportedAt
 		var candidates []Move
 		for _, peer := range peers {
-			if candidate := move; move.Peer == "" || move.Peer == peer.Value.Name {
-				candidate.ID, candidate.Peer, candidate.PeerIdentity = move.ID+id.Move(len(candidates)), peer.Value.Name, peer.Value.GetIdentity()
+			if candidate := move; move.Peer == "" || move.Peer == peer.Name {
+				candidate.ID, candidate.Peer, candidate.PeerIdentity = move.ID+id.Move(len(candidates)), peer.Name, peer.GetIdentity()
 				candidates = append(candidates, candidate)
 			}
 		}
