@@ -16,7 +16,8 @@ Suspected by a model reading the code, and reproduced with 0.2.0. Volumes left u
 
 | Case | Why no rule was added |
 | --- | --- |
-| A node that is no voter served the requests, or its log is lost. | Only voters run `cluster restore`. A scan at each node's start was not built. |
+| The log is lost. | Nothing else has the move. |
+| A non-voter served the requests, and its log lacks their success, or it starts after the unpair. | See [its search](bug-move-served-by-non-voter-gives-two-owners.md). |
 | The name follows the truncation. | Only renaming every volume of the backup would cover it. |
 | The backup predates the pairing, and no log has both requests with success. | It would rename the volume of each refused move, although the same peer is paired again and answers. |
 | The backup was taken during the warm-up of a group whose commit failed. | The commit does not show its release, so each loss of a peer during a warm-up would rename the group. |
