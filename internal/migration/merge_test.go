@@ -6,8 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 func TestRootWhoseLastCopiesAreOnNodesThatAreDownIsNotTakenForCollected(t *testing.T) {
@@ -24,5 +27,23 @@ func TestRootWhoseLastCopiesAreOnNodesThatAreDownIsNotTakenForCollected(t *testi
 		m := &merger{Service: &Service{Config: Config{Pool: emptied.Client}}}
 		_, err = m.isRootStored(t.Context(), blocks[0].Hash)
 		require.ErrorIs(t, err, pool.ErrProbablyAbsent)
+	})
+}
+
+func TestRootThatAMissingDiskMayHaveIsNotTakenForCollected(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		nodes := pooltest.NewCluster(t, pooltest.ClusterOptions{NodeCount: 3}).ListNodes()
+		m := &merger{Service: &Service{Config: Config{Pool: nodes[0].Client, Index: timeindex.NewStore(timeindex.Config{})}}}
+		var manifest registry.Manifest
+		manifest.Volume.Root = block.Hash{1}
+		for _, expected := range []error{pool.ErrProbablyAbsent, nil} {
+			nodes[1].HasUnreadableDisk.Store(expected != nil)
+			_, err := m.isRootStored(t.Context(), manifest.Volume.Root)
+			require.ErrorIs(t, err, expected)
+			require.NotErrorIs(t, err, pool.ErrNotFound)
+			_, err = m.findIncompleteRoot(t.Context(), manifest)
+			require.ErrorIs(t, err, expected)
+		}
 	})
 }

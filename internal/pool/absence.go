@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/varve-storage/varve/internal/transport"
@@ -12,12 +13,20 @@ import (
 const absenceCheckTimeout = 2 * time.Second
 
 // ErrProbablyAbsent reports a block that only one or two unreachable holders can have.
-// Unless it has lost copies, it was collected or never put. Only GetOptions.AbsenceCheck causes this error.
+// Unless it has lost copies, it was collected or never put. Only GetOptions.AbsenceCheck and ConvertIncompleteSearch cause this error.
 var ErrProbablyAbsent = transport.NewError(0x0204, "no reachable holder has the block")
 
 // IsAbsent reports whether err is ErrNotFound or ErrProbablyAbsent.
 func IsAbsent(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrProbablyAbsent)
+}
+
+// ConvertIncompleteSearch replaces an err with ErrUnreadableDisk by ErrProbablyAbsent, as if that holder were down.
+func ConvertIncompleteSearch(err error) error {
+	if errors.Is(err, ErrUnreadableDisk) {
+		return fmt.Errorf("%w: %s", ErrProbablyAbsent, err.Error())
+	}
+	return err
 }
 
 // AcceptAbsence is the GetOptions.AbsenceCheck of a get that never waits for only one or two holders.

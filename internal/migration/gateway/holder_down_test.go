@@ -78,3 +78,16 @@ func TestCallLeavesAShardThatIsNoLongerAnOwner(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockThatAMissingSourceDiskMayHaveIsNotLost(t *testing.T) {
+	t.Parallel()
+	source, destination := newMovePair(t, 1e9)
+	reader := destination.OpenReader([]id.Move{testMove}, PriorityDemand)
+	for index, expected := range []error{pool.ErrProbablyAbsent, pool.ErrNotFound} {
+		for _, node := range source.pool.ListNodes() {
+			node.HasUnreadableDisk.Store(index == 0)
+		}
+		_, err := reader.Get(t.Context(), block.Hash{1, byte(index)}, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
+		require.ErrorIs(t, err, expected)
+	}
+}
