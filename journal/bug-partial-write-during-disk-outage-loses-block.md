@@ -23,8 +23,16 @@ Such a volume publishes nothing until the disk has returned or is removed from i
 ## Still open
 
 A node that starts on an empty directory, or without the `--extra-disk` flag, looks like one whose disk was replaced. If all three copies of a patch are absent in that way,
-a partial write still replaces it. Waiting there would block the salvage after every real loss. A patch that refers to its predecessor
-would avoid both, but needs a new format, and a third index entry for each block so that the collector retains the predecessor. It was not built.
+a partial write still replaces it. Waiting there would block the salvage after every real loss.
+A holder that runs 0.2.0 does not report its missing disk either: with four such nodes and an upgraded writer, 548 of 4,096 blocks stayed unreadable.
+
+A prototype appended the hash of the absent predecessor to a patch of version 2, kept the block's hash, and merged the chain in each read. It was rejected:
+
+- The block was readable once the predecessor had returned. But the collector marks only what the index maps, so it deleted the predecessor when the history
+  had expired, and the read failed again. A scrub walks the same index, so it would not report that later loss.
+- Retaining the chain needs an index entry for each predecessor. Earlier releases remove only the first patch entry of an overwritten block,
+  so they would retain the others forever, and report the lost ones in every scrub. This part was not built.
+- Earlier releases refuse version 2, so it needs a new cluster version, and does not help during an upgrade.
 
 ## Test
 
