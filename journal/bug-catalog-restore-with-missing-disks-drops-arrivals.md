@@ -14,15 +14,12 @@ The merge took `pool.ErrNotFound` as proof that a root was collected, although i
 ## Fix
 
 `pool.ConvertIncompleteSearch` treats such a holder like one that is down, so the merge is repeated.
+The source of an open move does the same when a restored destination asks which blocks it lacks. That case was shown only in a package test.
 
 ## Cost
 
 If a block of an arrival is absent and one of its holders has a missing or unreadable disk, the restore waits until that disk has returned or is removed from its node.
 
-## Still open
-
-The source of an open move still lists such a block as absent when a restored destination asks which snapshots it can complete. This was read in the code, not reproduced.
-
 ## Test
 
-`TestRootThatAMissingDiskMayHaveIsNotTakenForCollected` in `internal/migration`.
+`TestRootThatAMissingDiskMayHaveIsNotTakenForCollected` in `internal/migration`, and `TestBlockThatAMissingSourceDiskMayHaveIsNotListedAsAbsent` in its `gateway`.

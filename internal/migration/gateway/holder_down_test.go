@@ -91,3 +91,23 @@ func TestBlockThatAMissingSourceDiskMayHaveIsNotLost(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestBlockThatAMissingSourceDiskMayHaveIsNotListedAsAbsent(t *testing.T) {
+	t.Parallel()
+	source, _ := newMovePair(t, 1e9)
+	request := pullRequest{Move: testMove, Hashes: []block.Hash{{1}}}
+	listAbsent := func(hasUnreadableDisk bool) ([]block.Hash, error) {
+		for _, node := range source.pool.ListNodes() {
+			node.HasUnreadableDisk.Store(hasUnreadableDisk)
+		}
+		return source.serveFind(t.Context(), "b", request)
+	}
+
+	absent, err := listAbsent(true)
+	require.ErrorIs(t, err, pool.ErrProbablyAbsent)
+	require.Empty(t, absent)
+
+	absent, err = listAbsent(false)
+	require.NoError(t, err)
+	require.Equal(t, request.Hashes, absent)
+}
