@@ -5,7 +5,7 @@ Found by a model testing the CSI driver on a full pool. The pool had aborted the
 **Cause.** The kubelet does not unstage a volume that another pod of its machine needs, and the driver restaged only if the device had changed.
 
 **Fix.** Before it publishes a writable file system at a new path, and in a repeated stage, the driver removes an absent extended attribute. After `EROFS` or `EIO` it mounts the file system again.
-While another pod has it mounted, the publish fails and says to delete that pod. The mount options were rejected as evidence, because they show no shutdown of XFS.
+While another pod has it mounted, the probe [only reads](bug-publish-probe-aborts-ext4-on-full-pool.md), and the publish fails and says to delete that pod. The mount options alone are not enough, because they show no shutdown of XFS.
 A probe that takes over 5 s counts as no failure, because a frozen file system or a waiting device must not be unmounted.
 
 **Cost.** One system call per publish, and 5 s if the file system waits.

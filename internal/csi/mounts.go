@@ -30,18 +30,31 @@ type volumeMount struct {
 	devicePath   string
 	deviceNumber uint64
 	isReadOnly   bool
+	// hasReadOnlySuperblock is true if the kernel has made the superblock read-only, as it does after an error.
+	hasReadOnlySuperblock bool
 	// otherPaths are the other mount points of the same source.
 	otherPaths []string
 }
 
 // hasFailed reports whether a writable file system has shut down or aborted its journal, as after a write to a full pool.
 // It removes an absent attribute, because ext4 notices an aborted journal only when it starts a transaction.
+// With otherPaths it only reads the attribute: a full pool would refuse that transaction, and fail their file system.
 func (m *volumeMount) hasFailed() bool {
 	if m.filesystem == rawBlock || m.isReadOnly {
 		return false
 	}
+	if m.hasReadOnlySuperblock {
+		return true
+	}
 	result := make(chan error, 1)
-	go func() { result <- unix.Removexattr(m.path, "trusted.varve.probe") }()
+	go func() {
+		const attribute = "trusted.varve.probe"
+		_, err := unix.Getxattr(m.path, attribute, nil)
+		if len(m.otherPaths) == 0 {
+			err = unix.Removexattr(m.path, attribute)
+		}
+		result <- err
+	}()
 	select {
 	case err := <-result:
 		return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS)
@@ -79,6 +92,7 @@ func (table mountTable) findMount(path string) (*volumeMount, error) {
 	found := &volumeMount{
 		path: path, filesystem: Filesystem(entry.FSType), devicePath: entry.Source,
 		deviceNumber: unix.Mkdev(uint32(entry.Major), uint32(entry.Minor)), isReadOnly: hasReadOnlyOption(entry.Options),
+		hasReadOnlySuperblock: hasReadOnlyOption(entry.VFSOptions) || slices.Contains(strings.Split(entry.VFSOptions, ","), "emergency_ro"),
 	}
 	for _, other := range table {
 		if other.Mountpoint != path && other.Major == entry.Major && other.Minor == entry.Minor && other.Root == entry.Root {

@@ -2,6 +2,7 @@ package csi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -119,6 +120,32 @@ func TestStageChecksAnExt4WithAnErrorBeforeItGrows(t *testing.T) {
 	require.NoError(t, mount.publishVolume(false))
 	mount.requireData(content)
 	mount.unmountVolume()
+}
+
+// A full pool would refuse such a write, which aborts the journal under the running pod.
+func TestPublishBesideARunningPodWritesNothing(t *testing.T) {
+	t.Parallel()
+	driver := startDriver(t, startCluster(t), "a-0")
+	volume := driver.provisionVolume(t, newCreateRequest("idle", "ext4"))
+	volume.capability.GetMount().MountFlags = []string{"noinit_itable"}
+	first := driver.mountVolume(t, volume)
+	second := *first
+	second.targetPath += " 2"
+	readWrittenSectorCount := func() string {
+		directory, err := os.Open(first.targetPath)
+		require.NoError(t, err)
+		var info unix.Stat_t
+		require.NoError(t, errors.Join(unix.Syncfs(int(directory.Fd())), unix.Fstat(int(directory.Fd()), &info), directory.Close()))
+		statistics, err := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(info.Dev), unix.Minor(info.Dev)))
+		require.NoError(t, err)
+		return strings.Fields(string(statistics))[6]
+	}
+
+	expected := readWrittenSectorCount()
+	require.NoError(t, second.publishVolume(true))
+	require.Equal(t, expected, readWrittenSectorCount())
+	require.NoError(t, second.unpublishVolume())
+	first.unmountVolume()
 }
 
 func TestPublishReplacesDeviceThatDiedWithNodeAndHolder(t *testing.T) {
