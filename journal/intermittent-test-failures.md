@@ -46,6 +46,12 @@ the next command starts later than the script's lock.
 The product had not become slower: without the detector and with one seed, the test took 7.2 s at `d6f845c` and 7.4 s now. Each run now has that timeout.
 A hang still fails the test, but the total time is no longer limited.
 
+## A hang in the device tests
+
+`internal/device` once hung in a cleanup. A child of a parallel test was in `bdev_release` at its exec, and waited for the one write of a device whose server had closed. The cleanup waited for the holder,
+probably because that child also had a copy of the previous connection to it. Only `TestFindUserDoesNotWaitForWriteBackOfOpenDevice` left a dirty page, and it now syncs after its assertion.
+A node opens its devices only in child processes.
+
 ## Logs of failed tests
 
 The process harness kept whole logs only with `VARVE_TEST_LOGS`, and none if the test binary timed out or the cluster's stop failed. Its cleanup process now copies them

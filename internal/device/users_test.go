@@ -83,6 +83,10 @@ func TestFindUserDoesNotWaitForWriteBackOfOpenDevice(t *testing.T) {
 	defer release()
 	require.NoError(t, getError(file.WriteAt(generateBlocks(t, 1), testOffset)))
 	requireUser(t, s)
+
+	// A child of a parallel test may close the last copy of file at its exec. With a dirty page, it would wait for the closed Set.
+	release()
+	require.NoError(t, file.Sync())
 }
 
 func TestFindUserSeesDeviceDuringResizeAndWhileSuspended(t *testing.T) {
