@@ -52,6 +52,11 @@ A hang still fails the test, but the total time is no longer limited.
 probably because that child also had a copy of the previous connection to it. Only `TestFindUserDoesNotWaitForWriteBackOfOpenDevice` left a dirty page, and it now syncs after its assertion.
 A node opens its devices only in child processes.
 
+## A refusal that ended by itself
+
+`TestLargeWritesDoNotFillTheDisksWithLogs` once timed out while it waited for `writes_refused`. Its writers had stopped at "a write needs 34 MiB, and can have 34 MiB". The status reports a refusal only while
+that write still would not fit, so less than 1 MiB of returned space ends it. This cause is inferred from the logs and the code. The test now writes again while the status reports no refusal. Its assertions and timeout are unchanged.
+
 ## Logs of failed tests
 
 The process harness kept whole logs only with `VARVE_TEST_LOGS`, and none if the test binary timed out or the cluster's stop failed. Its cleanup process now copies them

@@ -193,7 +193,13 @@ func TestLargeWritesDoNotFillTheDisksWithLogs(t *testing.T) {
 	group := createVolumeGroup(t, smallDiskBytes, 16)
 	overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
 	require.NoError(t, group.connections[0].Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
-	status := group.waitForRefusalStatus()
+	// A refusal ends if the space that logs and garbage return afterwards makes the write fit.
+	status := group.cluster.WaitForStatus("writes are refused", func(status *varvev1.ClusterStatus) bool {
+		if !status.WritesRefused {
+			overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
+		}
+		return status.WritesRefused
+	})
 	require.Positive(t, status.LogBytes)
 	require.Greater(t, status.PhysicalBytes, uint64(3*32<<20), "the pool has room for one write")
 	group.purgeVolumes(group.names[1:]...)
