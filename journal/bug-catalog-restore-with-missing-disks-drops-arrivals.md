@@ -18,7 +18,7 @@ The source of an open move does the same when a restored destination asks which 
 
 ## Cost
 
-If a block of an arrival is absent and one of its holders has a missing or unreadable disk, the restore waits until that disk has returned or is removed from its node.
+If a block of an arrival is absent and one of its holders, here or at the source of an open move, has a missing or unreadable disk, the restore waits until that disk has returned or is removed from its node.
 
 ## Test
 

@@ -55,7 +55,7 @@ A node opens its devices only in child processes.
 ## A refusal that ended by itself
 
 `TestLargeWritesDoNotFillTheDisksWithLogs` once timed out while it waited for `writes_refused`. Its writers had stopped at "a write needs 34 MiB, and can have 34 MiB". The status reports a refusal only while
-that write still would not fit, so less than 1 MiB of returned space ends it. This cause is inferred from the logs and the code. The test now writes again while the status reports no refusal. Its assertions and timeout are unchanged.
+that write still would not fit, so less than 1 MiB of returned space ends it. This cause is inferred from the logs and the code. The test now writes again, at most three times, while the status reports no refusal. The pool must hold one write before that.
 
 ## Logs of failed tests
 

@@ -191,12 +191,19 @@ func TestRestoreWorksAfterAnotherProgramFillsTheDisks(t *testing.T) {
 func TestLargeWritesDoNotFillTheDisksWithLogs(t *testing.T) {
 	t.Parallel()
 	group := createVolumeGroup(t, smallDiskBytes, 16)
-	overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
-	require.NoError(t, group.connections[0].Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+	fillPool := func() {
+		overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
+		require.NoError(t, group.connections[0].Write(harness.NewContext(t), 0, harness.GenerateBytes(block.Size)))
+	}
+	fillPool()
+	group.cluster.WaitForStatus("the pool has one write", func(status *varvev1.ClusterStatus) bool { return status.PhysicalBytes > 3*32<<20 })
+	retryCount := 0
 	// A refusal ends if the space that logs and garbage return afterwards makes the write fit.
 	status := group.cluster.WaitForStatus("writes are refused", func(status *varvev1.ClusterStatus) bool {
 		if !status.WritesRefused {
-			overwriteUntilRefused(t, group.connections[1:], 32<<20, 1)
+			retryCount++
+			require.LessOrEqual(t, retryCount, 3, "the status does not report the refusal")
+			fillPool()
 		}
 		return status.WritesRefused
 	})
