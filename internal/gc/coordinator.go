@@ -26,6 +26,8 @@ const (
 	idleRatio = 3
 	// coordinatorQueryTimeout bounds hasOtherCoordinator.
 	coordinatorQueryTimeout = 5 * time.Second
+	// minSubstituteTimeout is the least time for which the preferred coordinator waits for the cycle of another node.
+	minSubstituteTimeout = time.Hour
 )
 
 // MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
@@ -39,6 +41,8 @@ type coordinator struct {
 	metrics   *metrics
 	requests  *requestTable
 	isRunning atomic.Bool
+	// waitStartTime is zero unless each check since then has found another coordinator. Only runAutomaticCycles uses it.
+	waitStartTime time.Time
 
 	// cycleLock guards the fields up to mutex.
 	cycleLock *semaphore.Weighted
@@ -93,6 +97,7 @@ func (c *coordinator) runAutomaticCycles(ctx context.Context) {
 	for delay := c.config.Interval / checksPerInterval; retry.Sleep(ctx, delay) == nil; {
 		delay = c.config.Interval / checksPerInterval
 		if c.config.Members.GetSnapshot().SelectOwner(coordinatorKey) != c.config.Self {
+			c.waitStartTime = time.Time{}
 			continue
 		}
 		start := time.Now()
@@ -112,7 +117,11 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 	c.cancelAutomatic = cancel
 	c.mutex.Unlock()
 	isDue, err := c.isCycleDue(ctx)
-	if isDue && !c.hasOtherCoordinator(ctx) && c.cycleLock.TryAcquire(1) {
+	if isDue && c.hasOtherCoordinator(ctx) && !c.hasWaitExpired(ctx) {
+		return nil
+	}
+	c.waitStartTime = time.Time{}
+	if isDue && c.cycleLock.TryAcquire(1) {
 		defer c.cycleLock.Release(1)
 		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: min(c.config.Interval/2, maxAutomaticFloorDelay)})
 	}
@@ -140,6 +149,16 @@ func (c *coordinator) hasOtherCoordinator(ctx context.Context) bool {
 	}
 	calls.Wait()
 	return isFound.Load()
+}
+
+// hasWaitExpired starts or continues the wait for another coordinator, whose cycle may hang although its node answers.
+// After the timeout, this node has been the preferred coordinator for long enough to complete a cycle itself.
+func (c *coordinator) hasWaitExpired(ctx context.Context) bool {
+	if c.waitStartTime.IsZero() {
+		c.waitStartTime = time.Now()
+	}
+	last, err := GetLastReport(ctx, c.config.Catalog)
+	return err == nil && time.Since(c.waitStartTime) >= max(minSubstituteTimeout, idleRatio*last.Duration)
 }
 
 // isCycleDue reports whether the interval has passed and a cycle could find garbage.

@@ -111,3 +111,26 @@ func TestAutomaticCycleCompletesWhileThePreferredCoordinatorFlaps(t *testing.T) 
 		})
 	}
 }
+
+func TestAutomaticCycleReplacesTheHungCycleOfASubstitute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, func(config *Config) { config.Interval = DefaultInterval })
+		blocks, garbage := f.generateBlocks(20), f.generateBlocks(20)
+		f.createVolume(blocks)
+		f.putBlocks(garbage)
+		name := id.Node("n0")
+		if f.Members.GetSnapshot().SelectOwner(coordinatorKey) == name {
+			name = "n1"
+		}
+		substitute := f.getCollector(name).coordinator
+		go func() { // The end of the test cancels this cycle.
+			_, _ = substitute.runCycle(t.Context(), &cycle{config: substitute.config, floorDelay: MaxIdleInterval})
+		}()
+		time.Sleep(minSubstituteTimeout + DefaultInterval)
+		require.True(t, substitute.isRunning.Load())
+		for _, deleted := range garbage {
+			require.Empty(t, f.ListCopies(deleted.Hash))
+		}
+		require.NoError(t, f.checkCopies(blocks))
+	})
+}
