@@ -16,15 +16,18 @@ A block without a patch keeps its hash, and a get waits for holders that are dow
 The reply to a search says whether the node has a missing or unreadable disk. If a holder does, the patch is not replaced: the writes stay in the log,
 and destage retries. The error of the get names that node and the remedy.
 
+That was not enough. A node that starts on an empty directory, or without the `--extra-disk` flag, looks like one whose disk was replaced, and a holder that runs 0.2.0
+reports no missing disk: with four such nodes and an upgraded writer, 548 of 4,096 blocks stayed unreadable. No search can tell whether a disk will return.
+So only `volume salvage` replaces a patch, as only it gives up a lost log. The writer keeps retrying, and the salvaging node publishes the log, as it does for any writer
+that makes no progress. No format or message has changed.
+
 ## Cost
 
-Such a volume publishes nothing until the disk has returned or is removed from its node.
+Such a volume publishes nothing until the patch has returned or an administrator has run `volume salvage`, also after a real loss. Its snapshots, its restores and complete
+catalog backups fail meanwhile, and its writes wait once its log budget is full. The status and those errors name the remedy. A salvage covers only the writes before it,
+so a partial write to another lost patch needs another one. A salvage for any other purpose gives up those patches too.
 
-## Still open
-
-A node that starts on an empty directory, or without the `--extra-disk` flag, looks like one whose disk was replaced. If all three copies of a patch are absent in that way,
-a partial write still replaces it. Waiting there would block the salvage after every real loss.
-A holder that runs 0.2.0 does not report its missing disk either: with four such nodes and an upgraded writer, 548 of 4,096 blocks stayed unreadable.
+## Rejected designs
 
 A prototype appended the hash of the absent predecessor to a patch of version 2, kept the block's hash, and merged the chain in each read. It was rejected:
 
@@ -34,7 +37,10 @@ A prototype appended the hash of the absent predecessor to a patch of version 2,
   so they would retain the others forever, and report the lost ones in every scrub. This part was not built.
 - Earlier releases refuse version 2, so it needs a new cluster version, and does not help during an upgrade.
 
+Two other layouts were rejected without a prototype. Entries for the predecessors in unused indexes would appear in the index diffs of earlier releases. With the absent patch at the block's own index,
+a concurrent batch could publish an ordinary patch over it, and earlier releases would return the first patch's bytes as content.
+
 ## Test
 
-`TestPartialWriteKeepsAPatchOnAnUnreadableDisk` and `TestKnownIssuePartialWriteDropsAPatchOnDisksThatCountAsLost` in `internal/volume`,
+`TestPartialWriteKeepsAPatchOnAnUnreadableDisk` and `TestPartialWriteKeepsAPatchOnDisksThatCountAsLost` in `internal/volume`,
 and `TestNotFoundNamesAHolderWithAnUnreadableDisk` in `internal/pool`.

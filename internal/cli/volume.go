@@ -253,7 +253,8 @@ func newVolumeSalvageCommand(app *application) *cobra.Command {
 		Use:   "salvage NAME",
 		Short: "Accept the loss of a volume's newest writes (administrators only)",
 		Long: "Make a volume usable after three nodes have lost its log. The volume keeps its history up to the first\n" +
-			"lost write, and is left detached. Later writes are discarded permanently. A complete log is not changed.",
+			"lost write, and is left detached. Later writes are discarded permanently. A complete log is only published.\n" +
+			"If a partial write in the log needs a lost patch, that block is unreadable until it is written again.",
 		Example: "  varve volume salvage orders",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 	}

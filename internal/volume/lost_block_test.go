@@ -3,6 +3,7 @@ package volume_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
-	"github.com/varve-storage/varve/internal/testenv"
 	"github.com/varve-storage/varve/internal/volume/volumetest"
 )
 
@@ -82,37 +82,56 @@ func TestPartialWriteToALostPatchNeverExposesOlderBytes(t *testing.T) {
 	d.requireData(0, append(generateData(4, sectorSize), generateData(3, block.Size-sectorSize)...))
 }
 
-// writeDuringPatchAbsence writes a sector while gets of its block's patch fail with getErr, and returns the error of a later read.
-func writeDuringPatchAbsence(t *testing.T, getErr error) error {
-	f := newFixture(t, volumetest.Options{})
+// createPatchedDisk returns a disk whose first block has a patch, that patch's hash, and the block's content after a write to its second sector.
+func (f *fixture) createPatchedDisk() (disk, block.Hash, []byte) {
 	d, content := f.createStableDisk("data"), generateBlock(1)
 	d.writeData(0, content)
 	f.publishVolume("data")
 	sectors := generateData(2, 2*sectorSize)
 	patchHash := d.publishPatch(content, sectors[:sectorSize])
 	d.writeData(block.Size, content) // The patched block exists again.
-	require.NoError(t, getError(f.manager.Salvage(f.ctx, "data", false)))
-	var getCount atomic.Int32
-	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(_ context.Context, hash block.Hash, _ pool.GetOptions) error {
-		if hash == patchHash && getCount.Add(1) <= 4 { // An attempt to destage gets the patch twice.
-			return getErr
-		}
-		return nil
-	}})
-	d.writeData(sectorSize, sectors[sectorSize:])
-	require.NoError(t, getError(f.manager.Salvage(f.ctx, "data", false)))
-	if err := d.Read(f.ctx, 0, make([]byte, block.Size)); err != nil {
-		require.ErrorIs(t, err, pool.ErrNotFound)
-		return err
-	}
-	d.requireData(0, append(sectors, content[len(sectors):]...))
-	return nil
+	require.NoError(f.t, getError(f.manager.Salvage(f.ctx, "data", false)))
+	return d, patchHash, append(sectors, content[len(sectors):]...)
 }
 
 func TestPartialWriteKeepsAPatchOnAnUnreadableDisk(t *testing.T) {
-	require.NoError(t, writeDuringPatchAbsence(t, errors.Join(pool.ErrNotFound, pool.ErrUnreadableDisk)))
+	f := newFixture(t, volumetest.Options{})
+	d, patchHash, expected := f.createPatchedDisk()
+	var getCount atomic.Int32
+	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(_ context.Context, hash block.Hash, _ pool.GetOptions) error {
+		if hash == patchHash && getCount.Add(1) <= 4 { // An attempt to destage gets the patch twice.
+			return errors.Join(pool.ErrNotFound, pool.ErrUnreadableDisk)
+		}
+		return nil
+	}})
+	d.writeData(sectorSize, expected[sectorSize:2*sectorSize])
+	require.NoError(t, getError(f.manager.Salvage(f.ctx, "data", false)))
+	d.requireData(0, expected)
 }
 
-func TestKnownIssuePartialWriteDropsAPatchOnDisksThatCountAsLost(t *testing.T) {
-	testenv.ExpectFailure(t, writeDuringPatchAbsence(t, pool.ErrNotFound))
+func TestPartialWriteKeepsAPatchOnDisksThatCountAsLost(t *testing.T) {
+	for name, crashesWriter := range map[string]bool{"running writer": false, "crashed writer": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, volumetest.Options{})
+			d, patchHash, expected := f.createPatchedDisk()
+			f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(_ context.Context, hash block.Hash, _ pool.GetOptions) error {
+				if hash == patchHash {
+					return pool.ErrNotFound
+				}
+				return nil
+			}})
+			d.writeData(sectorSize, expected[sectorSize:2*sectorSize])
+			require.ErrorContains(t, getError(f.manager.Map(f.ctx, "data", block.Size, f.readInstant())), "varve volume salvage")
+			f.waitUntil("the stall names its remedy", func() bool {
+				return strings.Contains(strings.Join(f.Nodes[0].Manager.DetectStalls(), ""), "varve volume salvage")
+			})
+			if crashesWriter {
+				f.CrashNode(0)
+			}
+			f.Pool.SetHooks(pooltest.Hooks{})
+			f.publishVolume("data")
+			f.waitUntil("the stall has ended", func() bool { return crashesWriter || len(f.Nodes[0].Manager.DetectStalls()) == 0 })
+			f.attachVolume("data", 1).requireData(0, expected)
+		})
+	}
 }

@@ -7,10 +7,12 @@ import (
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 // Salvage accepts the loss of log records, and leaves the volume detached at the last
-// write before the first lost one. It changes nothing if the log is complete.
+// write before the first lost one. It only publishes a log that is complete.
+// It also accepts the loss of the patches that the partial writes in the log need.
 //
 // The instants at which lost writes may have existed are refused afterwards. With
 // acceptInexactTimes, those and all other ambiguous instants of the past select writes by their stamps.
@@ -21,6 +23,8 @@ func (f *Fencer) Salvage(ctx context.Context, name string, acceptInexactTimes bo
 	if err != nil {
 		return Info{}, err
 	}
+	// A writer that waits for a patch makes no progress, so this node publishes the log.
+	ctx = tail.WithAcceptedPatchLoss(ctx)
 	if err = f.publishUnlessLost(ctx, volume); errors.Is(err, ErrDataLost) {
 		err = f.salvageLog(ctx, volume)
 	}

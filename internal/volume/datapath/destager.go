@@ -282,6 +282,9 @@ func (d *destager) storeBatch(batch *frozenBatch) error {
 	d.mutex.Unlock()
 	stored, err := d.config.Destage.StoreBatch(ctx, batch.Batch, base, pool.PutOptions{Flow: d.tail.urgency.flow, MaxDelay: batch.maxPutDelay})
 	d.stopIfFatal(err)
+	d.mutex.Lock()
+	batch.storeError = err
+	d.mutex.Unlock()
 	if errors.Is(err, pool.ErrFull) {
 		d.mutex.Lock()
 		d.refusedBatchCount++

@@ -2,12 +2,14 @@ package datapath
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/varve-storage/varve/internal/blockio"
 	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/volume/tail"
 )
 
 const (
@@ -72,6 +74,8 @@ func (w *Writer) SampleStall() string {
 	switch {
 	case w.ctx.Err() != nil:
 		return ""
+	case len(w.tail.frozen) > 0 && errors.Is(w.tail.frozen[0].storeError, tail.ErrLostPatch):
+		return tail.ErrLostPatch.Error()
 	case writeWait >= RequestStallTimeout:
 		return fmt.Sprintf("writes have waited %s for %s", writeWait, writeCause)
 	case readWait >= RequestStallTimeout && !hasLease:

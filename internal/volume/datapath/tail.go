@@ -45,6 +45,8 @@ type frozenBatch struct {
 	// maxPutDelay is the pool.PutOptions.MaxDelay of that store.
 	maxPutDelay time.Duration
 	stored      *destage.StoredBatch
+	// storeError is the result of the last attempt of that store.
+	storeError error
 	// cancelStore ends the current attempt of that store. reclaimTime is the first request for its payloads.
 	cancelStore context.CancelFunc
 	reclaimTime time.Time

@@ -3,6 +3,7 @@ package tail
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sort"
 	"time"
 
@@ -131,18 +132,27 @@ func (i Image) readBases(ctx context.Context, bases []blockBase) error {
 	return group.Wait()
 }
 
+// ErrLostPatch reports a partial write that stays in the log because no node has the patch of its block.
+var ErrLostPatch = errors.New("a partial write needs a lost patch (start its nodes with their disks, or accept the loss with `varve volume salvage`)")
+
+type acceptedPatchLossKey struct{}
+
+// WithAcceptedPatchLoss returns a context under which Resolve replaces a lost patch instead of returning ErrLostPatch.
+func WithAcceptedPatchLoss(ctx context.Context) context.Context {
+	return context.WithValue(ctx, acceptedPatchLossKey{}, true)
+}
+
 // patchLostBases lets the writes to lost blocks be published. Reads of such a block fail until all its bytes are written again.
 func (i Image) patchLostBases(ctx context.Context, bases []blockBase) (err error) {
-	var readError error
+	var readError, patchError error
 	for index := range bases {
 		base := &bases[index]
 		if base.readError == nil {
 			continue
 		}
 		readError = base.readError
-		// The replacement of a patch is permanent, so the writes stay in the log while a disk can return with it.
 		if base.state.patch, err = i.collectPatch(ctx, base); errors.Is(err, pool.ErrNotFound) && !errors.Is(err, pool.ErrUnreadableDisk) {
-			base.state.patch, base.state.hasLostPatch = newPatch().addSources(base.sources), true
+			base.state.patch, base.state.hasLostPatch, patchError = newPatch().addSources(base.sources), true, err
 		} else if err != nil {
 			return err
 		}
@@ -152,6 +162,10 @@ func (i Image) patchLostBases(ctx context.Context, bases []blockBase) (err error
 	}
 	if err := i.ConfirmView(ctx); err != nil {
 		return errors.Join(readError, err)
+	}
+	// The replacement of a patch is permanent, and a node that started without its disk can still return with it.
+	if patchError != nil && ctx.Value(acceptedPatchLossKey{}) == nil {
+		return fmt.Errorf("%w: %w", ErrLostPatch, patchError)
 	}
 	return nil
 }
