@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -20,7 +21,11 @@ import (
 	"github.com/varve-storage/varve/internal/units"
 )
 
-const moveProgressInterval = 2 * time.Second
+const (
+	moveProgressInterval = 2 * time.Second
+	// abortConcurrency exceeds the 32 volumes that one command has in state leaving, whose aborts wait for the destination.
+	abortConcurrency = 128
+)
 
 func newVolumeMoveCommand(app *application) *cobra.Command {
 	var (
@@ -160,14 +165,25 @@ func checkGroupHasStayed(ctx context.Context, cluster *client.Client, selector s
 	return err
 }
 
-func abortMoves(ctx context.Context, cluster *client.Client, names []string) (volumes []*varvev1.Volume, err error) {
-	for _, name := range names {
-		volume, abortErr := cluster.AbortMove(ctx, &varvev1.AbortMoveRequest{Name: name})
-		if volumes = append(volumes, volume); abortErr != nil {
-			err = errors.Join(err, errors.New(describeError(abortErr)))
-		}
+// abortMoves starts with the last name, because a cut-over starts with the first, and aborts that follow it stop nothing.
+func abortMoves(ctx context.Context, cluster *client.Client, names []string) ([]*varvev1.Volume, error) {
+	volumes, errs, indexes := make([]*varvev1.Volume, len(names)), make([]error, len(names)), make([]int, len(names))
+	for index := range indexes {
+		indexes[index] = index
 	}
-	return volumes, err
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(names[b], names[a]) })
+	var group errgroup.Group
+	group.SetLimit(abortConcurrency)
+	for _, index := range indexes {
+		group.Go(func() (err error) {
+			if volumes[index], err = cluster.AbortMove(ctx, &varvev1.AbortMoveRequest{Name: names[index]}); err != nil {
+				errs[index] = errors.New(describeError(err))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // errs has the errors.
+	return volumes, errors.Join(errs...)
 }
 
 // moveVolumes returns the volumes as the destination has them.

@@ -11,7 +11,10 @@ import (
 	"github.com/varve-storage/varve/internal/volume"
 )
 
-const reasonAborted = "it was aborted by a command"
+const (
+	reasonAborted           = "it was aborted by a command"
+	abortListingConcurrency = 8
+)
 
 // Commit fences the writers of prepared moves, and returns once their destinations
 // can attach the volumes. From the fence on, a move finishes without its caller.
@@ -101,14 +104,11 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 	if err := s.Registry.RecordAbort(ctx, name, s.readTime()); err != nil {
 		return err
 	}
-	moves, err := s.Registry.ListMoves(ctx, false)
+	moves, err := s.listMovesForAbort(ctx, name, false)
 	if err != nil {
 		return err
 	}
 	for _, move := range moves {
-		if move.Direction != registry.Outgoing || move.Name != name {
-			continue
-		}
 		if _, err := s.Registry.UpdateMove(ctx, move.ID, s.requestAbort); err != nil {
 			return err
 		}
@@ -117,13 +117,28 @@ func (s *Service) Abort(ctx context.Context, name string) error {
 		}
 	}
 	if _, err = s.Volumes.Get(ctx, name); err != nil {
-		moves, _ := s.Registry.ListMoves(ctx, true) // They only improve the message.
+		moves, _ := s.listMovesForAbort(ctx, name, true) // They only improve the message.
 		if last := findLastOutgoingMove(moves, name); last.State.IsImported() {
 			return fmt.Errorf("%w: cluster %q already owns volume %q; run `varve --cluster %s volume move %s --to %s` to move it back",
 				ErrWrongState, last.Peer, name, last.Peer, name, s.Cluster)
 		}
 	}
 	return err
+}
+
+// listMovesForAbort returns the outgoing moves of the volumes called name.
+func (s *Service) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
+	if err := s.abortListingSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.abortListingSlots.Release(1)
+	moves, err := s.Registry.ListMoves(ctx, includeClosed)
+	for _, move := range moves {
+		if move.Direction == registry.Outgoing && move.Name == name {
+			selected = append(selected, move)
+		}
+	}
+	return selected, err
 }
 
 // requestAbort needs no answer from the destination only if the volume was never offered.

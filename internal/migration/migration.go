@@ -18,6 +18,7 @@ import (
 	"net"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
@@ -76,6 +77,8 @@ type Service struct {
 	Config
 	hydration hydration.Config
 	steps     stepTracker
+	// abortListingSlots bounds the memory of concurrent calls of Abort.
+	abortListingSlots *semaphore.Weighted
 }
 
 // NewService registers the service's methods on config.Link.
@@ -93,6 +96,7 @@ func newBaseService(config Config) *Service {
 		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
 	}}
 	s.steps.steps, s.hydration.OnProgress = map[stepKey]stepProgress{}, s.steps.recordStoredBatch
+	s.abortListingSlots = semaphore.NewWeighted(abortListingConcurrency)
 	s.registerHandlers()
 	return s
 }
