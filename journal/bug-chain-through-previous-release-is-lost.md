@@ -19,6 +19,6 @@ The first version failed twice in the package's fixture:
 - Cluster b hydrated only the volume's root and released a, so c lost the snapshots that a had taken since its backup. The nodes of a source now record the roots of a departure's snapshots, and a adds them to b's hydration. Delaying a's answer until c has verified was rejected, because the blocked calls could starve the merge.
 - When c refused the move for lack of blocks, b recovered the incomplete volume from the manifest, and its own hydration never ended. Cluster c now also releases that move.
 
-**Cost:** two more calls per page of such a history, and up to 2,048 roots in a node's record of a hydrating departure. If a has [neither that record nor a replica](bug-restored-chain-loses-snapshots.md), or beyond that number, c can lose those snapshots, and reports it. If blocks are lost in addition, b's hydration from a can block.
+**Cost:** two more calls per page of such a history, and the roots in a node's record of a hydrating departure. If a has [neither that record nor a replica](bug-restored-chain-loses-snapshots.md), c can lose some of those snapshots, and reports it. If blocks are lost in addition, b's hydration from a can block.
 
 **Test:** `TestRestoreRecoversAChainThroughASourceOfRelease020`, `TestRestoreRefusesASourceOfRelease020ThatLacksBlocks`, `TestRestoreOfAllClustersRecoversAChainThroughRelease020`.

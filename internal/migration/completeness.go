@@ -8,10 +8,12 @@ import (
 
 	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/migration/gateway"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/timeindex"
 )
 
 const hashesPerPresenceCheck = 16384
@@ -101,21 +103,74 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 }
 
 // removeUnservedRoots returns manifest without the snapshots that the source of remote cannot complete, or nil if that applies to the volume.
-// It creates the incoming move, through which it reads.
+// It keeps those that rebuildSnapshot replaces. It creates the incoming move, through which it reads.
 func (m *merger) removeUnservedRoots(ctx context.Context, remote registry.Move, manifest registry.Manifest) (*registry.Manifest, error) {
 	if _, err := m.createIncomingMove(ctx, remote.Peer, remote.PeerIdentity, remote.Proposal, catalog.RequireRestore(m.restore)); err != nil {
 		return nil, err
 	}
+	var rebuiltSnapshots []catalog.Snapshot // Their blocks are new, or verified with the volume's root.
 	for {
 		root, err := m.findIncompleteRoot(ctx, manifest, remote.ID)
 		if err != nil || root == manifest.Volume.Root {
 			return nil, err
 		}
 		if root.IsZero() {
+			manifest.Snapshots = registry.NewManifest(manifest.Volume, slices.Concat(manifest.Snapshots, rebuiltSnapshots)).Snapshots
 			return &manifest, nil
+		}
+		for _, snapshot := range manifest.Snapshots {
+			if snapshot.Root != root || !isRestorable(manifest.Volume, snapshot.Time) {
+				continue
+			}
+			switch rebuilt, err := m.rebuildSnapshot(ctx, remote.ID, manifest.Volume.Root, snapshot); {
+			case err == nil:
+				rebuiltSnapshots = append(rebuiltSnapshots, rebuilt)
+			case errors.Is(err, timeindex.ErrBeforeHorizon), errors.Is(err, pool.ErrFull): // No garbage is collected until the merge has ended.
+			default:
+				return nil, err
+			}
 		}
 		manifest.Snapshots = slices.DeleteFunc(slices.Clone(manifest.Snapshots), func(snapshot catalog.Snapshot) bool { return snapshot.Root == root })
 	}
+}
+
+func isRestorable(sealed catalog.Volume, instant clock.Timestamp) bool {
+	return isRetained(sealed, instant) && instant <= sealed.PublishedTime &&
+		!slices.ContainsFunc(sealed.AmbiguousTimes, func(ambiguous clock.Interval) bool { return ambiguous.Contains(instant) })
+}
+
+// rebuildSnapshot returns snapshot with a new root, of the state that volumeRoot has at snapshot.Time. It gets another name
+// unless the roots are equal, because after a clock step a snapshot of the present need not be the state at its time.
+func (m *merger) rebuildSnapshot(ctx context.Context, moveID id.Move, volumeRoot block.Hash, snapshot catalog.Snapshot) (catalog.Snapshot, error) {
+	if err := m.Pool.RefreshGeneration(ctx); err != nil {
+		return snapshot, err
+	}
+	index, err := m.openIndex(ctx, volumeRoot, []id.Move{moveID}, pool.GetOptions{})
+	if err != nil {
+		return snapshot, err
+	}
+	view, err := index.GetViewAt(ctx, snapshot.Time)
+	if err != nil {
+		return snapshot, err
+	}
+	if index, err = m.openIndex(ctx, block.Hash{}, []id.Move{moveID}, pool.GetOptions{}); err != nil {
+		return snapshot, err
+	}
+	update, err := index.Prepare(ctx, timeindex.Change{Time: snapshot.Time, RestoreTo: view})
+	if err == nil && update.Root != snapshot.Root {
+		snapshot.Name = formatRecoveredName(snapshot.Name, id.Move(derivePinID(moveID, snapshot.Name))) // Truncated names stay distinct.
+		snapshot.Root, snapshot.SizeBytes = update.Root, view.SizeBytes()
+	}
+	return snapshot, err
+}
+
+// lacksSnapshots reports whether a snapshot of handedOver is absent from manifest, or has another name in it.
+func lacksSnapshots(manifest, handedOver *registry.Manifest) bool {
+	isPresent := map[string]bool{}
+	for _, snapshot := range manifest.Snapshots {
+		isPresent[snapshot.Name] = true
+	}
+	return slices.ContainsFunc(handedOver.Snapshots, func(snapshot catalog.Snapshot) bool { return !isPresent[snapshot.Name] })
 }
 
 // checkBlocksStored transfers only the blocks that no owner confirms. Generation 0 changes no stamp.

@@ -159,7 +159,7 @@ func (m *merger) repeatImport(ctx context.Context, remote registry.Move) error {
 		move.IsSourceReleased, move.IsIncomplete = !remote.State.NeedsSource(), incompleteRoot == record.Root
 	}
 	acceptMove := m.acceptMove(move, record.Root, editMove)
-	isPartlyLost := !incompleteRoot.IsZero() || handedOver.IsTruncated || len(manifest.Snapshots) < len(handedOver.Snapshots)
+	isPartlyLost := !incompleteRoot.IsZero() || handedOver.IsTruncated || lacksSnapshots(manifest, handedOver)
 	if isPartlyLost {
 		m.Logger.Warn("a volume that arrived after the backup lacks blocks or snapshots", "volume", move.Name, "move", move.ID, "root", incompleteRoot)
 	}

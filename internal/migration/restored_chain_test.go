@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/catalog"
+	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/migration/registry"
 	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/volume"
 )
 
 // runWithThreeClusters pairs a, b and c, which do not hydrate, and backs them up while a has the volume.
@@ -232,20 +236,90 @@ func TestRestoreWithAReplicaKeepsTheSnapshotsOfAChain(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoredChainLosesSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
+// writeAndExpire adds a snapshot whose block is in no instant of the history.
+func (r *scenarioRun) writeAndExpire() {
+	r.writeAndSnapshot(r.owner)
+	expiredNumber := r.getLastWriteNumber()
+	r.writeAndSnapshot(r.owner)
+	times := clock.OpenInterval{From: r.instants[expiredNumber-1], To: r.instants[expiredNumber+1]}
+	_, err := r.owner.Volumes.Expire(r.ctx, volume.ExpireRequest{Name: volumeName, Expiry: catalog.VolumeExpiry{Times: times}})
+	require.NoError(r.t, err)
+}
+
+// restoreChainWithoutRecords is restoreChainThroughRelease020 for a first source that ran release 0.2.0 too.
+func (r *scenarioRun) restoreChainWithoutRecords() {
+	r.restoreChainThroughRelease020(func(disk vfs.FS, _ catalog.Backup) { require.NoError(r.t, disk.RemoveAll("/membership/moves")) })
+}
+
+// listLostSnapshots requires that the others are exact, and that the status warns if and only if one is lost.
+func (r *scenarioRun) listLostSnapshots() (lostNumbers []int) {
+	for expected := 1; expected <= r.getLastWriteNumber(); expected++ {
+		actual, err := r.readWriteNumber(r.getOnlyCopy(), volume.Instant{Snapshot: fmt.Sprint(expected)})
+		if errors.Is(err, volume.ErrNotFound) {
+			lostNumbers = append(lostNumbers, expected)
+			continue
+		}
+		require.NoError(r.t, err)
+		require.Equal(r.t, expected, actual)
+	}
+	warning, err := r.owner.DescribeRestoreWait(r.ctx)
+	require.NoError(r.t, err)
+	require.Equal(r.t, len(lostNumbers) > 0, strings.Contains(warning, "could not recover"), "lost snapshots %v, warning %q", lostNumbers, warning)
+	return lostNumbers
+}
+
+func TestRestoredChainKeepsMoreSnapshotsThanOneRecordHolds(t *testing.T) {
+	const addedCount = 2048
 	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.restoreChainThroughRelease020(func(disk vfs.FS, _ catalog.Backup) {
-			require.NoError(r.t, disk.RemoveAll("/membership/moves")) // Release 0.2.0 writes no such records.
-		})
-		r.requireExactHistory(r.getOnlyCopy(), r.getLastWriteNumber())
+		r.writeAndExpire()
+		newest, err := r.owner.Catalog.GetSnapshot(r.ctx, r.getOnlyCopy().record.ID, fmt.Sprint(r.getLastWriteNumber()))
+		require.NoError(r.t, err)
+		for index := range addedCount {
+			newest.Name = fmt.Sprint("copy-", index)
+			require.NoError(r.t, r.owner.Catalog.CreateSnapshot(r.ctx, newest))
+		}
+		r.restoreChainThroughRelease020(func(vfs.FS, catalog.Backup) {})
+		require.Empty(r.t, r.listLostSnapshots())
+	})
+}
+
+func TestRestoredChainRebuildsTheSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.restoreChainWithoutRecords()
+		r.requireEveryWrite()
+		require.Empty(r.t, r.listLostSnapshots())
+	})
+}
+
+func TestRestoredChainRenamesASnapshotThatItRebuildsWithAnotherRoot(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.writeAndSnapshot(r.owner)
+		// After a clock step, a snapshot of the present need not be the state at its time.
+		require.NoError(r.t, r.owner.Catalog.UpdateSnapshot(r.ctx, r.getOnlyCopy().record.ID, "2", func(snapshot *catalog.Snapshot) error {
+			snapshot.Time = r.instants[1]
+			return nil
+		}))
+		r.restoreChainWithoutRecords()
+		require.Equal(r.t, []int{2}, r.listLostSnapshots())
+		r.requireNoLeftovers()
 		snapshots, err := r.owner.Volumes.ListSnapshots(r.ctx, volumeName)
 		require.NoError(r.t, err)
+		snapshots = slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool { return !strings.HasPrefix(snapshot.Name, "2-") })
+		require.Len(r.t, snapshots, 1)
+		writeNumber, err := r.readWriteNumber(r.getOnlyCopy(), volume.Instant{Snapshot: snapshots[0].Name})
+		require.NoError(r.t, err)
+		require.Equal(r.t, 1, writeNumber)
+	})
+}
+
+func TestKnownIssueRestoredChainLosesSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
+	runWithThreeClusters(t, func(r *scenarioRun) {
+		r.writeAndExpire()
+		r.restoreChainWithoutRecords()
 		var violation error
-		if len(snapshots) != r.getLastWriteNumber() {
-			warning, err := r.owner.DescribeRestoreWait(r.ctx)
-			require.NoError(r.t, err)
-			require.Contains(r.t, warning, "could not recover")
-			violation = fmt.Errorf("volume %q has %d snapshots, expected %d", volumeName, len(snapshots), r.getLastWriteNumber())
+		if lostNumbers := r.listLostSnapshots(); len(lostNumbers) > 0 {
+			require.Equal(r.t, []int{2}, lostNumbers)
+			violation = fmt.Errorf("volume %q lacks the snapshot of an expired instant", volumeName)
 		}
 		testenv.ExpectFailure(r.t, violation)
 	})

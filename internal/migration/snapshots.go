@@ -47,10 +47,11 @@ func (s *Service) appendRecordedSnapshots(ctx context.Context, snapshots []catal
 			newest = recorded
 		}
 	}
-	for _, root := range newest.SnapshotRoots {
+	roots, rootsErr := s.Registry.ListRecordedRoots(ctx, newest)
+	for _, root := range roots {
 		snapshots = append(snapshots, catalog.Snapshot{Root: root})
 	}
-	return snapshots, err
+	return snapshots, errors.Join(err, rootsErr)
 }
 
 // listSourceSnapshots also returns those that were deleted here since, because a clone may still need their blocks.

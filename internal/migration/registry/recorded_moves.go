@@ -26,7 +26,7 @@ const (
 	recordRetryDelay   = time.Minute
 	// recordExpiryMargin exceeds the time from Move.ImportedAt to the commit that stores it.
 	recordExpiryMargin = time.Hour
-	// maxRecordedRootCount bounds the size of a RecordedMove in the catalog.
+	// maxRecordedRootCount bounds the size of a RecordedMove, and of each page of its OlderSnapshotRoots, in the catalog.
 	maxRecordedRootCount = 2048
 
 	confirmedRestoreKey = "last"
@@ -40,6 +40,8 @@ type RecordedMove struct {
 	Manifest *Manifest `cbor:",omitempty"`
 	// SnapshotRoots are those of the newest maxRecordedRootCount snapshots of an outgoing move that is Hydrating.
 	SnapshotRoots []block.Hash `cbor:",omitempty"`
+	// OlderSnapshotRoots are those of the others. Only a node's file has the field; see ListRecordedRoots.
+	OlderSnapshotRoots []block.Hash `cbor:",omitempty"`
 	// Revision is that of the record of Move.
 	Revision id.Revision
 	// RestoreTime is that of the restore to which a node has reported the move. It is zero in the node's file.
@@ -65,10 +67,15 @@ func (k *KnownPeers) saveMove(record catalog.Record[Move], manifest *Manifest, s
 	}
 	recorded := RecordedMove{Move: record.Value, Revision: record.Revision}
 	if recorded.Move.isHydratingDeparture() {
-		slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int { return cmp.Compare(b.Time, a.Time) })
-		for _, snapshot := range snapshots[:min(len(snapshots), maxRecordedRootCount)] {
-			recorded.SnapshotRoots = append(recorded.SnapshotRoots, snapshot.Root)
+		slices.SortFunc(snapshots, func(a, b catalog.Snapshot) int {
+			return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(a.Name, b.Name))
+		})
+		var roots []block.Hash
+		for _, snapshot := range snapshots {
+			roots = append(roots, snapshot.Root)
 		}
+		newestCount := min(len(roots), maxRecordedRootCount)
+		recorded.SnapshotRoots, recorded.OlderSnapshotRoots = roots[:newestCount], roots[newestCount:]
 	}
 	if recorded.Move.Departed = nil; recorded.Move.Direction == Incoming {
 		recorded.Manifest = manifest
@@ -302,7 +309,10 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 		if err := r.StoreManifestPages(ctx, recorded.Move.ID, recorded.Manifest); err != nil {
 			return err
 		}
-		recorded.RestoreTime = restore.Time
+		if err := r.storeOlderRoots(ctx, recorded); err != nil {
+			return err
+		}
+		recorded.RestoreTime, recorded.OlderSnapshotRoots = restore.Time, nil
 		recorded.Manifest, _ = recorded.Manifest.SplitPages()
 		_, err = r.catalog.Transact(ctx, func(tx *catalog.Transaction) error {
 			stored, exists, err := r.recordedMoves.Read(tx, recorded.Move.ID.String())
@@ -320,6 +330,30 @@ func (r *Registry) reportRecordedMoves(ctx context.Context) error {
 		return err
 	}
 	return r.catalog.MarkVolumesUnconfirmed(ctx, restore)
+}
+
+// storeOlderRoots must precede the report of recorded, because one transaction cannot hold its pages.
+func (r *Registry) storeOlderRoots(ctx context.Context, recorded RecordedMove) error {
+	for index, page := range slices.Collect(slices.Chunk(recorded.OlderSnapshotRoots, maxRecordedRootCount)) {
+		if _, err := r.catalog.Transact(ctx, r.recordedRoots.PutRecord(getManifestPageKey(recorded.Move.ID, index), page)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListRecordedRoots returns the roots of all snapshots of a result of ListRecordedMoves, newest first.
+func (r *Registry) ListRecordedRoots(ctx context.Context, recorded RecordedMove) ([]block.Hash, error) {
+	roots := slices.Clone(recorded.SnapshotRoots)
+	for index := 0; ; index++ {
+		page, err := r.recordedRoots.Get(ctx, getManifestPageKey(recorded.Move.ID, index))
+		if errors.Is(err, catalog.ErrNotFound) {
+			return roots, nil
+		} else if err != nil {
+			return nil, err
+		}
+		roots = append(roots, page.Value...)
+	}
 }
 
 // SetRestoreConfirmed is a step of the transaction that confirms restore. Later restores then ignore the moves that it has merged.

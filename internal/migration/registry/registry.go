@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/varve-storage/varve/internal/block"
 	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/clock"
 	"github.com/varve-storage/varve/internal/id"
@@ -49,6 +50,7 @@ type Registry struct {
 	manifestPages *catalog.Collection[[]catalog.Snapshot]
 	expiryCounts  *catalog.Collection[uint64]
 	recordedMoves *catalog.Collection[RecordedMove]
+	recordedRoots *catalog.Collection[[]block.Hash]
 	lostImports   *catalog.Collection[LostImport]
 	// confirmedRestores has the Time of the last restore that was confirmed, under confirmedRestoreKey.
 	confirmedRestores *catalog.Collection[clock.Timestamp]
@@ -76,6 +78,7 @@ func New(metadata *catalog.Catalog) *Registry {
 		manifestPages:   catalog.NewCollection[[]catalog.Snapshot](metadata, manifestPageCollection),
 		expiryCounts:    catalog.NewCollection[uint64](metadata, "move-expiries"),
 		recordedMoves:   catalog.NewCollection[RecordedMove](metadata, "restore-move"),
+		recordedRoots:   catalog.NewCollection[[]block.Hash](metadata, "restore-move-roots"),
 		lostImports:     catalog.NewCollection[LostImport](metadata, "restore-lost-import"),
 		changed:         make(chan struct{}),
 		unrecordedMoves: map[id.Move]bool{},
