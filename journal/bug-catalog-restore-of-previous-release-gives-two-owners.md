@@ -22,6 +22,19 @@ One case remains: no replica survives, and no voter keeps an audit record of the
 | Take a call from an unknown peer as a report of it | A peer on 0.1.0 makes no calls, others may call after the attach, and an unpaired cluster could stop all attaches. |
 | Search the audit logs of the other nodes | Clients prefer the configured voters, so these rarely have the record. |
 
+## No complete fix exists
+
+Two histories of cluster a on 0.1.0 start at one backup, which has the detached volume v and no peer:
+
+| History | Since the backup | Required after `cluster restore --no-peers` |
+| --- | --- | --- |
+| 1 | One voter serves a pairing with b, and a move of v. | v must not attach. |
+| 2 | Nothing happens. | v must attach under its name. |
+
+In both, that voter loses its disk, the others lose their replicas, and b is unreachable. Release 0.1.0 records a pairing and a move only in the catalog and in the serving node's audit log, and the backup has pinned v's blocks. So a has the same records and receives the same messages in both. Any rule gives two owners in the first history, or withholds every volume of an unpaired cluster in the second. Only the operator knows the difference, and `--peers` asks for it.
+
+The argument does not cover a record that survives only in a non-voter's audit log. That search remains unimplemented.
+
 ## Cost
 
 The command reads the audit log once. A peer that was paired and unpaired since the backup must be unpaired again, as on newer disks.

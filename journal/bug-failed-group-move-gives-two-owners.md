@@ -22,4 +22,15 @@ Suspected by a model reading the code, and reproduced with 0.2.0. Volumes left u
 | The backup predates the pairing, and no log has both requests with success. | It would rename the volume of each refused move, although the same peer is paired again and answers. |
 | The backup was taken during the warm-up of a group whose commit failed. | The commit does not show its release, so each loss of a peer during a warm-up would rename the group. |
 
-**Test:** `TestAuditedCommitCountsForAWarmingMoveOfTheBackup`, `TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation`, `TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere`, `TestAuditedDepartureCountsWithoutItsPeerInTheBackup`.
+**No fix exists for a lost log or a truncated name.** Two histories of cluster a on 0.2.0 start at one backup, which has the detached volume v and the peer b:
+
+| History | Since the backup | Required after the restore |
+| --- | --- | --- |
+| 1 | Volume v moves to b, which unpairs a and keeps running. | v must not attach under its name. |
+| 2 | Volume v stays, and b is destroyed. | v must attach under its name. |
+
+In both, a loses all replicas and the disk of the node that serves its commands, and the operator unpairs b or pairs a new cluster of that name. For the truncation, let the log survive, and let both histories move groups that differ only after the record's 1,024 bytes. Release 0.2.0 records a move nowhere else, the backup has pinned v's blocks, and the former b neither calls nor answers a. So nothing that a can read tells whether v has left. Any rule gives two owners in the first history, or renames every volume of a cluster that has merely lost its peer in the second.
+
+In the table's other cases some evidence survives, so they are trade-offs and this argument does not cover them.
+
+**Test:** `TestKnownIssueUnrecordedDepartureToAReplacedPeerGivesTwoOwners`, `TestAuditedCommitCountsForAWarmingMoveOfTheBackup`, `TestAuditedGroupCommitCountsDespiteAnErrorOrATruncation`, `TestAuditedPrepareOfAnEarlierReleaseMayBeCommittedElsewhere`, `TestAuditedDepartureCountsWithoutItsPeerInTheBackup`.
