@@ -44,6 +44,17 @@ type departures struct {
 	hydratingByVolume map[id.Volume]id.Move
 	// isUnverifiedByName is the result of findUnverifiedDepartures.
 	isUnverifiedByName map[string]bool
+	// lostTimeByName is the timeByName of the result of listLostDepartures.
+	lostTimeByName map[string]clock.Timestamp
+}
+
+// selectRecoveredName returns preferredName, unless a volume has left this cluster under it. An earlier recovery of the same state
+// can have had that name, and no claims were collected for it. The other name is unique to record and restore.
+func (d departures) selectRecoveredName(preferredName string, record catalog.Volume, restore catalog.Restore) string {
+	if d.timeByName[preferredName] == 0 && d.lostTimeByName[preferredName] == 0 {
+		return preferredName
+	}
+	return formatRecoveredName(getLineage(record).Name, id.Move(derivePinID(id.Move(restore.Time), record.ID.String())))
 }
 
 func findDepartures(moves []registry.Move) departures {
@@ -81,10 +92,12 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 	}
 	moves, movesErr := s.Registry.ListMoves(ctx, true)
 	peers, peersErr := s.Registry.ListPeers(ctx)
-	if err := errors.Join(movesErr, peersErr); err != nil {
+	lostMoves, lostErr := s.listLostDepartures(ctx)
+	if err := errors.Join(movesErr, peersErr, lostErr); err != nil {
 		return err
 	}
 	departed := findDepartures(moves)
+	departed.lostTimeByName = findDepartures(lostMoves).timeByName
 	departed.isUnverifiedByName = findUnverifiedDepartures(moves, peers, restore)
 	var claimants []catalog.Volume
 	for _, decided := range decisions {
@@ -96,7 +109,7 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 	// The removals have freed their names. Of two volumes that claim one, the newer gets it.
 	slices.SortFunc(claimants, func(a, b catalog.Volume) int { return cmp.Compare(b.PublishedTime, a.PublishedTime) })
 	for _, record := range claimants {
-		err = errors.Join(err, s.confirmClaimedName(ctx, record, restore))
+		err = errors.Join(err, s.confirmClaimedName(ctx, record, restore, departed))
 	}
 	return err
 }
@@ -224,7 +237,7 @@ func (s *Service) applyDecision(ctx context.Context, decided decision, restore c
 		s.Logger.Warn("removing a restored copy of a volume that has another owner", "volume", name, "cluster", decided.cause.Cluster)
 		return s.removeUnconfirmedVolume(ctx, record, departed.hydratingByVolume[record.ID])
 	case decided.verdict != verdictOwn:
-		newName := formatRecoveredName(name, cmp.Or(decided.cause.Move, id.Move(record.ID)))
+		newName := departed.selectRecoveredName(formatRecoveredName(name, cmp.Or(decided.cause.Move, id.Move(record.ID))), record, restore)
 		s.Logger.Warn("renaming a restored volume that may have another owner", "volume", name, "name", newName, "cluster", decided.cause.Cluster)
 		fenced, err := s.Volumes.Fence(ctx, record, func(current *catalog.Volume) error { return checkUnconfirmed(*current) })
 		if err != nil {
@@ -237,15 +250,15 @@ func (s *Service) applyDecision(ctx context.Context, decided decision, restore c
 	return nil
 }
 
-// confirmClaimedName keeps the present name of record if a confirmed volume has its ClaimedName.
-func (s *Service) confirmClaimedName(ctx context.Context, record catalog.Volume, restore catalog.Restore) error {
+// confirmClaimedName gives record a recovered name if a confirmed volume has its ClaimedName.
+func (s *Service) confirmClaimedName(ctx context.Context, record catalog.Volume, restore catalog.Restore, departed departures) error {
 	switch holder, err := s.Catalog.GetVolumeByName(ctx, record.ClaimedName); {
 	case errors.Is(err, catalog.ErrNotFound):
 		return s.confirmVolume(ctx, record, record.ClaimedName, restore)
 	case err != nil || holder.Leaving == catalog.UnconfirmedMove:
 		return cmp.Or(err, fmt.Errorf("%w: an unconfirmed volume has the name %q", ErrWrongState, holder.Name))
 	default:
-		return s.confirmVolume(ctx, record, record.Name, restore)
+		return s.confirmVolume(ctx, record, departed.selectRecoveredName(record.Name, record, restore), restore)
 	}
 }
 

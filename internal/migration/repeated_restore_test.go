@@ -329,3 +329,57 @@ func TestRepeatedSimultaneousRestoreLeavesNoDuplicate(t *testing.T) {
 		m.requireExactHistory(owners[0], 1)
 	})
 }
+
+func TestRestoreDoesNotReuseARecoveredNameThatHasMovedAway(t *testing.T) {
+	// Each function leaves a volume with a recovered name in cluster a.
+	recoveries := map[string]func(m *volumeModel, a, b *testCluster, backup catalog.Backup){
+		"untraceable": func(m *volumeModel, a, b *testCluster, backup catalog.Backup) {
+			m.moveAndSettle(a, "b")
+			require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+			m.restoreWithoutPeer(a, backup, "b")
+		},
+		"name conflict": func(m *volumeModel, a, b *testCluster, backup catalog.Backup) {
+			m.purgeVolume(a)
+			*m = *m.createVolume(b)
+			m.writeAndSnapshot(b)
+			m.moveAndSettle(b, "a")
+			a.crashAndRestore(backup)
+			m.waitUntilSettled()
+		},
+	}
+	for recoveryName, recoverVolume := range recoveries {
+		for _, restoredNames := range []string{"a", "ac"} {
+			t.Run(recoveryName+"/"+restoredNames, func(t *testing.T) {
+				runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+					c := m.startCluster(&testCluster{name: "c"})
+					m.pairClusters(a, c)
+					r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), c: c.createBackup()}}
+					recoverVolume(m, a, b, r.backups[a])
+					for departureCount := 1; departureCount <= 2; departureCount++ {
+						_, renamed := m.listCopies()
+						moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{renamed[0].record.Name}, Peer: "c"})
+						require.NoError(m.t, err)
+						_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+						require.NoError(m.t, err)
+						m.waitUntilSettled()
+						time.Sleep(time.Second) // The nodes record the move in the background.
+						if r.restartClusters(restoredNames); recoveryName == "untraceable" {
+							require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+						}
+						m.waitUntilSettled()
+
+						_, renamed = m.listCopies()
+						require.Equal(m.t, departureCount+1, len(renamed))
+						clusterByName := map[string]string{}
+						for _, target := range renamed {
+							require.NotContains(m.t, clusterByName, target.record.Name)
+							clusterByName[target.record.Name] = target.cluster.name
+							m.requireExactHistory(target, 1)
+						}
+						require.Equal(m.t, "c", clusterByName[moves[0].Name])
+					}
+				})
+			})
+		}
+	}
+}
