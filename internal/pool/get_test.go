@@ -21,6 +21,7 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 	"github.com/varve-storage/varve/internal/pool"
 	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/testenv"
 )
 
 // Tests that count requests or delays use synctest, so that a loaded machine causes no hedges.
@@ -146,6 +147,28 @@ func TestNotFoundNamesAHolderWithAnUnreadableDisk(t *testing.T) {
 			require.ErrorContains(t, err, "node "+string(holders[4]))
 		}
 	}
+}
+
+func TestKnownIssueGetDoesNotWaitForDisksThatWereMissingAtTheStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		blocks := f.putBlocks(holders[4], 1, 1)
+		require.ElementsMatch(t, holders[:3], f.ListCopies(blocks[0].Hash))
+		for _, name := range holders[:3] {
+			f.GetNode(name).HasUnreadableDisk.Store(true)
+		}
+		// A store is opened without the directory of a missing disk.
+		f.hooks.Store(&storeHooks{beforeGet: func(id.Node) error { return blockstore.ErrNotFound }})
+		_, violation := f.GetNode(holders[4]).Client.Get(newTimeoutContext(t, time.Minute), blocks[0].Hash, pool.GetOptions{})
+		if errors.Is(violation, context.DeadlineExceeded) {
+			violation = nil
+		} else {
+			require.ErrorIs(t, violation, pool.ErrUnreadableDisk)
+		}
+		f.hooks.Store(&storeHooks{})
+		f.requireReadable(holders[4], blocks)
+		testenv.ExpectFailure(t, violation)
+	})
 }
 
 func TestUnavailableStoreIsNotAbsence(t *testing.T) {
