@@ -11,7 +11,8 @@ A stored digest was rejected because older members would leave it stale, and etc
 **Cost.** One comparison before a member serves, periodic scans, and a new peer request; none was measured. Members of older releases compute no digest. If all three starters differ and pass the page check, none serves.
 
 **Reproduction.** The script needs one leaf page with all six later revisions of a volume's record. A page holds seven or eight records, so that depends on their sizes, and after the record gained `DetachCount`, most setups failed before the flip.
-Its replacement repeats only that setup, with 12 more volumes each time, and also counts a read that times out as a failure. It failed on 0.2.0 and passed with the fix, in four runs each.
-A first version, which accepted timeouts as the original does, passed on 0.2.0 in one of three runs. The first test below flips every bit of every page's element count, and so needs no particular layout.
+Its replacement also clones each volume, and hides every revision of a clone's record. A new clone has one revision, which no page boundary can divide. A read that keeps timing out counts as a failure.
+Three looser targets let 0.2.0 pass: only the last revision of a volume, only the revision that adds a clone's usage, and the record of a volume that the script never reads.
+The first test below flips every bit of every page's element count, and so needs no particular layout.
 
 **Test.** `TestFlippedPageBitsAreDetectedOrHarmless`, `TestReplicaThatLacksARecordServesNoClientAndIsReplaced`.

@@ -28,6 +28,23 @@ The list of nodes is that of a running voter, or of one with the most complete l
 - Most of the known non-voters were down from before the replacement until the power loss, and return with the five.
 - No replica is lost, because the third former voter boots on an older image too, or a voter that should poll runs an earlier release. No node is asked then.
 
+**Why the first case has no fix.** Take five voters, A to E, and no other node. D and E stop, and the disks of A and B are imaged while they run. Two histories follow:
+
+1. The power fails at that instant, and C loses its disk.
+2. Three nodes join and replace C, D and E, and a write is acknowledged. C is erased, the power fails, and A and B boot on their images. The three new nodes stay down.
+
+In both, A to E start with the same bytes and hear only from each other. In the first, one disk is lost and every machine has returned, so the catalog must start by itself. Any rule that starts it does so in the second too.
+A fix would have to make the histories differ, or give up one of them:
+
+| Option | Why it fails |
+| --- | --- |
+| Record the configuration beside the start marker, on another disk | An image of the machine reverts that too, and a reinstall erases it. It would cover only images of data disks. |
+| Detect older disks from the later processes that D and E have seen | It needs images from before D and E stopped, as in the test, and misses the history above. |
+| Compare the age of the files with the clock | The outage in the first history can be as long. |
+| End the drain of C only after D or E has learned of the change | If both are gone for good, no voter could ever be retired. C can also fail and be replaced without a drain. |
+| Let clients refuse an older catalog | A client that never reached the later one cannot. |
+| Require a confirmation for each cold start with a lost replica | The first history then stays down until an operator acts, and the nodes can show that operator nothing that tells it from the second. |
+
 **Cost.** After a loss of the quorum and of a replica, one more poll of up to 1 s. The catalog is then unavailable while at least three and half of the non-voters are missing, until they start or are declared destroyed. Reports have two new optional fields.
 
 **Test.** `TestFormerVotersAndOlderDisksWaitForTheKnownNodes`, `TestColdStartWithALostReplicaWaitsForThreeSilentNonVoters`, `TestNonVotersAreAwaitedOnlyIfTheyCanHideAConfiguration`, `TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog`.

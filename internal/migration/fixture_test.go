@@ -98,6 +98,15 @@ func (c *testCluster) checkNoStrays(context.Context) error {
 	return nil
 }
 
+func (c *testCluster) listNodesWithUnreadableDisks(context.Context) (names []id.Node) {
+	for _, node := range c.nodes.ListNodes() {
+		if node.HasUnreadableDisk.Load() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
 func newFleet(t *testing.T) *fleet {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
 	t.Cleanup(func() {
@@ -204,8 +213,9 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
 		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
-		WaitUntilLossesAreChecked: c.waitUntilLossesAreChecked,
-		GetLossRevision:           func(context.Context) (id.Revision, bool, error) { return 1, c.isWalkPostponed.Load(), nil },
+		ListNodesWithUnreadableDisks: c.listNodesWithUnreadableDisks,
+		WaitUntilLossesAreChecked:    c.waitUntilLossesAreChecked,
+		GetLossRevision:              func(context.Context) (id.Revision, bool, error) { return 1, c.isWalkPostponed.Load(), nil },
 	})
 	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
 	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))

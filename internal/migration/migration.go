@@ -64,6 +64,8 @@ type Config struct {
 	MeasurePool func(context.Context) PoolUsage
 	// CheckNoStrays fails while Pool may report a stored block as absent.
 	CheckNoStrays func(context.Context) error
+	// ListNodesWithUnreadableDisks returns the nodes that can cause pool.ErrUnreadableDisk.
+	ListNodesWithUnreadableDisks func(context.Context) []id.Node
 	// WaitUntilLossesAreChecked, if set, waits while Pool may have lost blocks that a hydration has pulled.
 	WaitUntilLossesAreChecked func(context.Context) error
 	// GetLossRevision, if set, lets a hydration end that wait by checking its own blocks. The revision changes with each loss.

@@ -82,6 +82,35 @@ func TestRestoreKeepsACopyThatIsNewerThanTheOwner(t *testing.T) {
 	}
 }
 
+func TestRestoreNamesTheNodeWhoseMissingDiskItWaitsFor(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := b.createBackup()
+		m.moveAndSettle(a, "b")
+		moves, err := b.Registry.ListMoves(m.ctx, true)
+		require.NoError(m.t, err)
+		for _, node := range b.nodes.ListNodes() {
+			entry, getErr := node.Store.GetEntry(moves[0].Root)
+			_, dropErr := node.Store.DropIfStampAtMost([]blockstore.Entry{entry})
+			require.NoError(m.t, errors.Join(getErr, dropErr, node.Store.EraseGarbage(m.ctx)))
+		}
+		b.hasStrays.Store(true) // Delays the merge, because a restart resets HasUnreadableDisk.
+		b.crashAndRestore(backup)
+		holder := b.nodes.GetNode("n1")
+		holder.HasUnreadableDisk.Store(true)
+		b.hasStrays.Store(false)
+		time.Sleep(time.Minute)
+		warning, err := b.DescribeRestoreWait(m.ctx)
+		require.NoError(m.t, err)
+		require.Contains(m.t, warning, `the nodes ["n1"] have such a disk`)
+
+		holder.HasUnreadableDisk.Store(false)
+		m.waitUntilSettled()
+		warning, err = b.DescribeRestoreWait(m.ctx)
+		require.NoError(m.t, err)
+		require.Contains(m.t, warning, "could not recover 1 volumes")
+	})
+}
+
 func TestRestoreDecidesOnAnAbsentRootOnlyWithoutStrays(t *testing.T) {
 	for name, isRootReturned := range map[string]bool{"returned": true, "lost": false} {
 		t.Run(name, func(t *testing.T) {

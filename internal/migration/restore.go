@@ -84,7 +84,12 @@ func (s *Service) DescribeRestoreWait(ctx context.Context) (string, error) {
 	}
 	description := "restored volumes do not attach, and no garbage is collected, until " + condition + ", and `varve cluster unpair` for one that is gone"
 	if restore.IsMerging() {
-		description += "; a volume that arrived after the backup and lacks blocks also waits until every node has offered its blocks or is removed"
+		description += "; a volume that arrived after the backup and lacks blocks also waits until every node has offered its blocks or is removed, " +
+			"and while a missing or unreadable disk, here or at the source of its move, may have them"
+		if names := s.ListNodesWithUnreadableDisks(ctx); len(names) > 0 {
+			description += fmt.Sprintf("; the nodes %q have such a disk: restart each with it; only if it is lost, replace it, "+
+				"remove its --extra-disk, or stop the node and run `varve node remove NODE --destroyed`", names)
+		}
 	}
 	return description, errors.Join(peersErr, missingErr)
 }

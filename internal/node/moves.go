@@ -28,7 +28,8 @@ func (p *process) openMoves() error {
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
 		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Link: peerLink, Gateway: pulls,
-		CheckNoStrays: func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
+		CheckNoStrays:                func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
+		ListNodesWithUnreadableDisks: func(ctx context.Context) []id.Node { return p.repair.Load().ListNodesWithUnreadableDisks(ctx) },
 
 		WaitUntilLossesAreChecked: func(ctx context.Context) error { return p.repair.Load().WaitUntilLossesAreChecked(ctx) },
 		GetLossRevision:           func(ctx context.Context) (id.Revision, bool, error) { return p.repair.Load().GetLossRevision(ctx) },

@@ -103,6 +103,20 @@ func (s *Service) GetClusterStatus(ctx context.Context) ClusterStatus {
 	}
 }
 
+// ListNodesWithUnreadableDisks returns the answering nodes that have a missing disk, or an unreadable disk or sector.
+func (s *Service) ListNodesWithUnreadableDisks(ctx context.Context) (names []id.Node) {
+	current := s.backlog.getView()
+	if current == nil {
+		return nil
+	}
+	for index, report := range s.collectReports(ctx, current) {
+		if report != nil && report.HasUnreadableDisk {
+			names = append(names, current.nodes[index].name)
+		}
+	}
+	return names
+}
+
 // collectReports returns the report of each node of the view, or nil for it.
 func (s *Service) collectReports(ctx context.Context, current *view) []*nodeReport {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)

@@ -123,7 +123,10 @@ func (s *Service) fetchReportWithin(ctx context.Context, address string, timeout
 
 // recordCaller notes where a polling process is, and that its catalog exists.
 func (s *Service) recordCaller(request *http.Request) {
-	caller, _ := parseIdentity(request.Header)
+	caller, isPresent := parseIdentity(request.Header)
+	if !isPresent && s.acceptsLegacyPeers() {
+		s.recordLegacyCaller(request.RemoteAddr)
+	}
 	ownID := s.GetCatalogID()
 	if areDifferentCatalogs(caller.CatalogID, ownID) {
 		return

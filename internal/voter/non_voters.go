@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -12,8 +13,11 @@ import (
 	"github.com/varve-storage/varve/internal/membership"
 )
 
-// maxSilentNonVoterCount bounds report.SilentNonVoters.
-const maxSilentNonVoterCount = 32
+const (
+	// maxSilentNonVoterCount bounds report.SilentNonVoters.
+	maxSilentNonVoterCount = 32
+	maxLegacyAddressCount  = 1024
+)
 
 // nonVoterState belongs to the search for a later configuration, which a cold start with a lost replica makes. That replica
 // and two older disks may be the quorum that replaced the voters. See journal/bug-older-images-and-former-voters-revive-old-catalog.md.
@@ -24,6 +28,8 @@ type nonVoterState struct {
 	silentNonVoters    []catalog.Member
 	// callerAddresses has the address that each known node last stated in a poll of this one.
 	callerAddresses map[id.Node]string
+	// legacyAddresses lists the addresses at which callers of release 0.1.0, which state none, may listen.
+	legacyAddresses []string
 }
 
 // planNonVoterPoll is complete if no replica is lost, or a voter with a recent view of the nodes has polled them.
@@ -45,7 +51,7 @@ func (s *survey) planNonVoterPoll(replicas inventory) (plan coldStart, isComplet
 	if plan.waitingFor = slices.Compact(slices.Sorted(slices.Values(plan.waitingFor))); len(plan.waitingFor) > 0 {
 		lostNames, _ := s.describeMembers(replicas.lost)
 		plan.message = fmt.Sprintf("the catalog has lost the replica of %s, and waits for %s, which may have become its voters; "+
-			"start them, or run `varve node remove NODE --destroyed` for each whose disk is lost", strings.Join(lostNames, " and "), strings.Join(plan.waitingFor, ", "))
+			"start them, upgrade any that still run release 0.1.0, or run `varve node remove NODE --destroyed` for each whose disk is lost", strings.Join(lostNames, " and "), strings.Join(plan.waitingFor, ", "))
 	}
 	return plan, false
 }
@@ -70,12 +76,21 @@ func (s *Service) pollNonVoters(ctx context.Context, result *survey, plan coldSt
 		if reply == nil {
 			continue
 		}
-		if states[reply.Process.Node] = reply.State; reply.State.CatalogID == s.GetCatalogID() {
+		if reply.State.CatalogID == s.GetCatalogID() {
 			s.adoptConfiguration(reply.State.Configuration)
+		} else if !reply.StatesIdentity && reply.State.Configuration.hasReplacedQuorumOf(result.newest) {
+			continue // Release 0.1.0 states its catalog only once its member runs. Until then, it counts as silent.
 		}
+		states[reply.Process.Node] = reply.State
 	}
 	silent := result.listAwaitedNonVoters(nodes, states)
 	s.recordNonVoterPoll(len(silent) == 0, silent[:min(len(silent), maxSilentNonVoterCount)])
+}
+
+// hasReplacedQuorumOf reports whether c is a later configuration of the group of older, with enough new members for a quorum.
+func (c configuration) hasReplacedQuorumOf(older configuration) bool {
+	added := slices.DeleteFunc(slices.Clone(c.Members), func(m member) bool { return older.hasNode(m.Process.Node) })
+	return c.ClusterID == older.ClusterID && c.isNewerThan(older) && len(added) > toleratedLossCount
 }
 
 // listAwaitedNonVoters returns those of nodes that were last seen up and are not in states. It returns none if they are too
@@ -107,6 +122,20 @@ func (s *Service) recordCallerAddress(name id.Node, address string) {
 	s.callerAddresses[name] = address
 }
 
+// recordLegacyCaller records the host of remoteAddress with the port of each known non-voter.
+func (s *Service) recordLegacyCaller(remoteAddress string) {
+	host, _, hostErr := net.SplitHostPort(remoteAddress)
+	var addresses []string
+	for _, node := range s.getNodes().ListNodes() {
+		if _, port, err := net.SplitHostPort(node.Address); err == nil && hostErr == nil && !node.Voter {
+			addresses = append(addresses, net.JoinHostPort(host, port))
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	mergeList(&s.legacyAddresses, slices.Compact(addresses), maxLegacyAddressCount)
+}
+
 func (s *Service) listNodeAddresses(nodes []membership.Node) (addresses []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -115,5 +144,5 @@ func (s *Service) listNodeAddresses(nodes []membership.Node) (addresses []string
 			addresses = append(addresses, s.callerAddresses[node.Name])
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(addresses)))
+	return slices.Compact(slices.Sorted(slices.Values(append(addresses, s.legacyAddresses...))))
 }

@@ -1,16 +1,27 @@
 package voter
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/varve-storage/varve/internal/catalog"
 	"github.com/varve-storage/varve/internal/id"
 	"github.com/varve-storage/varve/internal/membership"
+	"github.com/varve-storage/varve/internal/pki"
 	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/transport"
 )
 
 // waitUntilViewsAreSaved returns once the cached views of the nodes at indexes have all nodes as up.
@@ -37,16 +48,91 @@ func TestColdStartWithALostReplicaWaitsForThreeSilentNonVoters(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 5, 8, time.Hour)
-			c.createVolume("before")
-			c.waitUntilViewsAreSaved(1, 2, 3, 4)
-			c.killNodes(c.listIndexes()...)
-			c.eraseDisks(0)
-			c.startNodes(0, 1, 2, 3, 4)
-			c.waitUntilBlockedBy(5, 6, 7)
+			c.blockColdStartByNonVoters()
 			releaseStart(c)
 			c.requireVolumes("before")
 		})
 	}
+}
+
+// startLegacyNonVoter serves the report of release 0.1.0 for the stopped node at index, and polls each initial voter once without an identity.
+func (c *testCluster) startLegacyNonVoter(index int) {
+	settings := c.settings[index]
+	var state storedState
+	require.NoError(c.t, catalog.LoadCacheFile(filepath.Join(settings.Directory, stateFileName), &state, slog.Default()))
+	listener, listenErr := net.Listen("tcp", settings.Address)
+	serverConfig, err := settings.Credential.NewServerConfig()
+	require.NoError(c.t, errors.Join(listenErr, err))
+	mux := transport.NewMux(listener, serverConfig, nil)
+	server := &http.Server{ReadHeaderTimeout: testTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(report{
+			Address: settings.Address, Process: catalog.Member{Node: settings.Name, Boot: 1}, Phase: PhaseWaiting, State: storedState{Configuration: state.Configuration},
+		})
+	})}
+	peerListener := mux.Listen(pki.ServiceCatalogPeer)
+	go func() { _ = server.Serve(peerListener) }()
+	c.t.Cleanup(func() { _, _ = server.Close(), mux.Close() })
+	clientConfig, err := settings.Credential.NewClientConfig(pki.ServiceCatalogPeer)
+	require.NoError(c.t, err)
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: listener.Addr().(*net.TCPAddr).IP}} // The default is 127.0.0.1.
+	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, TLSClientConfig: clientConfig, DisableKeepAlives: true}}
+	for _, address := range settings.InitialVoters {
+		c.waitUntil("the voter at "+address+" answers", func() bool {
+			response, err := client.Get("https://" + address + reportPath)
+			return err == nil && response.Body.Close() == nil
+		})
+	}
+}
+
+// blockColdStartByNonVoters restarts only the five voters of eight nodes, the first on an empty disk.
+func (c *testCluster) blockColdStartByNonVoters() {
+	c.createVolume("before")
+	c.waitUntilViewsAreSaved(1, 2, 3, 4)
+	c.killNodes(c.listIndexes()...)
+	c.eraseDisks(0)
+	c.startNodes(0, 1, 2, 3, 4)
+	c.waitUntilBlockedBy(5, 6, 7)
+}
+
+func TestColdStartFindsALegacyNonVoterAtAnotherHost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 8, time.Hour)
+	c.blockColdStartByNonVoters()
+	host := netip.MustParseAddrPort(testenv.AllocateAddresses(t, 1)[0]).Addr()
+	c.settings[5].Address = netip.AddrPortFrom(host, netip.MustParseAddrPort(c.settings[5].Address).Port()).String()
+	c.startLegacyNonVoter(5)
+	c.requireVolumes("before")
+}
+
+func TestKnownIssueLegacyNonVotersAtOtherPortsBlockAColdStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 8, time.Hour)
+	c.blockColdStartByNonVoters()
+	for offset, address := range testenv.AllocateAddresses(t, 3) {
+		c.settings[5+offset].Address = address
+		c.startLegacyNonVoter(5 + offset)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 2*peerSilenceTimeout)
+	defer cancel()
+	_, violation := c.catalog.ListVolumes(ctx)
+	if violation != nil {
+		c.waitUntilBlockedBy(5, 6, 7)
+	}
+	testenv.ExpectFailure(t, violation)
+}
+
+func TestLegacyNonVotersWithALaterConfigurationDoNotReleaseAColdStart(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 8, time.Hour)
+	c.waitUntilViewsAreSaved(3, 4)
+	c.startFormerVoters(0)
+	c.waitUntilBlockedBy(5, 6, 7)
+	c.startLegacyNonVoter(5)
+	ctx, cancel := context.WithTimeout(c.ctx, peerSilenceTimeout)
+	defer cancel()
+	_, err := c.catalog.ListVolumes(ctx)
+	require.Error(t, err, "the older catalog has started")
+	c.waitUntilBlockedBy(5, 6, 7)
 }
 
 func TestNonVotersAreAwaitedOnlyIfTheyCanHideAConfiguration(t *testing.T) {
