@@ -104,6 +104,8 @@ type Attachment struct {
 	Device bool `cbor:",omitempty"`
 	// RequestHash is Attempt.HashRequest of the attach request. It is zero after a node of an earlier release has rewritten the record.
 	RequestHash uint64 `cbor:",omitempty"`
+	// ForFormat means that every request that got this attachment had that option. An earlier release clears it.
+	ForFormat bool `cbor:",omitempty"`
 }
 
 // WriteRate describes the writes of a volume up to Time. Package space computes it.

@@ -109,15 +109,15 @@ func (a *Attachments) attachLocally(ctx context.Context, request AttachRequest) 
 		return Attachment{}, err
 	}
 	if isRepeatedAttach(volume, request) {
-		if volume.Formatting && !request.ForFormat && !request.Force { // With Force, the format began after the first attempt.
-			if err := a.FinishFormat(ctx, volume.Name, volume.Attachment.ID); err != nil {
+		if !request.ForFormat && !request.Force { // With Force, the format began after the first attempt.
+			if err := a.admitUserWrites(ctx, volume); err != nil {
 				return Attachment{}, err
 			}
 		}
 		return a.writers.repeatAttach(ctx, volume, request.Device)
 	}
 	record := catalog.Attachment{ID: id.NewRandom[id.Attachment](), Node: a.config.Self, Boot: a.config.Boot, Device: request.Device}
-	record.RequestHash = request.Attempt.HashRequest()
+	record.RequestHash, record.ForFormat = request.Attempt.HashRequest(), request.ForFormat
 	attachment, err := a.writers.runClaim(ctx, volume.ID, func() (*localAttachment, error) {
 		return a.writers.claimVolume(ctx, volume, func(volume *catalog.Volume) error {
 			if volume.Attachment != nil && volume.Attachment.ID == record.ID {

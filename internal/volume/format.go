@@ -25,7 +25,8 @@ func (a *Attachments) BeginFormat(ctx context.Context, name string, attachment i
 				if current.Revision != state.volume.Revision {
 					return errRecordChanged
 				}
-				current.Formatting = true
+				// The writes of an ordinary caller that shares the attachment are user data.
+				current.Formatting = current.Formatting || current.Attachment.ForFormat
 				return nil
 			})
 			return err
@@ -51,6 +52,25 @@ func (a *Attachments) FinishFormat(ctx context.Context, name string, attachment 
 		return checkAttachment(*volume, attachment)
 	})
 	return err
+}
+
+// admitUserWrites makes all writes through the attachment of volume count as user data.
+func (a *Attachments) admitUserWrites(ctx context.Context, volume catalog.Volume) (err error) {
+	defer translateError(&err)
+	attachment := volume.Attachment.ID
+	if volume.Attachment.ForFormat {
+		volume, err = a.config.Catalog.UpdateVolume(ctx, volume, func(current *catalog.Volume) error {
+			if err := checkAttachment(*current, attachment); err != nil {
+				return err
+			}
+			current.Attachment.ForFormat = false
+			return nil
+		})
+	}
+	if err != nil || !volume.Formatting {
+		return err
+	}
+	return a.FinishFormat(ctx, volume.Name, attachment)
 }
 
 func checkAttachment(volume catalog.Volume, expected id.Attachment) error {

@@ -43,3 +43,24 @@ func TestFinishFormatPublishesTheWritesOfTheFormat(t *testing.T) {
 	require.False(t, formatted.Formatting)
 	require.Greater(t, formatted.PublishedSequence, unformatted.PublishedSequence)
 }
+
+func TestWritesOfASharedAttachmentCountAsUserData(t *testing.T) {
+	for name, isFirstForFormat := range map[string]bool{"ordinary attach first": false, "ordinary attach second": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, volumetest.Options{})
+			f.createVolume("data", volumeBytes)
+			var target disk
+			for _, isForFormat := range []bool{isFirstForFormat, !isFirstForFormat} {
+				target = f.openDisk(f.manager.Attach(f.ctx, volume.AttachRequest{Name: "data", Node: f.Nodes[1].Name, ForFormat: isForFormat}))
+			}
+			isAllowed, err := f.manager.BeginFormat(f.ctx, "data", target.attachment.ID)
+			require.NoError(t, err)
+			require.True(t, isAllowed, "the volume is empty")
+
+			target.writeData(0, generateBlock(1))
+			isAllowed, err = f.manager.BeginFormat(f.ctx, "data", target.attachment.ID)
+			require.NoError(t, err)
+			require.False(t, isAllowed, "the caller of the ordinary attach may have written")
+		})
+	}
+}

@@ -64,6 +64,7 @@ type VolumeServiceClient interface {
 	ListViews(ctx context.Context, in *ListViewsRequest, opts ...grpc.CallOption) (*ListViewsResponse, error)
 	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
+	// They always do if the attachment has been returned to a request without for_format.
 	BeginFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*BeginFormatResponse, error)
 	FinishFormat(ctx context.Context, in *FormatRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
@@ -366,6 +367,7 @@ type VolumeServiceServer interface {
 	ListViews(context.Context, *ListViewsRequest) (*ListViewsResponse, error)
 	// BeginFormat reports whether the volume's history proves that it holds no user data. If it
 	// does, later writes do not count as user data until FinishFormat or an attach without for_format.
+	// They always do if the attachment has been returned to a request without for_format.
 	BeginFormat(context.Context, *FormatRequest) (*BeginFormatResponse, error)
 	FinishFormat(context.Context, *FormatRequest) (*emptypb.Empty, error)
 	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
