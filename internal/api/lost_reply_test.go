@@ -87,3 +87,34 @@ func TestRepeatedViewRequestLeavesOneView(t *testing.T) {
 		assert.Equal(t, 1, detachViews(), "repeated command at %v", at)
 	}
 }
+
+func TestRepeatedRequestSucceedsWithItsFirstPrecondition(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), nodetest.StartCluster(t, 5)
+	requireOK := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
+	requireOK(cluster.CreateVolume(ctx, &varvev1.CreateVolumeRequest{Name: "data", SizeBytes: block.Size}))
+	requireOK(cluster.CreateSnapshot(ctx, &varvev1.CreateSnapshotRequest{Volume: "data", Name: "daily"}))
+	snapshot := &varvev1.Instant{Kind: &varvev1.Instant_Snapshot{Snapshot: "daily"}}
+
+	for _, method := range []string{"attach", "detach", "restore", "delete"} {
+		requireOK(cluster.AttachVolume(ctx, &varvev1.AttachVolumeRequest{Name: "data"}))
+		volume, err := cluster.GetVolume(ctx, &varvev1.GetVolumeRequest{Name: "data"})
+		require.NoError(t, err)
+		precondition := &varvev1.Precondition{VolumeId: volume.Id, Epoch: volume.Epoch, DetachCount: volume.DetachCount}
+		requestContext := client.WithRequestID(ctx)
+		for attemptNumber := range 3 {
+			switch method {
+			case "attach":
+				node := string(cluster.Nodes[attemptNumber].Options.Name) // It stands for the node that receives an attempt without one.
+				_, err = cluster.AttachVolume(requestContext, &varvev1.AttachVolumeRequest{Name: "data", Node: node, Force: true, Precondition: precondition})
+			case "detach":
+				_, err = cluster.DetachVolume(requestContext, &varvev1.DetachVolumeRequest{Name: "data", Precondition: precondition})
+			case "restore":
+				_, err = cluster.RestoreVolume(requestContext, &varvev1.RestoreVolumeRequest{Name: "data", To: snapshot, Force: true, Precondition: precondition})
+			case "delete":
+				_, err = cluster.DeleteVolume(requestContext, &varvev1.DeleteVolumeRequest{Name: "data", Force: true, Precondition: precondition})
+			}
+			assert.NoError(t, err, "attempt %d of the %s", attemptNumber, method)
+		}
+	}
+}

@@ -45,7 +45,11 @@ func (a *Attachments) Attach(ctx context.Context, request AttachRequest) (Attach
 	return callAttachTarget(ctx, a.peers, a.pins.tasks, request.Node, request.Attempt, attachMethod, request)
 }
 
+// checkVolume also accepts the epoch of an attachment that an earlier attempt of a forced request has created.
 func (r AttachRequest) checkVolume(volume catalog.Volume) error {
+	if r.Force && r.hasCreatedAttachment(volume) {
+		r.Precondition.Epoch = volume.Epoch
+	}
 	return cmp.Or(checkTakeover(volume, r.Precondition, r.Force), checkDetachCount(volume, r.DetachCount))
 }
 
@@ -95,7 +99,11 @@ func isRepeatedAttach(volume catalog.Volume, request AttachRequest) bool {
 	if attachment == nil || attachment.Node != request.Node {
 		return false
 	}
-	return !request.Force || attachment.RequestHash != 0 && attachment.RequestHash == request.Attempt.HashRequest()
+	return !request.Force || request.hasCreatedAttachment(volume)
+}
+
+func (r AttachRequest) hasCreatedAttachment(volume catalog.Volume) bool {
+	return volume.Attachment != nil && volume.Attachment.RequestHash != 0 && volume.Attachment.RequestHash == r.Attempt.HashRequest()
 }
 
 func (p *peerClient) isUp(name id.Node) bool {

@@ -39,3 +39,34 @@ func TestRepeatedForcedAttachReturnsOnlyItsOwnAttachment(t *testing.T) {
 	require.ErrorIs(t, err, volume.ErrPreconditionFailed)
 	successor.writeData(0, generateBlock(1))
 }
+
+func TestRepeatedForcedAttachTakesOverItsOwnAttachmentOnAnotherNode(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	info := f.createVolume("data", volumeBytes)
+	request := volume.AttachRequest{
+		Name: "data", Force: true, Precondition: volume.Precondition{Volume: info.ID, Epoch: info.Epoch}, DetachCount: &info.DetachCount,
+	}
+	// Without Node, each attempt selects the node that receives it.
+	sendAttempt := func(number, nodeIndex int) (volume.Attachment, error) {
+		request.Attempt = catalog.Attempt{Request: "first", Number: uint64(number)}
+		ctx, err := f.Catalog.StartAttempt(f.ctx, request.Attempt)
+		require.NoError(t, err)
+		return f.Nodes[nodeIndex].Manager.Attach(ctx, request)
+	}
+	first := f.openDisk(sendAttempt(0, 0))
+	first.writeData(0, generateBlock(1))
+	f.CrashNode(0)
+	f.StartNode(0)
+	f.waitUntil("the writer has restarted", func() bool { return f.GetBackend(first.attachment) != nil })
+
+	second := f.openDisk(sendAttempt(1, 1))
+	require.Equal(t, f.Nodes[1].Name, second.attachment.Node)
+	_, err := sendAttempt(0, 0)
+	require.Error(t, err, "a delayed attempt has fenced the writer of a later one")
+	second.requireData(0, generateBlock(1))
+
+	successor := f.attachVolume("data", 1)
+	_, err = sendAttempt(2, 2)
+	require.ErrorIs(t, err, volume.ErrPreconditionFailed)
+	successor.writeData(0, generateBlock(2))
+}
