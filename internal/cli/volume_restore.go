@@ -8,8 +8,10 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
@@ -17,6 +19,9 @@ import (
 	"github.com/varve-storage/varve/internal/units"
 	"github.com/varve-storage/varve/internal/volume"
 )
+
+// endPlanTimeout bounds the requests that end the plans of a finished restore.
+const endPlanTimeout = 30 * time.Second
 
 type restoreOutcome string
 
@@ -72,8 +77,9 @@ of them cannot be restored, none is changed. A restore is part of the history, s
 restoring to an instant before it undoes it.
 
 After an interruption, run the same command again, on any machine: it finishes at the
-same instant, and leaves the volumes that are already restored unchanged. Until then,
-or --abort, the remaining volumes cannot be attached.
+same instant, and leaves the volumes that are already restored unchanged. With --force,
+it fences any writer of the others, even one that has attached since. While only some
+volumes are restored, attaching the others needs --force; --abort ends that state.
 
 ` + timeHelp,
 		Example: `  varve volume restore orders --to "15m ago"
@@ -175,8 +181,17 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 		return app.printRestoreReport(report, err)
 	}
 	// The plan ends after the output, so a repetition selects a new instant only after a printed result.
-	err = app.printRestoreReport(report, nil)
-	return cmp.Or(err, endFinishedRestorePlans(ctx, cluster, begun.Plan.Id, earlierPlans, sortedNames))
+	if err := app.printRestoreReport(report, nil); err != nil {
+		return err
+	}
+	// The command must not fail once its plan may have ended: its repetition would roll back later writes.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), endPlanTimeout)
+	defer cancel()
+	if err := endFinishedRestorePlans(ctx, cluster, begun.Plan.Id, earlierPlans, sortedNames); err != nil {
+		fmt.Fprintf(app.stderr, "Warning: the restore is complete, but the removal of its record failed with status %s; run `varve volume restore %s --abort`\n",
+			status.Code(err), sortedNames[0])
+	}
+	return nil
 }
 
 // printRestoreReport returns restoreErr. It omits a report that would only repeat that error.
