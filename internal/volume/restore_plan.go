@@ -105,12 +105,23 @@ func (p RestorePlan) checkConsistent(volumes []catalog.Volume) error {
 		ErrRestoreUnfinished, p.StartedAt, len(progress.restored), len(progress.restored)+len(progress.pending), progress.pending[0], p.To)
 }
 
-// isObsolete reports whether the plan has nothing to finish and no repetition to expect.
+// isObsolete reports whether the plan has nothing to finish and, unless hasRestoredVolume, no repetition to expect.
 func (p RestorePlan) isObsolete(volumes []catalog.Volume, now clock.Timestamp) bool {
 	progress := p.computeProgress(volumes...)
 	// A repetition only finishes the plan, so it keeps the later writes even if no volume is pending.
 	isSuperseded := len(progress.pending) == 0 && len(progress.restored) == 0
 	return isSuperseded || p.hasExpired(now) && p.checkConsistent(volumes) == nil
+}
+
+// hasRestoredVolume reports whether the last restore of any of volumes belongs to the plan.
+func (p RestorePlan) hasRestoredVolume(volumes []catalog.Volume) bool {
+	return slices.ContainsFunc(volumes, func(volume catalog.Volume) bool { return volume.LastRestore.PlanID == p.ID && volume.DeletedAt == 0 })
+}
+
+// isResumedBy reports whether request finishes the plan. Unlike its age, its instant does so after any delay:
+// a new plan would roll back the writes that the restored volumes have received since.
+func (p RestorePlan) isResumedBy(request RestorePlan, volumes []catalog.Volume, now clock.Timestamp) bool {
+	return p.isRepeatedBy(request) && (!p.isObsolete(volumes, now) || p.To == request.To && p.hasRestoredVolume(volumes))
 }
 
 func (p RestorePlan) hasExpired(now clock.Timestamp) bool {
@@ -182,7 +193,7 @@ func (s *RestorePlans) FindRepeatedPlan(ctx context.Context, request RestorePlan
 	}
 	now := s.config.Clock.ReadInterval().Earliest
 	for _, plan := range plans {
-		if !plan.isObsolete(volumes, now) {
+		if plan.isResumedBy(request, volumes, now) {
 			err := plan.checkUnambiguous(request, volumes, now)
 			plan.Names = request.Names
 			return plan, true, err
@@ -240,9 +251,11 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 			planCount++
 		}
 	}
+	blocksNewPlan := func(plan RestorePlan) bool {
+		return planCount >= maxRestorePlanCount && plan.Role == request.Role || plan.isRepeatedBy(request)
+	}
 	records = slices.DeleteFunc(records, func(record catalog.Record[RestorePlan]) bool {
-		blocksRequest := planCount >= maxRestorePlanCount && record.Value.Role == request.Role
-		return !blocksRequest && !record.Value.isRepeatedBy(request) && !record.Value.hasExpired(now)
+		return !blocksNewPlan(record.Value) && !record.Value.hasExpired(now)
 	})
 	var volumes []catalog.Volume
 	if len(records) > 0 {
@@ -252,15 +265,15 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 	}
 	for _, record := range records {
 		switch plan := record.Value; {
-		case plan.isObsolete(volumes, now):
+		case plan.isResumedBy(request, volumes, now):
+			return record.Key, plan.checkUnambiguous(request, volumes, now)
+		case plan.isObsolete(volumes, now) && (blocksNewPlan(plan) || !plan.hasRestoredVolume(volumes)):
 			if err := s.deleteRestorePlan(ctx, record, 0); err != nil {
 				return "", err
 			}
 			if plan.Role == request.Role {
 				planCount--
 			}
-		case plan.isRepeatedBy(request):
-			return record.Key, plan.checkUnambiguous(request, volumes, now)
 		}
 	}
 	if planCount >= maxRestorePlanCount {

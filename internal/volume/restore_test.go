@@ -199,3 +199,33 @@ func TestInterruptedRestoreResumesOnlyAfterItsOwnFence(t *testing.T) {
 	f.detachVolume("data")
 	requireRefusal(request)
 }
+
+func TestLateRepetitionKeepsTheWritersOfACompletedRestorePlan(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("data", volumeBytes)
+	f.createVolume("other", volumeBytes)
+	instant := f.readInstant()
+	request := volume.RestorePlan{Names: []string{"data"}, To: instant.Time, Age: time.Second}
+	plan, _, err := f.manager.BeginRestorePlan(f.ctx, request)
+	require.NoError(t, err)
+	require.NoError(t, getError(f.restoreForPlan("data", plan))) // The command is interrupted before it prints this result.
+	f.Clock.Advance(2 * volume.RepetitionWindow)
+	target := f.attachVolume("data", 0)
+	target.writeData(0, generateBlock(1))
+	f.beginRestorePlan(f.readInstant(), "other")
+
+	_, isFound, err := f.manager.FindRepeatedPlan(f.ctx, volume.RestorePlan{Names: request.Names, To: instant.Time})
+	require.NoError(t, err)
+	repeated := f.beginRestorePlan(instant, "data")
+	require.Equal(t, plan.ID, repeated.ID)
+	require.True(t, isFound)
+	result, err := f.restoreForPlan("data", repeated)
+	require.NoError(t, err)
+	require.True(t, result.IsAlreadyRestored)
+	target.requireData(0, generateBlock(1))
+
+	request.To = f.readTime()
+	_, isResumed, err := f.manager.BeginRestorePlan(f.ctx, request)
+	require.NoError(t, err)
+	require.False(t, isResumed, "the same age is a new command after RepetitionWindow")
+}
