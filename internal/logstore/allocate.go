@@ -247,12 +247,17 @@ func (s *Store) deleteSpareFile(keptCount int) {
 
 // deleteFile removes a file that has no live batch.
 func (s *Store) deleteFile(file *logFile) error {
+	return s.releaseFile(file, func() error { return s.removeDurably(s.config.FS.PathBase(file.path)) })
+}
+
+// releaseFile is deleteFile with removeName as the step that removes file.path.
+func (s *Store) releaseFile(file *logFile, removeName func() error) error {
 	s.mutex.Lock()
 	file.isDeleted = true
 	s.mutex.Unlock()
 	err := s.writeManifest()
 	if err == nil {
-		err = s.removeDurably(s.config.FS.PathBase(file.path))
+		err = removeName()
 	}
 	if err = errors.Join(err, file.handle.Close()); err != nil {
 		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)

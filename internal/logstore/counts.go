@@ -133,7 +133,8 @@ func (s *Store) openCounts(stored storedCounts) error {
 	for _, file := range unassigned {
 		c.assignSlot(slices.Index(c.owners, nil), file)
 	}
-	if stored.size == len(c.content) && s.writeCountsFile(s.getCountsPath(), c.content) == nil { // An overwrite needs no space.
+	isUnread := slices.Contains(s.suspended.UnreadableNames, s.getUnreadName(countsFileName))
+	if !isUnread && stored.size == len(c.content) && s.writeCountsFile(s.getCountsPath(), c.content) == nil { // An overwrite needs no space.
 		return nil
 	}
 	if err := s.replaceCountsFile(c.content); !errors.Is(err, unix.ENOSPC) {
@@ -141,6 +142,9 @@ func (s *Store) openCounts(stored storedCounts) error {
 	}
 	if path, size := s.findReserveFile(len(c.content)); size > 0 {
 		_ = s.writeCountsFile(path, c.encodeExtended(size))
+	}
+	if isUnread && c.handle == nil { // The file will lack the counts of later commits.
+		return s.removeDurably(countsFileName)
 	}
 	return nil // scrubCounts repeats a failed attempt.
 }
@@ -224,7 +228,7 @@ func (s *Store) reserveCountSlot(file *logFile) error {
 func (c *countsFile) releaseSlot(file *logFile) {
 	c.acquireLock()
 	defer c.lock.Release(1)
-	if c.owners[file.slotIndex] == file {
+	if c.owners != nil && c.owners[file.slotIndex] == file {
 		c.owners[file.slotIndex] = nil
 	}
 }

@@ -88,14 +88,17 @@ func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 // recordBoot stores the counts, and previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
 func (s *Store) recordBoot(previous bootHistory, counts storedCounts) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
+	// A suspension is invalid without a history, so its start replaces the old one atomically.
+	isRecorded := len(previous) == 0 && s.suspended.Successor == s.config.Boot && s.writeHistory(s.history) == nil
 	// A corrupt file may have no entries, and the old history must not outlast that evidence.
-	if len(previous) == 0 {
+	if len(previous) == 0 && !isRecorded {
 		if err := s.removeDurably(historyFileName); err != nil {
 			return err
 		}
 	}
 	// The new counts erase the evidence of a loss, and must precede the flag that requires them.
-	if err := s.openCounts(counts); err != nil {
+	wereCountsRequired := s.counts.isRequired.Load()
+	if err := s.openCounts(counts); err != nil || isRecorded && wereCountsRequired {
 		return err
 	}
 	for {
@@ -184,11 +187,11 @@ func (s *Store) replaceWithSpare(path, sparePath string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	linkErr := fileSystem.Link(path, previousPath)
+	keepsPrevious := !s.mayHaveUnreadLink(fileSystem.PathBase(path)) && fileSystem.Link(path, previousPath) == nil
 	if err := errors.Join(fileSystem.Rename(sparePath, path), fileio.SyncDirectory(fileSystem, s.config.Directory)); err != nil {
 		return err
 	}
-	if linkErr == nil {
+	if keepsPrevious {
 		_ = fileSystem.Rename(previousPath, sparePath) // After a failure, a start with free space creates another spare.
 	}
 	return nil

@@ -41,10 +41,11 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	suspended, err := s.readSuspension(history, isHistoryUnreadable, names)
+	storedSuspension, err := s.readSuspension(historyContent, isHistoryUnreadable, names)
 	if err != nil {
 		return err
 	}
+	suspended := storedSuspension
 	counts, areCountsLost, unreadableNames, err := s.loadCounts(hasCountsFlag(historyContent) || isHistoryUnreadable)
 	if err != nil {
 		return err
@@ -100,14 +101,21 @@ func (s *Store) loadDirectory() error {
 	} else if areCountsLost { // Only the unreadable history shows whether they are required.
 		suspended.LacksCounts = true
 	}
+	if suspended.isMerged { // Another merge would miss the renamed files.
+		_ = s.writeSuspension(storedSuspension) // Only a crash during this start needs it.
+	}
 	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
 		return err
 	}
-	if history, err = s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames); err != nil {
+	history, hasSuspensionEnded, err := s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames)
+	if err != nil {
 		return err
 	}
 	if err := s.recordBoot(history, counts); err != nil {
 		return err
+	}
+	if hasSuspensionEnded {
+		s.removeEndedSuspension()
 	}
 	s.addUnreadableFiles(append(skippedPaths, s.renameUnreadableFiles(unreadablePaths)...))
 	defer s.createReserveFiles() // The manifest needs the space more.
