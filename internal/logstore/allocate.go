@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -39,6 +40,9 @@ func (s *Store) limitPreallocation() int64 {
 
 // rotateFile retires the active file and activates a spare one, for which it may wait.
 func (s *Store) rotateFile() error {
+	if s.isBootUnrecorded.Load() {
+		return fmt.Errorf("%w: write %s: %w", ErrFull, historyFileName, unix.ENOSPC)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.retireActiveFileLocked()
@@ -68,6 +72,11 @@ func (s *Store) retireActiveFileLocked() {
 
 // runAllocator keeps spare files ready, so that commits change no file system metadata.
 func (s *Store) runAllocator() {
+	for s.recordDeferredBoot() != nil {
+		if !s.waitForFileCheck() {
+			return
+		}
+	}
 	// Near its size limit, the log fails to grow once for every file that it recycles.
 	lastLow, failureLog := time.Now(), rate.Sometimes{Interval: failureLogInterval}
 	for {

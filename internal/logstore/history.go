@@ -85,8 +85,8 @@ func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 	return decodeEnvelope(magic, encoded)
 }
 
-// recordBoot stores the counts, and previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
-func (s *Store) recordBoot(previous bootHistory, counts storedCounts) error {
+// recordBoot stores the counts, and previous followed by this boot.
+func (s *Store) recordBoot(previous bootHistory, counts storedCounts, hasSuspension bool) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
 	// A suspension is invalid without a history, so its start replaces the old one atomically.
 	isRecorded := len(previous) == 0 && s.suspended.Successor == s.config.Boot && s.writeHistory(s.history) == nil
@@ -101,6 +101,34 @@ func (s *Store) recordBoot(previous bootHistory, counts storedCounts) error {
 	if err := s.openCounts(counts); err != nil || isRecorded && wereCountsRequired {
 		return err
 	}
+	err := s.writeHistoryOnFullDisk()
+	// The validity of a suspension depends on a history that names every process.
+	if errors.Is(err, unix.ENOSPC) && !hasSuspension {
+		s.config.Logger.Warn("the log accepts no records until its boot history can be stored", "error", err)
+		s.isBootUnrecorded.Store(true)
+		return nil
+	}
+	return err
+}
+
+// recordDeferredBoot repeats the write for which recordBoot had no space.
+func (s *Store) recordDeferredBoot() error {
+	if !s.isBootUnrecorded.Load() {
+		return nil
+	}
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
+	if !s.isHistoryErased { // Otherwise restoreHistory stores it.
+		if err := s.writeHistoryOnFullDisk(); err != nil {
+			return err
+		}
+	}
+	s.isBootUnrecorded.Store(false)
+	return nil
+}
+
+// writeHistoryOnFullDisk stores s.history. Without other space, it deletes files without live batches to make room.
+func (s *Store) writeHistoryOnFullDisk() error {
 	for {
 		err := s.writeHistory(s.history)
 		if !errors.Is(err, unix.ENOSPC) {

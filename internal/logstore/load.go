@@ -111,7 +111,7 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err := s.recordBoot(history, counts); err != nil {
+	if err := s.recordBoot(history, counts, slices.Contains(names, suspensionFileName) || len(unreadableNames) > 0); err != nil {
 		return err
 	}
 	if hasSuspensionEnded {
