@@ -147,6 +147,7 @@ func (s *Store) recycleFile(file *logFile) {
 }
 
 func (s *Store) addSpareFile(file *logFile) {
+	s.clearCount(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spareFiles = append(s.spareFiles, file)

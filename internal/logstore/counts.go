@@ -233,6 +233,30 @@ func (c *countsFile) releaseSlot(file *logFile) {
 	}
 }
 
+// clearCount stores that a recycled file has no entries. After a failure, its deletion still counts as a loss.
+func (s *Store) clearCount(file *logFile) {
+	c := &s.counts
+	c.acquireLock()
+	if c.handle == nil || c.owners[file.slotIndex] != file || byteOrder.Uint64(c.content[file.slotIndex*countSlotSize:]) == 0 {
+		c.lock.Release(1)
+		return
+	}
+	encodeCountSlot(c.content, file.slotIndex, syncedEntries{})
+	start := alignDown(file.slotIndex * countSlotSize)
+	_, err := c.handle.WriteAt(append(c.writeBuffer[:0], c.content[start:start+pageSize]...), int64(start))
+	_ = c.finishWrite(errors.Join(err, c.handle.SyncData())) // scrubCounts replaces the file after a failure.
+}
+
+// hasAllCountedFiles reports whether every salt with entries in s.expectedCounts belongs to a loaded file.
+func (s *Store) hasAllCountedFiles() bool {
+	for fileSalt, count := range s.expectedCounts {
+		if count > 0 && !slices.ContainsFunc(s.files, func(file *logFile) bool { return file.salt == fileSalt }) {
+			return false
+		}
+	}
+	return true
+}
+
 // areCountsDisabled is true for the defects that test whether `varve verify` finds a loss that the cluster does not report.
 func areCountsDisabled() bool {
 	return defect.IsEnabled(defect.SkipLogSync) || defect.IsEnabled(defect.SkipAsyncLogSync)

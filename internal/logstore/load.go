@@ -51,10 +51,7 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	s.expectedCounts = mergeCounts(suspended.ExpectedCounts, counts.counts)
-	hasLoss := len(missingNames) > 0
-	if hasLoss {
-		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
-	}
+	var hasLoss bool
 	var unreadablePaths, skippedPaths []string
 	if isHistoryUnreadable {
 		unreadableNames = append(unreadableNames, s.getUnreadName(historyFileName))
@@ -95,6 +92,12 @@ func (s *Store) loadDirectory() error {
 		default:
 			suspended.markReadable(name)
 		}
+	}
+	// On a full disk, an older release deletes empty files before it stores its boot, and leaves them in the manifest.
+	areAllEntriesFound := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName) && s.hasAllCountedFiles()
+	if len(missingNames) > 0 && !areAllEntriesFound {
+		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
+		hasLoss = true
 	}
 	if hasLoss {
 		suspended, history, unreadableNames = suspension{}, nil, nil
