@@ -7,9 +7,10 @@ Found by a model testing the systemd unit in a guest. A program had the device o
 **Fix.** The script compares the device numbers of open and mapped files, and follows loop devices that have the device's file in `/dev` or a bind mount of it.
 
 The script also missed a lazily unmounted file system and a busy btrfs, because no `mountinfo` has their device's number. It now looks in `/sys/fs`, where ext4, XFS and btrfs list a device until they release it.
-An `O_EXCL` open would cover every type, but `sh` has none. It also fails under an idle LVM or LUKS mapping, which would delay each shutdown by 5 minutes.
+For other types it tries an `O_EXCL` open. That also fails under an idle LVM or LUKS mapping, which would delay each shutdown by 5 minutes, so it counts only if `/proc/filesystems` has the device's type.
 
-**Open.** It misses a loop device on another device file, such as one that a container created: `losetup --associated` compares inodes, and the kernel reports only that file's path and inode, not the device that it names.
-By reading, it also misses a lazily unmounted file system of another type.
+`losetup --associated` compares inodes, and missed a loop device on another device file, such as one that a container created. `LOOP_GET_STATUS64` reports the device that the backing file names, and the script now compares that.
 
-**Test.** `TestShutdownScriptFindsADeviceThatIsOpenUnderAnotherPath`, `TestShutdownScriptFindsAFileSystemWithoutAMountPoint`, `TestKnownIssueShutdownScriptMissesALoopDeviceOnAnotherDeviceFile`.
+**Cost.** `sh` has neither call, so these two checks use `perl`, which Debian always has. Without it, the script omits them.
+
+**Test.** `TestShutdownScriptFindsADeviceThatIsOpenUnderAnotherPath`, `TestShutdownScriptFindsAFileSystemWithoutAMountPoint`, `TestShutdownScriptFindsAFileSystemOfAnotherTypeWithoutAMountPoint`, `TestShutdownScriptFindsALoopDeviceOnAnotherDeviceFile`.

@@ -30,10 +30,31 @@ func TestShutdownScriptFindsAFileSystemWithoutAMountPoint(t *testing.T) {
 	path := attachUnusedDevice(t)
 	output, err := exec.CommandContext(t.Context(), testenv.RequireProgram(t, "mkfs.ext4"), "-q", path, "16M").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	// This is the state after a lazy unmount, and the mount namespaces of other tests cannot inherit it.
-	descriptor, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+	requireScriptWaitsForFileSystem(t, path, "ext4")
+}
+
+func TestShutdownScriptFindsAFileSystemOfAnotherTypeWithoutAMountPoint(t *testing.T) {
+	testenv.RequireProgram(t, "perl")
+	path := attachUnusedDevice(t)
+	// An empty EROFS: the magic, blocks of 2^12 bytes, and the root directory as inode 36.
+	image := make([]byte, 4096)
+	copy(image[1024:], []byte{0xe2, 0xe1, 0xf5, 0xe0, 12: 12, 14: 36})
+	copy(image[36*32:], []byte{5: unix.S_IFDIR >> 8, 6: 2})
+	device, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 	require.NoError(t, err)
-	fileSystem := os.NewFile(uintptr(descriptor), "ext4")
+	_, err = device.Write(image)
+	require.NoError(t, errors.Join(err, device.Close()))
+	requireScriptWaitsForFileSystem(t, path, "erofs")
+}
+
+func requireScriptWaitsForFileSystem(t *testing.T, path, fileSystemType string) {
+	// This is the state after a lazy unmount, and the mount namespaces of other tests cannot inherit it.
+	descriptor, err := unix.Fsopen(fileSystemType, unix.FSOPEN_CLOEXEC)
+	if errors.Is(err, unix.ENODEV) && fileSystemType == "erofs" {
+		t.Skip("the kernel lacks EROFS")
+	}
+	require.NoError(t, err)
+	fileSystem := os.NewFile(uintptr(descriptor), fileSystemType)
 	defer func() { _ = fileSystem.Close() }()
 	require.NoError(t, unix.FsconfigSetString(descriptor, "source", path))
 	require.NoError(t, unix.FsconfigCreate(descriptor))
@@ -45,7 +66,8 @@ func TestShutdownScriptFindsAFileSystemWithoutAMountPoint(t *testing.T) {
 	}
 }
 
-func TestKnownIssueShutdownScriptMissesALoopDeviceOnAnotherDeviceFile(t *testing.T) {
+func TestShutdownScriptFindsALoopDeviceOnAnotherDeviceFile(t *testing.T) {
+	testenv.RequireProgram(t, "perl")
 	path := attachUnusedDevice(t)
 	losetup := testenv.RequireProgram(t, "losetup")
 	otherPath := copyDeviceFile(t, path)
@@ -57,11 +79,7 @@ func TestKnownIssueShutdownScriptMissesALoopDeviceOnAnotherDeviceFile(t *testing
 	defer func() {
 		require.NoError(t, errors.Join(unix.IoctlSetInt(int(loopDevice.Fd()), unix.LOOP_CLR_FD, 0), loopDevice.Close()))
 	}()
-	var violation error
-	if !strings.Contains(runShutdownScript(t, path), loopDevice.Name()+"\n") {
-		violation = errors.New("the script does not wait for the open loop device")
-	}
-	testenv.ExpectFailure(t, violation)
+	require.Contains(t, runShutdownScript(t, path), loopDevice.Name()+"\n")
 }
 
 func attachUnusedDevice(t *testing.T) (path string) {
