@@ -12,8 +12,17 @@ The history still stayed lost if the disk was full, or if `boots` or `boots.susp
 An unreadable suspension is kept under another name. A new one lists it, and records the files and entry counts that are loaded until both can be merged.
 The merge drops the earlier boots if they do not directly precede the later ones, or if a file is missing or shorter than its count.
 
-**Limit.** A node that crashes while its start stores or restores the suspension still loses its history. So does one whose reserve files are used up or too small on a full disk. Neither hides a loss. These tests expect their failure: `TestKnownIssueCrashDuringAStartLosesTheSuspendedHistory`, `TestKnownIssueFullDiskWithoutReserveFilesLosesTheSuspendedHistory`.
+A crash during a start also lost the history, in four intervals. Now:
+
+- A start replaces `boots` instead of removing it first. Unreadable metadata files get their `.unread` names as hard links.
+- A suspension whose boots end with the stored history is from an interrupted start. Its earlier part stays valid.
+- A listed log file that has its ordinary name is checked like any other. That does not apply after an older release has run, which can reuse the number of a deleted file.
+- An ended suspension is removed only after the history is stored.
+
+Without reserve files, a full disk uses an empty log file for the suspension.
+
+**Limit.** A crash can still lose the history if that start or the next cannot read `boots` or a suspension either. A later merge cannot tell a renamed log file from a new one with its number. A full disk with neither reserve files nor an empty log file loses it too, as does one without reserve files whose counts are unreadable. None of these hides a loss. These tests expect their failure: `TestKnownIssueCrashWithAnUnreadSuspensionLosesItsHistory`, `TestKnownIssueFullDiskWithoutUnusedFilesLosesTheSuspendedHistory`.
 
 **Cost:** more files, with 96 KiB of reserve, which older releases ignore.
 
-**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestHistoryIsRestoredWithoutAUsableSuspensionFile`, `TestUnreadSuspensionHidesNoLoss`.
+**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestHistoryIsRestoredWithoutAUsableSuspensionFile`, `TestUnreadSuspensionHidesNoLoss`, `TestCrashDuringAStartKeepsTheSuspendedHistoryAndHidesNoLoss`, `TestFileOfAnEarlierReleaseDoesNotReplaceASuspendedOne`, `TestFullDiskWithoutReserveFilesKeepsTheSuspendedHistory`.
