@@ -93,13 +93,8 @@ func (s *Store) loadDirectory() error {
 			suspended.markReadable(name)
 		}
 	}
-	// On a full disk, an older release deletes empty files before it stores its boot, and leaves them in the manifest.
-	areAllEntriesFound := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName) && s.hasAllCountedFiles()
-	if len(missingNames) > 0 && !areAllEntriesFound {
-		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
-		hasLoss = true
-	}
-	if hasLoss {
+	areCountsConclusive := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName)
+	if s.reportDeletedFiles(missingNames, areCountsConclusive) || hasLoss {
 		suspended, history, unreadableNames = suspension{}, nil, nil
 	} else if areCountsLost { // Only the unreadable history shows whether they are required.
 		suspended.LacksCounts = true
@@ -307,4 +302,14 @@ func measureUsedSize(content []byte) int {
 		end -= pageSize
 	}
 	return end
+}
+
+// reportDeletedFiles logs and reports whether the files in missingNames may have had entries. On a
+// full disk, an older release deletes empty files before it stores its boot, and leaves them in the manifest.
+func (s *Store) reportDeletedFiles(missingNames []string, areCountsConclusive bool) (hasLoss bool) {
+	if len(missingNames) == 0 || areCountsConclusive && s.hasAllCountedFiles() {
+		return false
+	}
+	s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", s.config.Directory, "files", missingNames)
+	return true
 }
