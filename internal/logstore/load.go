@@ -61,10 +61,8 @@ func (s *Store) loadDirectory() error {
 	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
-		if strings.HasSuffix(name, temporarySuffix) {
-			if err := fileSystem.Remove(path); err != nil {
-				return err
-			}
+		if err := s.removeIfTemporary(path); err != nil {
+			return err
 		}
 		digits, hasSuffix := strings.CutSuffix(strings.TrimSuffix(name, unreadableSuffix), fileSuffix)
 		number, err := strconv.ParseUint(digits, 10, 64)
@@ -93,8 +91,8 @@ func (s *Store) loadDirectory() error {
 			suspended.markReadable(name)
 		}
 	}
-	areCountsConclusive := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName)
-	if s.reportDeletedFiles(missingNames, areCountsConclusive) || hasLoss {
+	areCountsComplete := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName)
+	if s.reportDeletedFiles(missingNames, areCountsComplete) || hasLoss {
 		suspended, history, unreadableNames = suspension{}, nil, nil
 	} else if areCountsLost { // Only the unreadable history shows whether they are required.
 		suspended.LacksCounts = true
@@ -306,10 +304,17 @@ func measureUsedSize(content []byte) int {
 
 // reportDeletedFiles logs and reports whether the files in missingNames may have had entries. On a
 // full disk, an older release deletes empty files before it stores its boot, and leaves them in the manifest.
-func (s *Store) reportDeletedFiles(missingNames []string, areCountsConclusive bool) (hasLoss bool) {
-	if len(missingNames) == 0 || areCountsConclusive && s.hasAllCountedFiles() {
+func (s *Store) reportDeletedFiles(missingNames []string, areCountsComplete bool) (hasLoss bool) {
+	if len(missingNames) == 0 || areCountsComplete && s.hasAllCountedFiles() {
 		return false
 	}
 	s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", s.config.Directory, "files", missingNames)
 	return true
+}
+
+func (s *Store) removeIfTemporary(path string) error {
+	if !strings.HasSuffix(path, temporarySuffix) {
+		return nil
+	}
+	return s.config.FS.Remove(path)
 }
