@@ -23,7 +23,7 @@ that makes no progress. No format or message has changed.
 
 ## Cost
 
-Such a volume publishes nothing until the patch has returned or an administrator has run `volume salvage`, also after a real loss. Its snapshots, its restores and complete
+Such a volume publishes nothing until the patch has returned or an administrator has run `volume salvage`, also after a real loss. Its snapshots, restores, moves and forced deletion, and complete
 catalog backups fail meanwhile, and its writes wait once its log budget is full. The status and those errors name the remedy. A salvage covers only the writes before it,
 so a partial write to another lost patch needs another one. A salvage for any other purpose gives up those patches too.
 

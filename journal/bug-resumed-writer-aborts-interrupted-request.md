@@ -6,6 +6,6 @@ Found by a model testing reschedules of 4,000 volumes. After nodes were killed, 
 
 **Fix.** A restart keeps the attachment's ID, and every command that fences ends it. `GetVolume` reports the ID, and the client renews its own precondition while the ID is unchanged. The attachment also records its request, so a repeated forced attach returns it without another fence. Tolerating more epochs was rejected: it would fence a real successor.
 
-**Cost:** one optional field each in the API and the volume record; without them, the old rules apply. They also still apply to a precondition that the caller supplied, and to a forced attach that took effect and whose repetition selects another node.
+**Cost:** one optional field each in the API and the volume record; without them, the old rules apply. A forced attach whose repetition selects another node has [its own fix](bug-repeated-forced-attach-reports-a-change.md).
 
 **Test:** `TestPreconditionIsRenewedAfterAnUnknownOutcomeOnlyWithinOneAttachment`, `TestRepeatedForcedAttachReturnsOnlyItsOwnAttachment`.
