@@ -12,17 +12,14 @@ The history still stayed lost if the disk was full, or if `boots` or `boots.susp
 An unreadable suspension is kept under another name. A new one lists it, and records the files and entry counts that are loaded until both can be merged.
 The merge drops the earlier boots if they do not directly precede the later ones, or if a file is missing or shorter than its count.
 
-A crash during a start also lost the history, in four intervals. Now:
-
-- A start replaces `boots` instead of removing it first. Unreadable metadata files get their `.unread` names as hard links.
-- A suspension whose boots end with the stored history is from an interrupted start. Its earlier part stays valid.
-- A listed log file that has its ordinary name is checked like any other. That does not apply after an older release has run, which can reuse the number of a deleted file.
-- An ended suspension is removed only after the history is stored.
-
-Without reserve files, a full disk uses an empty log file for the suspension.
-
-**Limit.** A crash can still lose the history if that start or the next cannot read `boots` or a suspension either. A later merge cannot tell a renamed log file from a new one with its number. A full disk with neither reserve files nor an empty log file loses it too, as does one without reserve files whose counts are unreadable. None of these hides a loss. These tests expect their failure: `TestKnownIssueCrashWithAnUnreadSuspensionLosesItsHistory`, `TestKnownIssueFullDiskWithoutUnusedFilesLosesTheSuspendedHistory`.
+**Limit.** A node that crashes while its start stores or restores the suspension still loses its history. So does one whose reserve files are used up or too small on a full disk. Neither hides a loss. These tests expect their failure: `TestKnownIssueCrashDuringAStartLosesTheSuspendedHistory`, `TestKnownIssueFullDiskWithoutReserveFilesLosesTheSuspendedHistory`.
 
 **Cost:** more files, with 96 KiB of reserve, which older releases ignore.
 
-**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestHistoryIsRestoredWithoutAUsableSuspensionFile`, `TestUnreadSuspensionHidesNoLoss`, `TestCrashDuringAStartKeepsTheSuspendedHistoryAndHidesNoLoss`, `TestFileOfAnEarlierReleaseDoesNotReplaceASuspendedOne`, `TestFullDiskWithoutReserveFilesKeepsTheSuspendedHistory`.
+**Test:** `TestHistoryIsRestoredOnceAllFilesAreReadable`, `TestHistoryIsNotRestoredAfterALoss`, `TestFileThatWasUnreadableAtTheStartCountsAgainWithoutARestart`, `TestFileThatBecomesReadableWithCorruptionRemainsALoss`, `TestPowerLossAtAnyStepOfAReloadLosesNothing`, `TestHistoryIsRestoredWithoutAUsableSuspensionFile`, `TestUnreadSuspensionHidesNoLoss`.
+
+## A fix that was undone
+
+`151d5b9` kept the suspension through a crashed start and without reserve files. It passed 475 node power losses. A model testing that fix, together with `bb39991` and `e0b4f6c`, then ran 568 random
+sequences of starts with read errors, full disks, crashes and damaged files. False losses fell from 168 to 47, but undetected real losses rose from 3 to 11.
+The likely cause is that the erased history had hidden [gaps in the detection](bug-deleted-log-file-without-manifest-is-not-detected.md). An undetected loss is worse than a false one, so all three commits were undone.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/fileio"
@@ -40,9 +39,6 @@ func (s *Store) limitPreallocation() int64 {
 
 // rotateFile retires the active file and activates a spare one, for which it may wait.
 func (s *Store) rotateFile() error {
-	if s.isBootUnrecorded.Load() {
-		return fmt.Errorf("%w: write %s: %w", ErrFull, historyFileName, unix.ENOSPC)
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.retireActiveFileLocked()
@@ -72,11 +68,6 @@ func (s *Store) retireActiveFileLocked() {
 
 // runAllocator keeps spare files ready, so that commits change no file system metadata.
 func (s *Store) runAllocator() {
-	for s.recordDeferredBoot() != nil {
-		if !s.waitForFileCheck() {
-			return
-		}
-	}
 	// Near its size limit, the log fails to grow once for every file that it recycles.
 	lastLow, failureLog := time.Now(), rate.Sometimes{Interval: failureLogInterval}
 	for {
@@ -147,7 +138,6 @@ func (s *Store) recycleFile(file *logFile) {
 }
 
 func (s *Store) addSpareFile(file *logFile) {
-	s.clearCount(file)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.spareFiles = append(s.spareFiles, file)
@@ -257,17 +247,12 @@ func (s *Store) deleteSpareFile(keptCount int) {
 
 // deleteFile removes a file that has no live batch.
 func (s *Store) deleteFile(file *logFile) error {
-	return s.releaseFile(file, func() error { return s.removeDurably(s.config.FS.PathBase(file.path)) })
-}
-
-// releaseFile is deleteFile with removeName as the step that removes file.path.
-func (s *Store) releaseFile(file *logFile, removeName func() error) error {
 	s.mutex.Lock()
 	file.isDeleted = true
 	s.mutex.Unlock()
 	err := s.writeManifest()
 	if err == nil {
-		err = removeName()
+		err = s.removeDurably(s.config.FS.PathBase(file.path))
 	}
 	if err = errors.Join(err, file.handle.Close()); err != nil {
 		s.config.Logger.Error("cannot delete log file", "file", file.path, "error", err)

@@ -133,8 +133,7 @@ func (s *Store) openCounts(stored storedCounts) error {
 	for _, file := range unassigned {
 		c.assignSlot(slices.Index(c.owners, nil), file)
 	}
-	isUnread := slices.Contains(s.suspended.UnreadableNames, s.getUnreadName(countsFileName))
-	if !isUnread && stored.size == len(c.content) && s.writeCountsFile(s.getCountsPath(), c.content) == nil { // An overwrite needs no space.
+	if stored.size == len(c.content) && s.writeCountsFile(s.getCountsPath(), c.content) == nil { // An overwrite needs no space.
 		return nil
 	}
 	if err := s.replaceCountsFile(c.content); !errors.Is(err, unix.ENOSPC) {
@@ -142,9 +141,6 @@ func (s *Store) openCounts(stored storedCounts) error {
 	}
 	if path, size := s.findReserveFile(len(c.content)); size > 0 {
 		_ = s.writeCountsFile(path, c.encodeExtended(size))
-	}
-	if isUnread && c.handle == nil { // The file will lack the counts of later commits.
-		return s.removeDurably(countsFileName)
 	}
 	return nil // scrubCounts repeats a failed attempt.
 }
@@ -228,33 +224,9 @@ func (s *Store) reserveCountSlot(file *logFile) error {
 func (c *countsFile) releaseSlot(file *logFile) {
 	c.acquireLock()
 	defer c.lock.Release(1)
-	if c.owners != nil && c.owners[file.slotIndex] == file {
+	if c.owners[file.slotIndex] == file {
 		c.owners[file.slotIndex] = nil
 	}
-}
-
-// clearCount stores that a recycled file has no entries. After a failure, its deletion still counts as a loss.
-func (s *Store) clearCount(file *logFile) {
-	c := &s.counts
-	c.acquireLock()
-	if c.handle == nil || c.owners[file.slotIndex] != file || byteOrder.Uint64(c.content[file.slotIndex*countSlotSize:]) == 0 {
-		c.lock.Release(1)
-		return
-	}
-	encodeCountSlot(c.content, file.slotIndex, syncedEntries{})
-	start := alignDown(file.slotIndex * countSlotSize)
-	_, err := c.handle.WriteAt(append(c.writeBuffer[:0], c.content[start:start+pageSize]...), int64(start))
-	_ = c.finishWrite(errors.Join(err, c.handle.SyncData())) // scrubCounts replaces the file after a failure.
-}
-
-// hasAllCountedFiles reports whether every salt with entries in s.expectedCounts belongs to a loaded file.
-func (s *Store) hasAllCountedFiles() bool {
-	for fileSalt, count := range s.expectedCounts {
-		if count > 0 && !slices.ContainsFunc(s.files, func(file *logFile) bool { return file.salt == fileSalt }) {
-			return false
-		}
-	}
-	return true
 }
 
 // areCountsDisabled is true for the defects that test whether `varve verify` finds a loss that the cluster does not report.

@@ -186,36 +186,22 @@ func TestUnreadHistoryDecidesWhetherCountsAreRequired(t *testing.T) {
 }
 
 // On a full disk, release 0.2.0 deletes an empty log file before it stores its boot, and does not update the manifest.
-func TestDeletedLogFileIsALossOnlyIfItHadEntries(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewCrashableMem()
-		store := openStore(t, disk, firstBoot, testSegment, otherSegment)
-		store.appendRange(otherSegment, 1, 8, MaxBodySize)
-		store.appendRange(testSegment, 1, 3, 100)
-		store.Trim(otherSegment, 7)
-		synctest.Wait()
-		require.True(t, slices.ContainsFunc(store.spareFiles, func(file *logFile) bool { return file.synced.count > 0 }), "no file is recycled")
-		for _, file := range store.listAllFiles() {
-			image, expected := disk.CrashClone(vfs.CrashCloneCfg{}), IntegrityLost
-			if slices.Contains(store.spareFiles, file) {
-				expected = IntegrityUnknown
-			}
-			require.NoError(t, image.Remove(file.path))
-			require.Equal(t, expected, sealAfterRestart(t, image).Integrity, file.path)
-		}
-	})
-}
-
-// Release 0.2.0 also deletes a file whose only entries are those of OpenSegment.
 func TestKnownIssueInterruptedRollbackOnAFullDiskCountsAsALoss(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		disk := createUsedDisk(t)
-		store := openStore(t, disk, firstBoot+1, otherSegment)
+		disk := vfs.NewMem()
+		store := openStore(t, disk, firstBoot, testSegment)
+		store.appendRange(testSegment, 1, 3, 100)
+		synctest.Wait()
 		require.NoError(t, store.Close())
-		require.NoError(t, disk.Remove(store.activeFile.path))
-		testenv.ExpectFailure(t, checkFalseLoss(t, disk))
+		require.NoError(t, disk.Remove(store.spareFiles[0].path))
+		state := openStore(t, disk, firstBoot+1).sealAndVerify(testSegment)
+		require.Equal(t, intactState.Runs, state.Runs)
+		var violation error
+		if state.Integrity == IntegrityLost {
+			violation = errors.New("the segment counts as lost although the deleted file had no entries")
+		}
+		testenv.ExpectFailure(t, violation)
 	})
 }
 

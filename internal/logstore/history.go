@@ -85,50 +85,19 @@ func (s *Store) readEnvelope(magic, path string) ([]byte, error) {
 	return decodeEnvelope(magic, encoded)
 }
 
-// recordBoot stores the counts, and previous followed by this boot.
-func (s *Store) recordBoot(previous bootHistory, counts storedCounts, hasSuspension bool) error {
+// recordBoot stores the counts, and previous followed by this boot. On a full disk without a spare file, it deletes files without entries to make room.
+func (s *Store) recordBoot(previous bootHistory, counts storedCounts) error {
 	s.history = slices.Concat(previous, bootHistory{s.config.Boot})
-	// A suspension is invalid without a history, so its start replaces the old one atomically.
-	isRecorded := len(previous) == 0 && s.suspended.Successor == s.config.Boot && s.writeHistory(s.history) == nil
 	// A corrupt file may have no entries, and the old history must not outlast that evidence.
-	if len(previous) == 0 && !isRecorded {
+	if len(previous) == 0 {
 		if err := s.removeDurably(historyFileName); err != nil {
 			return err
 		}
 	}
 	// The new counts erase the evidence of a loss, and must precede the flag that requires them.
-	wereCountsRequired := s.counts.isRequired.Load()
-	if err := s.openCounts(counts); err != nil || isRecorded && wereCountsRequired {
+	if err := s.openCounts(counts); err != nil {
 		return err
 	}
-	err := s.writeHistoryOnFullDisk()
-	// The validity of a suspension depends on a history that names every process.
-	if errors.Is(err, unix.ENOSPC) && !hasSuspension {
-		s.config.Logger.Warn("the log accepts no records until its boot history can be stored", "error", err)
-		s.isBootUnrecorded.Store(true)
-		return nil
-	}
-	return err
-}
-
-// recordDeferredBoot repeats the write for which recordBoot had no space.
-func (s *Store) recordDeferredBoot() error {
-	if !s.isBootUnrecorded.Load() {
-		return nil
-	}
-	s.historyMutex.Lock()
-	defer s.historyMutex.Unlock()
-	if !s.isHistoryErased { // Otherwise restoreHistory stores it.
-		if err := s.writeHistoryOnFullDisk(); err != nil {
-			return err
-		}
-	}
-	s.isBootUnrecorded.Store(false)
-	return nil
-}
-
-// writeHistoryOnFullDisk stores s.history. Without other space, it deletes files without live batches to make room.
-func (s *Store) writeHistoryOnFullDisk() error {
 	for {
 		err := s.writeHistory(s.history)
 		if !errors.Is(err, unix.ENOSPC) {
@@ -215,11 +184,11 @@ func (s *Store) replaceWithSpare(path, sparePath string, content []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	keepsPrevious := !s.mayHaveUnreadLink(fileSystem.PathBase(path)) && fileSystem.Link(path, previousPath) == nil
+	linkErr := fileSystem.Link(path, previousPath)
 	if err := errors.Join(fileSystem.Rename(sparePath, path), fileio.SyncDirectory(fileSystem, s.config.Directory)); err != nil {
 		return err
 	}
-	if keepsPrevious {
+	if linkErr == nil {
 		_ = fileSystem.Rename(previousPath, sparePath) // After a failure, a start with free space creates another spare.
 	}
 	return nil

@@ -41,17 +41,19 @@ func (s *Store) loadDirectory() error {
 	if err != nil {
 		return err
 	}
-	storedSuspension, err := s.readSuspension(historyContent, isHistoryUnreadable, names)
+	suspended, err := s.readSuspension(history, isHistoryUnreadable, names)
 	if err != nil {
 		return err
 	}
-	suspended := storedSuspension
 	counts, areCountsLost, unreadableNames, err := s.loadCounts(hasCountsFlag(historyContent) || isHistoryUnreadable)
 	if err != nil {
 		return err
 	}
 	s.expectedCounts = mergeCounts(suspended.ExpectedCounts, counts.counts)
-	var hasLoss bool
+	hasLoss := len(missingNames) > 0
+	if hasLoss {
+		s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", directory, "files", missingNames)
+	}
 	var unreadablePaths, skippedPaths []string
 	if isHistoryUnreadable {
 		unreadableNames = append(unreadableNames, s.getUnreadName(historyFileName))
@@ -61,8 +63,10 @@ func (s *Store) loadDirectory() error {
 	}
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
-		if err := s.removeIfTemporary(path); err != nil {
-			return err
+		if strings.HasSuffix(name, temporarySuffix) {
+			if err := fileSystem.Remove(path); err != nil {
+				return err
+			}
 		}
 		digits, hasSuffix := strings.CutSuffix(strings.TrimSuffix(name, unreadableSuffix), fileSuffix)
 		number, err := strconv.ParseUint(digits, 10, 64)
@@ -91,27 +95,19 @@ func (s *Store) loadDirectory() error {
 			suspended.markReadable(name)
 		}
 	}
-	areCountsComplete := hasCountsFlag(historyContent) && counts.isComplete && len(unreadableNames) == 0 && !slices.Contains(names, suspensionFileName)
-	if s.reportDeletedFiles(missingNames, areCountsComplete) || hasLoss {
+	if hasLoss {
 		suspended, history, unreadableNames = suspension{}, nil, nil
 	} else if areCountsLost { // Only the unreadable history shows whether they are required.
 		suspended.LacksCounts = true
 	}
-	if suspended.isMerged { // Another merge would miss the renamed files.
-		_ = s.writeSuspension(storedSuspension) // Only a crash during this start needs it.
-	}
 	if err := s.renameRecoveredFiles(); err != nil { // recordBoot syncs the directory.
 		return err
 	}
-	history, hasSuspensionEnded, err := s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames)
-	if err != nil {
+	if history, err = s.updateSuspension(s.compareUnreadCounts(suspended), history, unreadableNames); err != nil {
 		return err
 	}
-	if err := s.recordBoot(history, counts, slices.Contains(names, suspensionFileName) || len(unreadableNames) > 0); err != nil {
+	if err := s.recordBoot(history, counts); err != nil {
 		return err
-	}
-	if hasSuspensionEnded {
-		s.removeEndedSuspension()
 	}
 	s.addUnreadableFiles(append(skippedPaths, s.renameUnreadableFiles(unreadablePaths)...))
 	defer s.createReserveFiles() // The manifest needs the space more.
@@ -300,21 +296,4 @@ func measureUsedSize(content []byte) int {
 		end -= pageSize
 	}
 	return end
-}
-
-// reportDeletedFiles logs and reports whether the files in missingNames may have had entries. On a
-// full disk, an older release deletes empty files before it stores its boot, and leaves them in the manifest.
-func (s *Store) reportDeletedFiles(missingNames []string, areCountsComplete bool) (hasLoss bool) {
-	if len(missingNames) == 0 || areCountsComplete && s.hasAllCountedFiles() {
-		return false
-	}
-	s.config.Logger.Error("log files were deleted; earlier segments count as lost on this node", "directory", s.config.Directory, "files", missingNames)
-	return true
-}
-
-func (s *Store) removeIfTemporary(path string) error {
-	if !strings.HasSuffix(path, temporarySuffix) {
-		return nil
-	}
-	return s.config.FS.Remove(path)
 }

@@ -33,12 +33,6 @@ func (s *Store) createReserveFiles() {
 	}
 }
 
-// convertEmptyFileToReserve reports whether a log file without batches has become a reserve file. It belongs to Open.
-func (s *Store) convertEmptyFileToReserve() bool {
-	empty, _ := s.takeEmptyFile()
-	return empty != nil && s.releaseFile(empty, func() error { return s.config.FS.Rename(empty.path, s.getReservePath(0)) }) == nil
-}
-
 // findReserveFile returns a reserve file of at least minSize bytes, or a size of 0.
 func (s *Store) findReserveFile(minSize int) (path string, size int) {
 	for index := range reserveFileCount {

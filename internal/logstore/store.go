@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -98,8 +97,6 @@ type Store struct {
 	// historyMutex orders the writes of the history file and guards isHistoryErased. It precedes mutex.
 	historyMutex    sync.Mutex
 	isHistoryErased bool
-	// isBootUnrecorded is true while the stored history lacks this boot. Commits fail, so no segment has it as a member.
-	isBootUnrecorded atomic.Bool
 	// manifestMutex orders the writes of the manifest. It precedes mutex.
 	manifestMutex sync.Mutex
 	// firstMediaErrorTime belongs to Open.

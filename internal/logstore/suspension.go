@@ -32,14 +32,11 @@ type suspension struct {
 	LoadedNames []string `json:",omitempty"`
 	// LacksCounts is true if the start that could not read the history found no complete counts. That is a loss if the history requires them.
 	LacksCounts bool `json:",omitempty"`
-	// isMerged is true if readSuspension has added a predecessor.
-	isMerged bool
 }
 
 // readSuspension returns the zero value unless the stored suspension precedes history, and names has all its files.
 // If I/O errors leave that unknown, the result lists the name under which updateSuspension keeps the stored one.
-func (s *Store) readSuspension(historyContent []byte, isHistoryUnreadable bool, names []string) (suspension, error) {
-	history := decodeHistory(historyContent)
+func (s *Store) readSuspension(history bootHistory, isHistoryUnreadable bool, names []string) (suspension, error) {
 	unread := suspension{UnreadableNames: []string{s.getUnreadName(suspensionFileName)}}
 	switch {
 	case !slices.Contains(names, suspensionFileName):
@@ -62,50 +59,19 @@ func (s *Store) readSuspension(historyContent []byte, isHistoryUnreadable bool, 
 		return suspension{}, err
 	}
 	var stored suspension
-	if isValid := json.Unmarshal(content, &stored) == nil; !isValid {
-		return suspension{}, nil
-	}
-	precedesHistory := stored.Successor == history[0]
-	// An older release ignores the suspension, and can give the number of a deleted log file to a new one.
-	if mayHaveReusedName := precedesHistory && len(history) > 1 && !hasCountsFlag(historyContent); !mayHaveReusedName {
-		stored.removeOrdinaryFiles(names)
-	}
-	if !stored.hasAllFiles(names) {
+	if isValid := json.Unmarshal(content, &stored) == nil && stored.Successor == history[0] && stored.hasAllFiles(names); !isValid {
 		return suspension{}, nil
 	}
 	err = s.retryMediaErrors(s.config.Directory, func() (err error) {
 		for err == nil && stored.findPredecessorName() != "" {
-			if stored, err = s.mergePredecessor(stored); err == nil {
-				stored.isMerged = true
-			}
+			stored, err = s.mergePredecessor(stored)
 		}
 		return err
 	})
-	if err != nil && !isMediaError(err) {
-		return suspension{}, err
+	if isMediaError(err) {
+		return stored, nil
 	}
-	if !precedesHistory {
-		return stored.revertStart(history), nil
-	}
-	return stored, nil
-}
-
-// removeOrdinaryFiles removes the log files that an interrupted start has left without unreadableSuffix. Every start checks those.
-func (p *suspension) removeOrdinaryFiles(names []string) {
-	p.UnreadableNames = slices.DeleteFunc(p.UnreadableNames, func(name string) bool {
-		return !slices.Contains(names, name) && slices.Contains(names, strings.TrimSuffix(name, unreadableSuffix))
-	})
-}
-
-// revertStart returns the part of p that precedes history, if the start that stored p ended before it replaced history. Otherwise it returns the zero value.
-func (p *suspension) revertStart(history bootHistory) suspension {
-	index := len(p.Boots) - len(history)
-	if index < 0 || !slices.Equal(p.Boots[index:], history) {
-		return suspension{}
-	}
-	reverted := *p
-	reverted.Boots, reverted.Successor = p.Boots[:index], history[0]
-	return reverted
+	return stored, err
 }
 
 func (p *suspension) hasAllFiles(names []string) bool {
@@ -131,44 +97,36 @@ func (p *suspension) markReadable(name string) {
 }
 
 // updateSuspension adds the files that became unreadable at this start to suspended, stores it, and returns the history that counts.
-// If it cannot be stored, its boots remain lost. The caller must remove the files of an ended suspension after it has stored the history.
-func (s *Store) updateSuspension(suspended suspension, history bootHistory, unreadableNames []string) (_ bootHistory, hasEnded bool, _ error) {
+// If it cannot be stored, as on a full disk, its boots remain lost.
+func (s *Store) updateSuspension(suspended suspension, history bootHistory, unreadableNames []string) (bootHistory, error) {
+	fileSystem := s.config.FS
+	getPath := func(name string) string { return fileSystem.PathJoin(s.config.Directory, name) }
 	if len(unreadableNames) > 0 {
 		suspended.Boots, suspended.Successor = slices.Concat(suspended.Boots, history), s.config.Boot
 		suspended.UnreadableNames = slices.Concat(suspended.UnreadableNames, unreadableNames)
 		history = nil
 	}
-	if len(suspended.UnreadableNames) > 0 {
-		s.retainCounts(&suspended)
-		err := s.beginSuspension(suspended)
+	if len(suspended.UnreadableNames) == 0 {
+		history = slices.Concat(suspended.Boots, history)
+	} else {
+		var err error
+		for _, name := range []string{historyFileName, suspensionFileName, countsFileName} {
+			if unreadName := s.getUnreadName(name); err == nil && slices.Contains(suspended.UnreadableNames, unreadName) {
+				err = fileSystem.Rename(getPath(name), getPath(unreadName))
+			}
+		}
+		if err == nil {
+			s.retainCounts(&suspended)
+			err = s.writeSuspension(suspended)
+		}
 		if err == nil {
 			s.suspended = suspended
 			s.config.Logger.Warn("earlier segments count again once these files are readable", "files", suspended.UnreadableNames)
-			return history, false, nil
+			return history, nil
 		}
 		s.config.Logger.Error("cannot store the suspended log boot history", "error", err)
-	} else if len(suspended.Boots) > 0 {
-		return slices.Concat(suspended.Boots, history), true, nil
 	}
-	return history, false, s.removeSuspensionFiles() // recordBoot syncs the directory.
-}
-
-// beginSuspension stores suspended at a start. Unreadable metadata files also keep their names until they are replaced, because a missing one is a loss.
-func (s *Store) beginSuspension(suspended suspension) error {
-	fileSystem := s.config.FS
-	for _, name := range []string{historyFileName, suspensionFileName, countsFileName} {
-		path, unreadPath := fileSystem.PathJoin(s.config.Directory, name), fileSystem.PathJoin(s.config.Directory, s.getUnreadName(name))
-		if slices.Contains(suspended.UnreadableNames, s.getUnreadName(name)) && fileSystem.Link(path, unreadPath) != nil {
-			if err := fileSystem.Rename(path, unreadPath); err != nil {
-				return err
-			}
-		}
-	}
-	err := s.writeSuspension(suspended)
-	if errors.Is(err, unix.ENOSPC) && s.convertEmptyFileToReserve() {
-		return s.writeSuspension(suspended)
-	}
-	return err
+	return history, s.removeSuspensionFiles() // recordBoot syncs the directory.
 }
 
 func (s *Store) removeSuspensionFiles() error {
@@ -242,10 +200,6 @@ func (s *Store) endSuspension(ended suspension) error {
 	s.mutex.Lock()
 	s.history = history
 	s.mutex.Unlock()
-	s.removeEndedSuspension()
-	return nil
-}
-
-func (s *Store) removeEndedSuspension() {
 	_ = errors.Join(s.removeSuspensionFiles(), fileio.SyncDirectory(s.config.FS, s.config.Directory)) // The next start ignores and removes them.
+	return nil
 }

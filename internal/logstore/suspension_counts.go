@@ -17,20 +17,6 @@ func (s *Store) getUnreadName(name string) string {
 	return fmt.Sprintf("%s.%016x%s", name, uint64(s.config.Boot), unreadSuffix)
 }
 
-// mayHaveUnreadLink is true if the file name also has a name with unreadSuffix, which forbids an overwrite. Not every vfs.FS reports inodes.
-func (s *Store) mayHaveUnreadLink(name string) bool {
-	fileSystem := s.config.FS
-	info, statErr := fileSystem.Stat(fileSystem.PathJoin(s.config.Directory, name))
-	names, err := fileSystem.List(s.config.Directory)
-	return err != nil || slices.ContainsFunc(names, func(otherName string) bool {
-		if !strings.HasPrefix(otherName, name) || !strings.HasSuffix(otherName, unreadSuffix) {
-			return false
-		}
-		other, err := fileSystem.Stat(fileSystem.PathJoin(s.config.Directory, otherName))
-		return statErr != nil || err != nil || other.Size() == info.Size() && other.ModTime().Equal(info.ModTime())
-	})
-}
-
 func isUnreadCountsName(name string) bool {
 	return strings.HasPrefix(name, countsFileName) && strings.HasSuffix(name, unreadSuffix)
 }
