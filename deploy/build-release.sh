@@ -23,7 +23,7 @@ package_name=varve_${version}_$architecture.deb
 build_archive() {
   mkdir -p "$archive_root/deploy"
   GOOS=linux go build -trimpath -buildvcs=false -o "$archive_root/varve" \
-    -ldflags "-s -w -X $(go list -m)/internal/version.release=$version" ./cmd/varve
+    -ldflags "-s -w -X $(go list -m)/internal/base/version.release=$version" ./cmd/varve
   cp -r --no-preserve=mode README.md CHANGELOG.md docs "$archive_root"
   cp -r --no-preserve=mode deploy/systemd deploy/prometheus "$archive_root/deploy"
   tar --sort=name --mtime="@$SOURCE_DATE_EPOCH" --owner=0 --group=0 --numeric-owner \

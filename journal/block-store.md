@@ -36,7 +36,7 @@ an older index raises all stamps.
 
 ## Measurements
 
-`go test -run '^$' -bench 'BenchmarkPut|Get' -benchtime 500000x ./internal/blockstore`, without cgo, two runs, on a 32-core
+`go test -run '^$' -bench 'BenchmarkPut|Get' -benchtime 500000x ./internal/store/blockstore`, without cgo, two runs, on a 32-core
 virtual machine shared with other builds and tests (load average above 20). Four writers, batches of 256 incompressible blocks.
 
 | Operation | Rate | CPU of the process |

@@ -33,7 +33,7 @@ A third series, of 40 s runs, includes the entry counts of log files. Commit lat
 | Forced attach, ms | 61 to 78 | 78 to 87 |
 | Time that the machine's CPUs waited for their host, s | 14, 8, 1 | 3, 6, 12 |
 
-All three series precede the [second sync of each log commit](bug-zeroed-end-of-log-file-is-not-detected.md). A fourth, of 40 s runs on a quiet host, includes it.
+All three series precede the [second sync of each log commit](bugs/zeroed-end-of-log-file-is-not-detected.md). A fourth, of 40 s runs on a quiet host, includes it.
 The medians rise by 78% for commit p50, 52% for commit p99 and 27% for CPU. Restores were not timed.
 
 | Measure | `d6f845c` | `e3687cb` |

@@ -18,8 +18,8 @@ on 8-core machines and on 32 cores with a load average of 100 to 600. Repeating 
 `TestResumedRecordCompletesAnInterruptedMove` kills the recorder at a move's offer and expects the clusters to finish that move. A quarter of the recorder's moves raced with an abort.
 Once the abort won, and the recorder had prepared a second move when it was killed, which nobody committed. The race is now the separate action `abort`.
 
-The race detector itself crashed in 2 of 5 runs of `internal/writelog`, in `runtime.(*timer).maybeRunChan`. Go 1.26 gives all timers of a `synctest` bubble one detector context,
-which two threads can use at once. Packages that mostly run in virtual time now use `-cpu 1` with `-race`. That does not suit `internal/volume`: it took over 6 minutes, and two tests timed out.
+The race detector itself crashed in 2 of 5 runs of `internal/data/writelog`, in `runtime.(*timer).maybeRunChan`. Go 1.26 gives all timers of a `synctest` bubble one detector context,
+which two threads can use at once. Packages that mostly run in virtual time now use `-cpu 1` with `-race`. That does not suit `internal/volumes/volume`: it took over 6 minutes, and two tests timed out.
 
 A node once exited with status 1 during `TestDirectWritesUnderRandomFaultsAndGarbageCollection`, before the changes above. Its log was not kept, and the exit was not reproduced. The cause is unknown.
 
@@ -48,7 +48,7 @@ A hang still fails the test, but the total time is no longer limited.
 
 ## A hang in the device tests
 
-`internal/device` once hung in a cleanup. A child of a parallel test was in `bdev_release` at its exec, and waited for the one write of a device whose server had closed. The cleanup waited for the holder,
+`internal/export/device` once hung in a cleanup. A child of a parallel test was in `bdev_release` at its exec, and waited for the one write of a device whose server had closed. The cleanup waited for the holder,
 probably because that child also had a copy of the previous connection to it. Only `TestFindUserDoesNotWaitForWriteBackOfOpenDevice` left a dirty page, and it now syncs after its assertion.
 A node opens its devices only in child processes.
 
@@ -65,6 +65,6 @@ It now prints the end of each. Daemons and CSI drivers keep their whole logs too
 
 ## The short tier
 
-With a warm build cache on two cores, the packages outside `test/` took 373 s, of which `internal/voter` ran for 213 s.
+With a warm build cache on two cores, the packages outside `test/` took 373 s, of which `internal/cluster/voter` ran for 213 s.
 `-short` skips the tests that start a cluster or SPIN, in the few functions that start them, and `./...` takes 176 s.
 Compiling and linking all tests without a cache takes 12.5 CPU minutes. CI has no step for `-short`, because the full run includes its tests.

@@ -40,4 +40,4 @@ A review found that a walk which ended at a lost index page also released the ho
 ## Result
 
 With this change and the scrub of older disks, both failed seeds and 205 new ones passed (17,854 faults in the new ones). A seed does not repeat the timing, so
-the evidence is `release_test.go` and `serial_test.go` in `internal/repair`, whose eight cases of these faults failed before.
+the evidence is `release_test.go` and `serial_test.go` in `internal/data/repair`, whose eight cases of these faults failed before.

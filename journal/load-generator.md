@@ -3,7 +3,7 @@
 ## Pacing
 
 Latency counts from the scheduled time, so any lateness of the generator is added to a figure of about 1 ms.
-`go test -bench SleepDelay ./internal/bench` measures the lateness of a 100 µs sleep. Three runs on a shared 32-core VM:
+`go test -bench SleepDelay ./internal/tools/bench` measures the lateness of a 100 µs sleep. Three runs on a shared 32-core VM:
 
 | Method | p50 µs | p99 µs |
 | --- | --- | --- |

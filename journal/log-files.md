@@ -5,7 +5,7 @@
 A member must sync the batches of many volumes at the cost of one overwrite, keep no payloads in memory, start with little
 disk space, and tell a torn write from lost data.
 
-Figures are from `go test ./internal/writelog -run '^$' -bench . -benchtime 3000x` (200000x for throughput): five nodes in one
+Figures are from `go test ./internal/data/writelog -run '^$' -bench . -benchtime 3000x` (200000x for throughput): five nodes in one
 process, TLS on loopback, one virtio disk, 32 vCPUs. Other builds shared the machine (load average 8 to 25).
 
 ## Decisions

@@ -58,7 +58,7 @@ The smallest window surely gets less than that mean; it was not measured by itse
 
 ## Hedges
 
-`internal/peerlatency` compares each peer with the median one. A hedge needs a peer that is silent or slow, budget, and enough responsive spares for a quorum, so a stall of
+`internal/rpc/peerlatency` compares each peer with the median one. A hedge needs a peer that is silent or slow, budget, and enough responsive spares for a quorum, so a stall of
 all members causes none. At the start of a sudden slowdown, two silent members look like two paused ones, and the burst of the budget is spent: a test in virtual time
 had 3.7 copies per write over four such steps, and under 3.2 after each. A segment is not replaced if its members answer while the new one is opened.
 

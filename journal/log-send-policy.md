@@ -7,7 +7,7 @@
 A write is durable on any three of five members. More sends shorten the tail and cost CPU, network and syncs. More batches
 in flight shorten the queue and cost system calls.
 
-Figures are from the benchmarks in `internal/writelog`: five nodes in one process, TLS on loopback, one virtio disk, 32 vCPUs,
+Figures are from the benchmarks in `internal/data/writelog`: five nodes in one process, TLS on loopback, one virtio disk, 32 vCPUs,
 records of 4,160 bytes, no pool traffic. Other builds shared the machine (load average 8 to 17). Cells are the range of three
 alternating runs. CPU is that of all five nodes.
 
@@ -57,7 +57,7 @@ the flag. Four later runs of the default gave 101 to 142, so that is noise too.
 
 ## The poller on separate machines
 
-The same rounds compared the build before `internal/poller` and asynchronous log commits.
+The same rounds compared the build before `internal/sys/poller` and asynchronous log commits.
 
 | Eight 4-core machines | Commit p50 | p99 | CPU µs per write |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Loosened tests
 
 A model's review of the test changes between 0.1.0 and 0.2.0 listed those that had become weaker. Each that followed a failure, or could hide
-a wrong result, was examined again. One hid a [bug](bug-node-that-restarts-during-its-drain-joins-again.md).
+a wrong result, was examined again. One hid a [bug](bugs/node-that-restarts-during-its-drain-joins-again.md).
 
 | Commit | What was weaker | Outcome |
 | --- | --- | --- |
@@ -25,11 +25,11 @@ a wrong result, was examined again. One hid a [bug](bug-node-that-restarts-durin
 | Defect | Detected in CI by |
 | --- | --- |
 | `AbortWithoutRefusal` | `test/e2e/move`, at a held step |
-| `SkipPinCheck`, `SkipFloorCheck` | `internal/volume`, which pauses a command at each step |
-| `SkipFloorRaise`, `ReadRootsBeforeFloor`, `IgnoreGCHolds` | `internal/gc` |
-| `RemovePackBeforeCheckpoint` | `internal/blockstore` |
-| `HydrateWithoutStamp` | `internal/migration/gateway` |
-| `SkipSeal`, `SkipLease` | `internal/writelog` and `test/faults` |
+| `SkipPinCheck`, `SkipFloorCheck` | `internal/volumes/volume`, which pauses a command at each step |
+| `SkipFloorRaise`, `ReadRootsBeforeFloor`, `IgnoreGCHolds` | `internal/data/gc` |
+| `RemovePackBeforeCheckpoint` | `internal/store/blockstore` |
+| `HydrateWithoutStamp` | `internal/volumes/migration/gateway` |
+| `SkipSeal`, `SkipLease` | `internal/data/writelog` and `test/faults` |
 | `SkipReadLease`, which replaced `SkipSerialReadLease` | `test/faults` |
 | `SkipIdentityCheck` with a wrong resolution | The simulation, with swapped addresses |
 

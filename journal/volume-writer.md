@@ -50,7 +50,7 @@ with `nanosleep` below 2 ms. Spinning was rejected because it would stall the co
 
 ## Measured
 
-`go test -bench Destage -benchtime 500000x ./internal/volume/destage`, three runs, on a shared 32-core machine at a load average
+`go test -bench Destage -benchtime 500000x ./internal/volumes/volume/destage`, three runs, on a shared 32-core machine at a load average
 above 200: 11.3 to 11.5 µs and 2 allocations per unique 4 KiB write, without the log and the data puts. So 50,000 writes/s need 0.6 cores.
 
 | Part | µs per write |

@@ -1,5 +1,5 @@
 /*
- * Fencing of a catalog member (internal/voter/registration.go).
+ * Fencing of a catalog member (internal/cluster/voter/registration.go).
  *
  * Five processes run Raft. Process CLONE has an older disk of member 0, and starts while process 0
  * keeps running. Any pair may exchange messages or not, which covers every partition. A request and

@@ -6,10 +6,10 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/device"
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/export/device"
+	"github.com/varve-storage/varve/internal/export/nbd"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // exportDevice presents the NBD export of another system through the same driver and queue settings as a volume.

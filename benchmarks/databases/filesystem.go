@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/csi"
+	"github.com/varve-storage/varve/internal/tools/csi"
 )
 
 // XFS_IOC_GOINGDOWN and XFS_FSOP_GOING_FLAGS_NOLOGFLUSH from fs/xfs/libxfs/xfs_fs.h. ext4 has the same values.

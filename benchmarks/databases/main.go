@@ -23,7 +23,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varve-storage/varve/internal/cli"
+	"github.com/varve-storage/varve/internal/tools/cli"
 )
 
 type options struct {

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 type row struct{ database, filesystem, figure string }

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

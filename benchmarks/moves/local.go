@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/devcluster"
-	"github.com/varve-storage/varve/internal/devcluster/wan"
+	"github.com/varve-storage/varve/internal/service/config"
+	"github.com/varve-storage/varve/internal/tools/devcluster"
+	"github.com/varve-storage/varve/internal/tools/devcluster/wan"
 )
 
 func runLocally(ctx context.Context, o options) (_ report, err error) {

@@ -15,7 +15,7 @@ import (
 	"os/signal"
 	"time"
 
-	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/base/units"
 )
 
 // options are equal on both sides, except for those that select the cluster.

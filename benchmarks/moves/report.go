@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

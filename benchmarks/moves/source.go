@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/export/nbd"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/export/nbd"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
 )
 
 // The first MiB of a volume is a circular log, the rest of its first half holds the working set, and the second half is cold.

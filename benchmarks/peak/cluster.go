@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/devcluster"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
+	"github.com/varve-storage/varve/internal/tools/bench"
+	"github.com/varve-storage/varve/internal/tools/devcluster"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 // firstBinary, as a reference, is the same scenario with the first binary.

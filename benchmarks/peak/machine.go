@@ -14,8 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/varve-storage/varve/internal/devcluster"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/tools/devcluster"
 )
 
 // processorUsage has shares of a machine's processor time during the measurement.

@@ -21,7 +21,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/service/config"
 )
 
 type binary struct{ name, path string }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/tools/bench"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const recordSuffix = ".run.json"

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 // report has one merged record per run.

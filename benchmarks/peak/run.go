@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/devcluster"
-	"github.com/varve-storage/varve/internal/volume"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/tools/bench"
+	"github.com/varve-storage/varve/internal/tools/devcluster"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 // disturbanceTimeout limits background work that continues after the load and the drain timeout.

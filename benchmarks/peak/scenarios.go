@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bench"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

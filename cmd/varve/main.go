@@ -8,7 +8,7 @@ import (
 	"syscall"
 	_ "time/tzdata" // TZ must work on machines without a time zone database.
 
-	"github.com/varve-storage/varve/internal/cli"
+	"github.com/varve-storage/varve/internal/tools/cli"
 )
 
 func main() {

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/diskcache"
-	"github.com/varve-storage/varve/internal/scheduling"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/store/diskcache"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
 const (

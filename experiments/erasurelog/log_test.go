@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/experiments/internal/bulkload"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool/pooltest"
-	"github.com/varve-storage/varve/internal/transport"
-	"github.com/varve-storage/varve/internal/transport/transporttest"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/pool/pooltest"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
 )
 
 // startLog returns a log whose writer is the first member, and the endpoints of all members.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 // locationSize is the length of an offset, a length and a checksum.

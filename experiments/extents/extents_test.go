@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/experiments/internal/bulkload"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/pool/pooltest"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/pool/pooltest"
 )
 
 const writeBytes = 1 << 20

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/interop/grpc_testing"
 
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pki"
-	"github.com/varve-storage/varve/internal/transport"
-	"github.com/varve-storage/varve/internal/transport/transporttest"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
 )
 
 // sendFunc starts one request, whose outcome arrives on the channel given to its connect function.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/experiments/internal/indexload"
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/base/block"
 )
 
 const (

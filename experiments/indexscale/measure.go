@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/data/timeindex"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/poller"
+	"github.com/varve-storage/varve/internal/sys/fileio"
+	"github.com/varve-storage/varve/internal/sys/poller"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const (

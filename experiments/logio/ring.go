@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/poller"
+	"github.com/varve-storage/varve/internal/sys/poller"
 )
 
 // Constants of linux/io_uring.h.

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const (

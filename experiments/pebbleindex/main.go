@@ -1,4 +1,4 @@
-// Command pebbleindex compares Pebble with internal/hashindex as the hash index of a node.
+// Command pebbleindex compares Pebble with internal/store/hashindex as the hash index of a node.
 // Run it once with -load, and then without or with -puts, to measure the index that it left in -directory.
 // docs/performance/hash-index.md has the results.
 package main
@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/hashindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	usePebble   = flag.Bool("pebble", false, "use Pebble instead of internal/hashindex")
+	usePebble   = flag.Bool("pebble", false, "use Pebble instead of internal/store/hashindex")
 	directory   = flag.String("directory", "index", "directory of the index")
 	shouldLoad  = flag.Bool("load", false, "insert the keys")
 	putCount    = flag.Int("puts", 0, "look up and insert this many keys after the existing ones")

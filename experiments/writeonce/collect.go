@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/store/hashindex"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 // relocationBatchSize is the number of live blocks that a collection reads and stores at once.

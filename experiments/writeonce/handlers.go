@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/store/hashindex"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 var (

@@ -28,12 +28,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pki"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/scheduling"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 const clusterSize = 5

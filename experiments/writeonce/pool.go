@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/notify"
-	"github.com/varve-storage/varve/internal/placement"
-	"github.com/varve-storage/varve/internal/pool"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
 // announceBatchSize keeps a message of directory entries below transport.MaxMessageSize.

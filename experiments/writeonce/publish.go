@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/notify"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
 // A node publishes after publishInterval, or once it has publishBlockCount unpublished blocks.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/store/hashindex"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 // volumeRead is a read by offset. The writer is a member of all its segments, so it normally needs no message.

@@ -4,12 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/bufferpool"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/hashindex"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/timeindex"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/bufferpool"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/store/hashindex"
 )
 
 const (

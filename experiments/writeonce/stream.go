@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bufferpool"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/notify"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/bufferpool"
+	"github.com/varve-storage/varve/internal/base/notify"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 const (

@@ -14,15 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/bench"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockio"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/fileio"
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/nbd/nbdtest"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/transport/transporttest"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/export/blockio"
+	"github.com/varve-storage/varve/internal/export/nbd"
+	"github.com/varve-storage/varve/internal/export/nbd/nbdtest"
+	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
+	"github.com/varve-storage/varve/internal/sys/fileio"
+	"github.com/varve-storage/varve/internal/tools/bench"
 )
 
 const testVolumeSize = 4 << 20

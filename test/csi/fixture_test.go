@@ -18,7 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )

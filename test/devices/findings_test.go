@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/anomaly"
+	"github.com/varve-storage/varve/internal/volumes/anomaly"
 )
 
 var isSurveyEnabled = flag.Bool("findings-survey", false, "run the workloads of docs/history.md, which takes several minutes")

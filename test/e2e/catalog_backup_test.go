@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

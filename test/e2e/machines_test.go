@@ -19,10 +19,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/placement"
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

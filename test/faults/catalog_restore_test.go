@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 	"github.com/varve-storage/varve/test/paired"

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )

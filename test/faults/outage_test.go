@@ -18,11 +18,11 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/tools/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )

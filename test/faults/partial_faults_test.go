@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/tools/verify"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 

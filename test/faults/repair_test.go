@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/placement"
+	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 

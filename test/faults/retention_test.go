@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )

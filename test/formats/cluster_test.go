@@ -13,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/pki"
-	"github.com/varve-storage/varve/internal/testenv"
-	"github.com/varve-storage/varve/internal/units"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/base/units"
+	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

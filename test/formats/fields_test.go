@@ -17,7 +17,7 @@ import (
 	"golang.org/x/tools/go/types/typeutil"
 )
 
-const catalogPackage = "github.com/varve-storage/varve/internal/catalog"
+const catalogPackage = "github.com/varve-storage/varve/internal/cluster/catalog"
 
 // The catalog's decoder ignores unknown fields, so a renamed one would silently read as zero.
 // This also covers the records and fields that exist only briefly, which no fixture can hold.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

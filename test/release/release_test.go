@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/testenv"
 )
 
 const version = "1.2.3-rc.1"

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/test/simulation/simnet"
 )
 

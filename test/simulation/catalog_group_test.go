@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/catalog/catalogtest"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/pki"
-	"github.com/varve-storage/varve/internal/retry"
-	"github.com/varve-storage/varve/internal/voter"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/cluster/voter"
 	"github.com/varve-storage/varve/test/simulation/simnet"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/catalog"
-	"github.com/varve-storage/varve/internal/clock"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/test/paired"
 )
 

@@ -9,10 +9,10 @@ import (
 	"slices"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
 )
 
 const (

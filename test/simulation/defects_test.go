@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/varve-storage/varve/internal/defect"
+	"github.com/varve-storage/varve/internal/base/defect"
 )
 
 var checksAllDefects = flag.Bool("all-defects", false, "also search for the seeded defects that take more than a few seconds to find")

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/service/config"
 )
 
 const (

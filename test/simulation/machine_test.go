@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/membership"
-	"github.com/varve-storage/varve/internal/node"
-	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/service/node"
 	"github.com/varve-storage/varve/test/simulation/simdisk"
 	"github.com/varve-storage/varve/test/simulation/simnet"
 )

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/version"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/test/simulation/simdisk"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/tools/verify"
 )
 
 // scenario is a workload with the faults that it can judge.

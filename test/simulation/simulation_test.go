@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/service/client"
 	"github.com/varve-storage/varve/test/simulation/simnet"
 )
 

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/id"
-	"github.com/varve-storage/varve/internal/pool"
-	"github.com/varve-storage/varve/internal/scheduling"
-	"github.com/varve-storage/varve/internal/volume/datapath"
-	"github.com/varve-storage/varve/internal/volume/destage"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
+	"github.com/varve-storage/varve/internal/volumes/volume/destage"
 )
 
 // tailSettings give the light load of a simulation the long, evicted log tails of a burst.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/varve-storage/varve/internal/nbd"
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/export/nbd"
+	"github.com/varve-storage/varve/internal/tools/verify"
 )
 
 // workload is a series of runs of `varve verify` on the same volumes.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/blockstore"
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/atomicfile"
+	"github.com/varve-storage/varve/internal/sys/atomicfile"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/varve-storage/varve/internal/block"
+	"github.com/varve-storage/varve/internal/base/block"
 )
 
 // CompressionRatios are the values for NewData that the experiments compare.

@@ -40,7 +40,7 @@ func TestKernelNBDInGuest(t *testing.T) {
 	require.NoError(t, err)
 	previousBinary := harness.GetPreviousReleaseBinary(t)
 	harness.RunProgram(t, "install", "-D", previousBinary, filepath.Join(directory, strings.TrimPrefix(previousBinary, cacheDirectory)))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", directory, "..", "../../../internal/device").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-o", directory, "..", "../../../internal/export/device").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	var console strings.Builder
 	config := guest.Config{Script: guestScript, SharedDirectory: directory, MemoryMiB: 4096, Console: io.MultiWriter(&console, t.Output())}

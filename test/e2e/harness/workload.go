@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/nbd"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/export/nbd"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/block"
-	"github.com/varve-storage/varve/internal/defect"
-	"github.com/varve-storage/varve/internal/volume/datapath"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/defect"
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
+	"github.com/varve-storage/varve/internal/tools/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/clock"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

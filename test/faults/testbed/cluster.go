@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/client"
-	"github.com/varve-storage/varve/internal/config"
-	"github.com/varve-storage/varve/internal/testenv"
-	"github.com/varve-storage/varve/internal/transport"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/service/client"
+	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

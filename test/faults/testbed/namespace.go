@@ -23,7 +23,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

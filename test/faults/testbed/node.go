@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/config"
+	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/retry"
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

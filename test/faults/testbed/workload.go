@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	"github.com/varve-storage/varve/internal/verify"
+	"github.com/varve-storage/varve/internal/tools/verify"
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 

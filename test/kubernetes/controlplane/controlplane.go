@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"k8s.io/client-go/util/keyutil"
 
-	"github.com/varve-storage/varve/internal/testenv"
+	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/fileio"
+	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
 func createFile(t *testing.T, content []byte) (*Disk, vfs.File) {

@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/varve-storage/varve/internal/bufferpool"
-	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/base/bufferpool"
+	"github.com/varve-storage/varve/internal/base/notify"
 )
 
 // packet is one write or, with a nil buffer, the end of the stream.

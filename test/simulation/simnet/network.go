@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/varve-storage/varve/internal/notify"
+	"github.com/varve-storage/varve/internal/base/notify"
 )
 
 const (

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+)
+
+const (
+	// PeerCollection holds the paired clusters.
+	PeerCollection = "peer"
+	// ExpectedPeerCollection holds the names of the clusters that a restore must ask, whether or not the backup has them.
+	ExpectedPeerCollection = "restore-peer"
+	// UnconfirmedMove is the Volume.Leaving of a restored volume that another cluster may own.
+	UnconfirmedMove id.Move = math.MaxUint64
+
+	latestRestoreKey = "latest"
+	// unconfirmedKey holds Restore.Time while any volume may have UnconfirmedMove.
+	unconfirmedKey = "restore/unconfirmed"
+)
+
+// ErrOwnershipUnconfirmed refuses a GC cycle on a restored catalog, which lacks the pins
+// of the moves that started after its backup.
+var ErrOwnershipUnconfirmed = errors.New("the catalog was restored, and garbage collection waits until every peer has answered or is unpaired")
+
+func requireConfirmedOwnership(tx *Transaction) error {
+	entry, err := tx.readEntry(unconfirmedKey)
+	if entry.Revision != 0 {
+		return ErrOwnershipUnconfirmed
+	}
+	return err
+}
+
+// Restore is the state of the latest restore of the catalog. Field names are part of the stored format.
+type Restore struct {
+	// Time is zero if the catalog was never restored.
+	Time clock.Timestamp
+	// BackupRevision is a revision through which the backup has every change.
+	BackupRevision id.Revision
+	// HasMergedMoves means that the catalog has the moves that its peers know.
+	HasMergedMoves bool `cbor:",omitempty"`
+	// UnpairedPeers are the clusters that an administrator has unpaired since.
+	UnpairedPeers []string `cbor:",omitempty"`
+	// DestroyedPeers are declared destroyed and not waited for, but stay paired until the volumes that lack their blocks are purged.
+	DestroyedPeers []string `cbor:",omitempty"`
+
+	// IsUnconfirmed means that volumes may have UnconfirmedMove.
+	IsUnconfirmed bool `cbor:"-"`
+	// Revision is that of the record's last change.
+	Revision id.Revision `cbor:"-"`
+}
+
+// IsMerging reports whether the records of moves may be older than what the peers were told.
+func (r Restore) IsMerging() bool { return r.IsUnconfirmed && !r.HasMergedMoves }
+
+// GetEpoch returns the epoch of a restored volume that has had no writer since.
+func (r Restore) GetEpoch() id.Epoch { return id.Epoch(r.Time.Time().UnixMilli()) }
+
+// GetRestore returns the state of the latest restore, or the zero Restore.
+func (c *Catalog) GetRestore(ctx context.Context) (restore Restore, err error) {
+	entries, _, err := c.listEntries(ctx, ListRequest{Prefix: c.restores.prefix})
+	for _, entry := range entries {
+		if entry.Key == unconfirmedKey { // Release 0.1.0 writes only this one.
+			restore.IsUnconfirmed = true
+			err = errors.Join(err, decodeValue(entry, &restore.Time))
+		} else {
+			restore.Revision = entry.Revision
+			err = errors.Join(err, decodeValue(entry, &restore))
+		}
+	}
+	return restore, err
+}
+
+// WatchRestore calls observe at once and after GetRestore has changed. It returns as Collection.Watch does.
+func (c *Catalog) WatchRestore(ctx context.Context, observe func()) error {
+	return c.restores.Watch(ctx, latestRestoreKey, func(map[string]Record[Restore]) { observe() })
+}
+
+// RequireRestore fails the transaction with ErrConflict if the state has changed since restore was read.
+func RequireRestore(restore Restore) Option {
+	return func(tx *Transaction) error {
+		record, _, err := tx.catalog.restores.Read(tx, latestRestoreKey)
+		if err == nil && record.Revision != restore.Revision {
+			return tx.catalog.restores.wrapError(latestRestoreKey, ErrConflict)
+		}
+		return err
+	}
+}
+
+// SetRestore stores an edited result of GetRestore. It includes RequireRestore.
+func SetRestore(restore Restore) Option {
+	return func(tx *Transaction) error {
+		if err := errors.Join(RequireRestore(restore)(tx), tx.catalog.restores.Write(tx, latestRestoreKey, restore)); err != nil {
+			return err
+		}
+		if restore.IsUnconfirmed {
+			return tx.putValue(unconfirmedKey, restore.Time)
+		}
+		return tx.deleteKey(unconfirmedKey)
+	}
+}
+
+// RestartMerge is a transaction step that makes Restore.IsMerging true, and RequireRestore fail for every earlier state.
+func RestartMerge(tx *Transaction) error {
+	record, exists, err := tx.catalog.restores.Read(tx, latestRestoreKey)
+	if !exists {
+		return err
+	}
+	restore := record.Value
+	restore.Revision, restore.IsUnconfirmed, restore.HasMergedMoves = record.Revision, true, false
+	return SetRestore(restore)(tx)
+}
+
+// MarkVolumesUnconfirmed gives every volume UnconfirmedMove. restore.IsMerging must be true.
+func (c *Catalog) MarkVolumesUnconfirmed(ctx context.Context, restore Restore) error {
+	volumes, err := c.ListVolumes(ctx)
+	var updates errgroup.Group
+	updates.SetLimit(bulkConcurrency)
+	for _, volume := range volumes {
+		if volume.Leaving == UnconfirmedMove {
+			continue
+		}
+		updates.Go(func() error {
+			_, err := c.UpdateVolume(ctx, volume, func(volume *Volume) error {
+				volume.Leaving = UnconfirmedMove
+				return nil
+			}, RequireRestore(restore))
+			return err
+		})
+	}
+	return errors.Join(err, updates.Wait())
+}

@@ -1,0 +1,58 @@
+package clocksync
+
+import (
+	"context"
+	"errors"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/retry"
+)
+
+var errNoMajority = errors.New("no majority of the voters answers clock probes")
+
+// ConfirmThrough implements clock.Tracker. It sends nothing if a majority has answered since stamp.
+func (t *Tracker) ConfirmThrough(ctx context.Context, stamp clock.Timestamp) error {
+	// A stamp in the future was taken before this call.
+	age := max(t.ReadInterval().Earliest.Sub(stamp), 0)
+	takenAt := t.config.Local.ReadMonotonic().Add(-age)
+	isConfirmed := func() bool {
+		confirmedAt := t.confirmedAt.Load()
+		return confirmedAt != nil && *confirmedAt >= takenAt
+	}
+	return retry.UntilSuccess(ctx, func() error {
+		if isConfirmed() || t.confirmByMajority(ctx) {
+			return nil
+		}
+		if t.runRound(ctx, isConfirmed); !isConfirmed() {
+			return errNoMajority
+		}
+		return nil
+	})
+}
+
+// confirmByMajority reports whether a majority of the voters, and so their median, agrees with
+// the estimate. Unlike a round, it does not wait for a slow minority.
+func (t *Tracker) confirmByMajority(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	start, names := t.config.Local.ReadMonotonic(), t.config.ListVoters()
+	agreements := make(chan bool, len(names))
+	for _, name := range names {
+		go func() {
+			sample, err := t.probeVoter(ctx, name, probeMethod)
+			median := t.median.Load()
+			agreements <- err == nil && median != nil && measureStep(median.extrapolateTo(sample.measuredAt), sample.interval) == 0
+		}()
+	}
+	missingCount := len(names)/2 + 1
+	for range names {
+		if <-agreements {
+			missingCount--
+		}
+		if missingCount == 0 {
+			t.confirmedAt.Store(&start)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,102 @@
+package clocksync_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+)
+
+// stepVoters returns the instant of the step, in the time before it.
+func (f *fixture) stepVoters(names []id.Node, size time.Duration) clock.Timestamp {
+	for _, name := range names {
+		f.clocks[name].wallError.Add(int64(size))
+	}
+	return clock.FromTime(time.Now())
+}
+
+func (f *fixture) confirmPresent(t *testing.T) error {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	return f.tracker.ConfirmThrough(ctx, f.tracker.ReadInterval().Latest)
+}
+
+func (f *fixture) requireOneStep(t *testing.T, instant clock.Timestamp, size time.Duration) {
+	t.Helper()
+	steps := f.tracker.ListSteps(0)
+	require.Len(t, steps, 1)
+	require.True(t, steps[0].Window.Contains(instant), "window %v, step at %s", steps[0].Window, instant)
+	require.InDelta(t, size, steps[0].Size, float64(time.Millisecond))
+	require.Empty(t, f.tracker.ListSteps(steps.GetLastNumber()))
+}
+
+func TestConfirmationFindsAStepBeforeTheNextRound(t *testing.T) {
+	for _, size := range []time.Duration{-time.Hour, -128 * time.Millisecond, 128 * time.Millisecond, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			time.Sleep(time.Minute)
+			instant := f.stepVoters(voterNames[:3], size)
+			now, err := clock.ReadConfirmed(t.Context(), f.tracker)
+			require.NoError(t, err)
+			require.WithinDuration(t, instant.Add(size).Time(), now.Latest.Time(), 10*time.Millisecond)
+			f.requireOneStep(t, instant, size)
+		})
+	}
+}
+
+func TestConfirmationWaitsForAMajorityOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.SetDelay("v0", "node", time.Second)
+		f.network.SetDelay("v1", "node", time.Second)
+		time.Sleep(time.Minute)
+		start := time.Now()
+		require.NoError(t, f.confirmPresent(t))
+		require.Less(t, time.Since(start), time.Millisecond, "simulated time")
+
+		f.network.Isolate("node")
+		instant := f.stepVoters(voterNames, time.Minute)
+		require.ErrorIs(t, f.confirmPresent(t), context.DeadlineExceeded)
+		require.NoError(t, f.tracker.ConfirmThrough(t.Context(), instant.Add(-time.Second)), "an old stamp needs no probe")
+		f.network.Heal()
+		require.NoError(t, f.confirmPresent(t))
+		f.requireOneStep(t, instant, time.Minute)
+	})
+}
+
+func TestWindowCoversTheTimeInWhichTheMedianWasUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.network.Isolate("v0")
+		instant := f.stepVoters(voterNames[:3], time.Hour)
+		f.requireTracking(t, 0, narrowBound)
+		f.network.Heal()
+		time.Sleep(time.Minute)
+		f.requireOneStep(t, instant, time.Hour)
+	})
+}
+
+func TestBoundsAdaptToASlew(t *testing.T) {
+	for _, rate := range []float64{-0.083, -0.0005, 0.005, 0.083} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = time.Minute
+			f, start := newFixture(t), time.Now()
+			getError := func(now time.Time) time.Duration { return time.Duration(rate * float64(min(now.Sub(start), duration))) }
+			for _, name := range voterNames {
+				f.clocks[name].slew.Store(&getError)
+			}
+			time.Sleep(8 * time.Second)
+			lastStep := f.tracker.ListSteps(0).GetLastNumber()
+			for ; time.Since(start) < duration+10*time.Second; time.Sleep(37 * time.Millisecond) {
+				require.True(t, f.tracker.ReadInterval().Contains(f.clocks["v0"].ReadWall()), "rate %g after %s", rate, time.Since(start))
+			}
+			require.Empty(t, f.tracker.ListSteps(lastStep))
+			f.requireTracking(t, getError(time.Now()), narrowBound)
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package membership_test
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/membership"
+	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
+)
+
+func TestPartlyConnectedNodeStaysUpButOwnsNothing(t *testing.T) {
+	allNodes := []id.Node{"n0", "n1", "n2", "n3", "n4"}
+	for name, test := range map[string]struct {
+		cuts           [][2]id.Node
+		expectedOwners []id.Node
+	}{
+		"one node":  {[][2]id.Node{{"n4", "n1"}, {"n4", "n2"}, {"n4", "n3"}}, allNodes[:4]},
+		"one link":  {[][2]id.Node{{"n3", "n4"}}, allNodes[:3]},
+		"all nodes": {[][2]id.Node{{"n0", "n1"}, {"n1", "n2"}, {"n2", "n3"}, {"n3", "n4"}, {"n4", "n0"}}, allNodes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
+				store, network := startMonitoredStore(t), transporttest.NewNetwork(t)
+				var agent *membership.Agent
+				for index, node := range allNodes {
+					started, err := membership.NewAgent(membership.AgentConfig{
+						Self:    membership.Node{Name: node, Address: fmt.Sprint("host-", index), Boot: id.NewRandom[id.Boot](), Directory: id.NewRandom[id.Directory]()},
+						Catalog: catalog.New(store.NewClient()), Directory: t.TempDir(), Endpoint: network.AddEndpoint(node), Logger: slog.New(slog.DiscardHandler),
+					})
+					require.NoError(t, err)
+					result := make(chan error, 1)
+					go func() { result <- started.Run(t.Context()) }()
+					t.Cleanup(func() { require.NoError(t, <-result) })
+					agent = started
+				}
+				requireOwners(t, agent, allNodes)
+				for _, cut := range test.cuts {
+					network.Cut(cut[0], cut[1])
+				}
+				requireOwners(t, agent, test.expectedOwners)
+				network.Heal()
+				requireOwners(t, agent, allNodes)
+			})
+		})
+	}
+}
+
+func requireOwners(t *testing.T, agent *membership.Agent, expected []id.Node) {
+	time.Sleep(30 * time.Second)
+	var owners []id.Node
+	for key := range uint64(1000) {
+		owners = append(owners, agent.GetSnapshot().SelectOwner(key))
+	}
+	slices.Sort(owners)
+	require.Equal(t, expected, slices.Compact(owners))
+	require.False(t, slices.ContainsFunc(agent.GetSnapshot().ListNodes(), func(node membership.Node) bool { return !node.Up }))
+}
+
+func TestNodeOwnsNothingWhileItsClockIsUnsynchronized(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The bubble must outlive the timers of the connections.
+		store, network := startMonitoredStore(t), transporttest.NewNetwork(t)
+		var isSynchronized atomic.Bool
+		var agent *membership.Agent
+		for _, node := range []id.Node{"n0", "n1"} {
+			started, err := membership.NewAgent(membership.AgentConfig{
+				Self:    membership.Node{Name: node, Address: string(node), Boot: id.NewRandom[id.Boot](), Directory: id.NewRandom[id.Directory]()},
+				Catalog: catalog.New(store.NewClient()), Directory: t.TempDir(), Endpoint: network.AddEndpoint(node), Logger: slog.New(slog.DiscardHandler),
+				IsClockSynchronized: func() bool { return node == "n1" || isSynchronized.Load() },
+			})
+			require.NoError(t, err)
+			result := make(chan error, 1)
+			go func() { result <- started.Run(t.Context()) }()
+			t.Cleanup(func() { require.NoError(t, <-result) })
+			agent = started
+		}
+		requireOwners(t, agent, []id.Node{"n1"})
+		isSynchronized.Store(true)
+		requireOwners(t, agent, []id.Node{"n0", "n1"})
+	})
+}

@@ -1,0 +1,222 @@
+package voter
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+)
+
+// coldStart is the plan for starting members while there is no leader.
+type coldStart struct {
+	// starters lists the endpoints of the processes that may start on their own disks.
+	starters []string
+	// memberIDs maps the endpoint of each starter to the voter that it starts. Any other
+	// process in it first copies the database at seedSource, once that is not empty.
+	memberIDs  map[string]types.ID
+	seedSource string
+	// runningLearner is a member that must stop before the plan can compare its log, or zero.
+	runningLearner types.ID
+	// dueRegistrations maps a process to the members for which it must replace a silent one.
+	dueRegistrations map[catalog.Member][]types.ID
+	// silentSpareMembers lists the destroyed voters whose spare nodes any process must fence.
+	silentSpareMembers []member
+	// vacantVoter is a destroyed voter that the quorum needs a spare node for, or zero.
+	vacantVoter types.ID
+	// nonVoterPollers lists the processes of which one must hear from the non-voters before any member starts.
+	nonVoterPollers []catalog.Member
+	// waitingFor names the nodes that block the start, and message explains why.
+	waitingFor []string
+	message    string
+}
+
+func (s *survey) planColdStart(initialVoters []string) coldStart {
+	if !s.newest.isEstablished() {
+		return s.addCreationObstacles(s.planCreation(initialVoters), initialVoters)
+	}
+	if defect.IsEnabled(defect.SkipLogComparison) {
+		return coldStart{starters: listAddresses(s.newest.Members)}
+	}
+	if silent, text := s.describeMembers(s.listSilentMembers()); len(silent) > 0 {
+		return coldStart{waitingFor: silent, message: fmt.Sprintf(
+			"the catalog has no quorum and waits to compare logs with %s; start each, or run `varve node remove NODE --destroyed` if its disk is lost", text)}
+	}
+	replicas := s.buildInventory()
+	// The voters may have committed a removal that no survivor has applied.
+	holdsAllCommits := len(replicas.lost) < computeQuorum(min(len(initialVoters), len(s.newest.listVoters())))
+	if len(replicas.candidates) < replicas.missingCount && !holdsAllCommits {
+		return s.planAfterLoss(replicas.lost, replicas.survivors)
+	}
+	if learner, exists := s.newest.findLearner(); exists && replicas.missingCount > 0 {
+		r, _ := s.findReport(learner)
+		if r.StatesIdentity && r.hasStarted(learner) {
+			return coldStart{runningLearner: learner.ID, message: "the catalog has no quorum and waits to compare logs with " + learner.getLabel()}
+		}
+		s.addLearnerReplica(&replicas, r)
+	}
+	if plan, isComplete := s.planRegistrations(); !isComplete {
+		return plan
+	}
+	if plan, isComplete := s.planNonVoterPoll(replicas); !isComplete {
+		return plan
+	}
+	if len(replicas.candidates) < replicas.missingCount {
+		return s.planReseeding(replicas)
+	}
+	rankCandidates(replicas.candidates, s.listLogs(replicas.started))
+	return planStarters(replicas.candidates[:replicas.missingCount])
+}
+
+func planStarters(starters []report) coldStart {
+	plan := coldStart{message: "the voters are electing a leader", memberIDs: map[string]types.ID{}}
+	for _, starter := range starters {
+		plan.starters, plan.memberIDs[starter.endpoint] = append(plan.starters, starter.endpoint), starter.MemberID
+		if name := string(starter.Process.Node); starter.StartFailure != "" {
+			plan.waitingFor = append(plan.waitingFor, name)
+			plan.message = fmt.Sprintf("the catalog needs the intact replica of %s, which cannot start: %s; "+
+				"the voters recover by themselves once that is repaired", name, starter.StartFailure)
+		}
+	}
+	slices.Sort(plan.waitingFor)
+	return plan
+}
+
+func (s *survey) hasLog(r report) bool { return r.Log != nil && r.Log.ClusterID == s.newest.ClusterID }
+
+func (s *survey) listLogs(reports []report) (logs []*logPosition) {
+	for _, r := range reports {
+		if s.hasLog(r) {
+			logs = append(logs, r.Log)
+		}
+	}
+	return logs
+}
+
+// isLogCovered reports whether one of others is at least as complete as position.
+func isLogCovered(position *logPosition, others []*logPosition) bool {
+	return slices.ContainsFunc(others, func(other *logPosition) bool { return compareLogs(other, position) >= 0 })
+}
+
+func (s *survey) hasMovedMember() bool {
+	return slices.ContainsFunc(s.newest.Members, func(m member) bool {
+		r, hasAnswered := s.findReport(m)
+		return hasAnswered && r.endpoint != m.Address
+	})
+}
+
+// planAfterLoss advises a backup only if no replica survives, because any replica is newer.
+func (s *survey) planAfterLoss(lost, survivors []member) coldStart {
+	lostNames, _ := s.describeMembers(lost)
+	lastResort := "restore a backup"
+	if names, _ := s.describeMembers(survivors); len(names) > 0 {
+		lastResort = fmt.Sprintf("save the replica of %s with `varve cluster salvage`", strings.Join(names, " or "))
+	}
+	return coldStart{waitingFor: lostNames, message: fmt.Sprintf(
+		"the catalog cannot form a quorum because %s lost their replicas; mount or bring back their disks, and only if those are gone for good, %s",
+		strings.Join(lostNames, ", "), lastResort)}
+}
+
+// rankCandidates orders waiting voters from the most to the least complete log, with those
+// whose start has failed last. The first one, or one of startedLogs, is the most complete of all.
+func rankCandidates(candidates []report, startedLogs []*logPosition) {
+	slices.SortStableFunc(candidates, func(a, b report) int {
+		if (a.StartFailure == "") != (b.StartFailure == "") {
+			return cmp.Compare(a.StartFailure, b.StartFailure)
+		}
+		return compareLogs(b.Log, a.Log)
+	})
+	for index, candidate := range candidates {
+		if !isLogCovered(candidate.Log, startedLogs) && compareLogs(candidate.Log, candidates[0].Log) > 0 {
+			copy(candidates[1:], candidates[:index])
+			candidates[0] = candidate
+		}
+	}
+}
+
+// findUnusedTerm returns a term after those of all voters. Two older disks may have
+// forgotten an election whose third voter does not start, and no term may have two leaders. A running
+// voter may still send a vote for the starter's predecessor, which had another log.
+func (s *survey) findUnusedTerm() (term uint64) {
+	for _, r := range s.reports {
+		if r.isRunning() && r.State.Configuration.ClusterID == s.newest.ClusterID {
+			term = max(term, r.Term+1)
+		}
+		if s.hasLog(r) {
+			term = max(term, r.Log.CurrentTerm+1)
+		}
+	}
+	return term
+}
+
+// planCreation starts a new group only if every initial voter confirms that it knows of
+// no catalog, and all have staged the same backup or none.
+func (s *survey) planCreation(initialVoters []string) coldStart {
+	var silent, differing []string
+	var digest string
+	names, contentHashes := map[id.Node]bool{}, map[string]bool{}
+	for _, address := range initialVoters {
+		staged := s.reports[address].State.SeedDigest
+		contentHashes[staged[strings.IndexByte(staged, ':')+1:]] = true // This omits the seedRuleVersion of computeDigest.
+		digest = max(digest, staged)
+		names[s.reports[address].Process.Node] = true
+	}
+	for _, address := range initialVoters {
+		switch r, hasAnswered := s.reports[address]; {
+		case !hasAnswered || r.Address != address || r.Phase == PhaseStarting:
+			silent = append(silent, address)
+		case r.State.SeedDigest != digest || r.State.Configuration.isEstablished():
+			differing = append(differing, string(r.Process.Node))
+		}
+	}
+	switch {
+	case len(silent) > 0:
+		return coldStart{waitingFor: silent, message: "the catalog waits for the voters at " + strings.Join(silent, ", ") + " to start"}
+	case len(differing) > 0 && s.hasAnyLeader():
+		return coldStart{waitingFor: differing, message: "a catalog runs that was not restored from the backup that is staged here; to join it, stop this node and run " +
+			"`varve cluster restore` with that catalog's backup and peers, or to replace it, stop all nodes and restore this backup on " + strings.Join(differing, ", ")}
+	case len(differing) > 0 && len(contentHashes) == 1:
+		return coldStart{waitingFor: differing, message: formatUpgradeAdvice(differing)}
+	case len(differing) > 0:
+		return coldStart{waitingFor: differing, message: "the restore waits for `varve cluster restore` with the same backup on " + strings.Join(differing, ", ")}
+	case len(names) < len(initialVoters):
+		return coldStart{waitingFor: initialVoters, message: "two of the voters have the same name; give each its own with --name"}
+	case digest == "" && s.catalogID != "":
+		return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("nodes hold data of catalog %s, but no voter has a replica of it; "+
+			"mount or bring back the voters' disks, and only if those are gone for good, restore a backup", s.catalogID)}
+	}
+	for _, endpoint := range slices.Sorted(maps.Keys(s.reports)) {
+		if r := s.reports[endpoint]; digest == "" && r.StartMarker != "" {
+			return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("the cluster has run before (node %s has the file %s), but no voter has a replica of its catalog; "+
+				"mount or bring back the voters' disks, and only if those are gone for good, restore a backup or create another cluster with `varve cluster init`", r.Process.Node, r.StartMarker)}
+		}
+	}
+	return coldStart{starters: initialVoters, message: "the voters are creating the catalog"}
+}
+
+func formatUpgradeAdvice(names []string) string {
+	return "a restore needs one release on all voters; stop " + strings.Join(names, ", ") + ", upgrade them, and run `varve cluster restore` there again"
+}
+
+// addCreationObstacles makes plan name the voters that cannot do their part of it. It keeps plan.starters.
+func (s *survey) addCreationObstacles(plan coldStart, initialVoters []string) coldStart {
+	var outdated []string
+	for _, address := range initialVoters {
+		r := s.reports[address]
+		if !r.StatesIdentity && strings.Contains(r.State.SeedDigest, ":") { // Release 0.1.0 refuses what a later one has staged.
+			outdated = append(outdated, string(r.Process.Node))
+		} else if r.StartFailure != "" && len(plan.starters) > 0 {
+			plan.message += fmt.Sprintf("; %s cannot start: %s", r.Process.Node, r.StartFailure)
+		}
+	}
+	if len(outdated) > 0 {
+		plan.waitingFor, plan.message = outdated, formatUpgradeAdvice(outdated)
+	}
+	return plan
+}

@@ -1,0 +1,135 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/membership"
+)
+
+// startOlderCatalog is startFormerVoters with new voters that join after the former ones have stopped.
+func startOlderCatalog(t *testing.T, laterCommitCount int) *testCluster {
+	c := newCluster(t, 5, 8, time.Hour)
+	c.startNodes(0, 1, 2, 3, 4)
+	c.waitUntilUp(0, 1, 2, 3, 4, 8)
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[8].Name, membership.Draining))
+	c.waitForVoters(0, 1, 2, 3, 4)
+	c.startFormerVoters(laterCommitCount, 5, 6, 7)
+	return c
+}
+
+// startFormerVoters replaces voter 2, and voters 3 and 4 while they are down, creates a volume and makes laterCommitCount commits. After a stop
+// of all nodes, it starts voters 0 and 1 on earlier disks, 2 on an empty one, and 3 and 4 on their own. lateIndexes join once 3 and 4 are down.
+func (c *testCluster) startFormerVoters(laterCommitCount int, lateIndexes ...int) {
+	c.waitUntilRedundant()
+	c.killNodes(0, 1)
+	revertDisks := c.copyDisks(0, 1)
+	c.startNodes(0, 1)
+	c.waitUntilUp(0, 1)
+	c.waitUntilRedundant()
+	c.killNodes(3, 4)
+	c.startNodes(lateIndexes...)
+	c.waitUntilUp(lateIndexes...)
+	for _, index := range []int{2, 3, 4} {
+		require.NoError(c.t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
+	}
+	c.waitForVoters(0, 1, 5, 6, 7)
+	c.waitUntilRedundant()
+	c.createVolume("later")
+	if laterCommitCount > 0 {
+		c.commitCounters(laterCommitCount)
+		c.killNodes(5)
+		c.startNodes(5) // It copies a database that has those commits.
+		c.waitUntilFollowing(5)
+	}
+	c.killNodes(0, 1, 2, 5, 6, 7)
+	c.stopObserver()
+	c.eraseDisks(2, 8)
+	revertDisks()
+	c.startNodes(0, 1, 2, 3, 4)
+	c.startObserver()
+}
+
+func TestFormerVotersAndOlderDisksWaitForTheKnownNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5, 8, time.Hour)
+	c.waitUntilViewsAreSaved(3, 4)
+	c.startFormerVoters(0)
+	c.waitUntilBlockedBy(5, 6, 7)
+	c.startNodes(5, 6, 7)
+	c.requireVolumes("later")
+}
+
+func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
+	t.Parallel()
+	c := startOlderCatalog(t, 0)
+	ctx, cancel := context.WithTimeout(c.ctx, testTimeout)
+	defer cancel()
+	var violation error
+	if volumes, err := c.catalog.ListVolumes(ctx); err == nil && len(volumes) == 0 {
+		violation = errors.New("the catalog answers without a committed volume")
+	}
+	testenv.ExpectFailure(t, violation)
+}
+
+func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {
+	t.Parallel()
+	c := startOlderCatalog(t, 0)
+	position := c.readLogPosition(5)
+	c.commitCounters(int(position.Index)) // The configuration with the higher index counts as newer.
+	c.startNodes(5)
+	c.waitUntil("the voter reports the older catalog", func() bool { return strings.Contains(c.fetchNodeReport(5).StartFailure, "older disks") })
+	c.waitUntil("the status names the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "lacks commits that node n-5 has")
+	})
+	c.killNodes(5)
+	require.Equal(t, position, c.readLogPosition(5))
+}
+
+func TestVoterKeepsAReplicaWithAHigherIndexThanTheRunningCatalog(t *testing.T) {
+	t.Parallel()
+	const laterCommitCount = 500
+	c := startOlderCatalog(t, laterCommitCount)
+	position := c.readLogPosition(5)
+	c.commitCounters(int(position.Index) - laterCommitCount) // Passes the index of the saved configuration, but not that of the database.
+	c.startNodes(5)
+	c.waitUntil("the status names the voter", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Problems, ""), "lacks commits that node n-5 has")
+	})
+	c.killNodes(5)
+	require.Equal(t, position, c.readLogPosition(5))
+}
+
+func TestReplicaIsNotObsoleteWithoutALeader(t *testing.T) {
+	t.Parallel()
+	service := &Service{config: Config{Directory: t.TempDir()}, supervisorState: supervisorState{hasDiverged: true}}
+	require.NoError(t, service.checkReplicaObsolete(t.Context(), &survey{}))
+	require.NoError(t, os.Mkdir(service.getPath(replicaDirectoryName), 0o700))
+	require.ErrorIs(t, service.checkReplicaObsolete(t.Context(), &survey{}), errUnreachableLeader)
+}
+
+func TestVoterKeepsAReplicaWhoseConfigurationHasTheHighestIndex(t *testing.T) {
+	t.Parallel()
+	c := startOlderCatalog(t, 0)
+	c.waitUntilFollowing(0, 1, 2, 3, 4)
+	position, statePath := c.readLogPosition(5), filepath.Join(c.settings[5].Directory, stateFileName)
+	var state storedState
+	require.NoError(t, catalog.LoadCacheFile(statePath, &state, slog.Default()))
+	require.True(t, state.Configuration.hasNode(c.settings[5].Name))
+	state.Configuration.Index += 1 << 20 // As after that many commits before the replacement.
+	require.NoError(t, catalog.SaveCacheFile(statePath, state))
+	c.startNodes(5)
+	c.waitUntil("the voter reports the older catalog", func() bool { return strings.Contains(c.fetchNodeReport(5).StartFailure, "older disks") })
+	c.killNodes(5)
+	require.Equal(t, position, c.readLogPosition(5))
+}

@@ -1,0 +1,204 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+)
+
+const (
+	// The floor delay lets publishers finish what they put under the previous
+	// generation. A publisher that is slower puts its blocks again.
+	requestedFloorDelay    = 200 * time.Millisecond
+	maxAutomaticFloorDelay = 30 * time.Second
+
+	// checksPerInterval is also the factor by which a nearly full store shortens the interval.
+	checksPerInterval = 10
+	// idleRatio limits automatic cycles to a quarter of the time.
+	idleRatio = 3
+	// coordinatorQueryTimeout bounds hasOtherCoordinator.
+	coordinatorQueryTimeout = 5 * time.Second
+	// minSubstituteTimeout is the least time for which the preferred coordinator waits for the cycle of another node.
+	minSubstituteTimeout = time.Hour
+)
+
+// MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
+const MaxIdleInterval = 24 * time.Hour
+
+var errPreempted = errors.New("a requested cycle replaces the automatic one")
+
+// coordinator runs this node's cycles, one at a time.
+type coordinator struct {
+	config    *Config
+	metrics   *metrics
+	requests  *requestTable
+	isRunning atomic.Bool
+	// waitStartTime is zero unless each check since then has found another coordinator. Only runAutomaticCycles uses it.
+	waitStartTime time.Time
+
+	// cycleLock guards the fields up to mutex.
+	cycleLock *semaphore.Weighted
+	// lastReport answers all requests up to number servedRequestCount.
+	lastReport         Report
+	servedRequestCount uint64
+
+	mutex           sync.Mutex
+	requestCount    uint64
+	cancelAutomatic context.CancelCauseFunc
+}
+
+func newCoordinator(config *Config, counters *metrics) *coordinator {
+	c := &coordinator{config: config, metrics: counters, requests: newRequestTable(), cycleLock: semaphore.NewWeighted(1), cancelAutomatic: func(error) {}}
+	transport.HandleTyped(config.Endpoint, collectMethod, func(ctx context.Context, _ id.Node, identifier RequestID) (Report, error) {
+		return c.requests.runOnce(ctx, identifier, c.runRequestedCycle)
+	})
+	transport.HandleTyped(config.Endpoint, isRunningMethod, func(context.Context, id.Node, struct{}) (bool, error) {
+		return c.isRunning.Load(), nil
+	})
+	return c
+}
+
+// runRequestedCycle returns the report of a cycle that started after the call. Concurrent callers share one.
+func (c *coordinator) runRequestedCycle(ctx context.Context) (Report, error) {
+	requestNumber := c.countRequest()
+	if err := c.cycleLock.Acquire(ctx, 1); err != nil {
+		return Report{}, err
+	}
+	defer c.cycleLock.Release(1)
+	if c.servedRequestCount < requestNumber {
+		lastRequestNumber := c.countRequest()
+		report, err := c.runCycle(ctx, &cycle{config: c.config, floorDelay: requestedFloorDelay, isFullCompaction: true})
+		if err != nil {
+			return Report{}, err
+		}
+		c.lastReport, c.servedRequestCount = report, lastRequestNumber
+	}
+	return c.lastReport, nil
+}
+
+// countRequest stops the automatic cycle, whose roots are too old for a request, and returns the next request number.
+func (c *coordinator) countRequest() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.cancelAutomatic(errPreempted)
+	c.requestCount++
+	return c.requestCount
+}
+
+func (c *coordinator) runAutomaticCycles(ctx context.Context) {
+	for delay := c.config.Interval / checksPerInterval; retry.Sleep(ctx, delay) == nil; {
+		delay = c.config.Interval / checksPerInterval
+		if c.config.Members.GetSnapshot().SelectOwner(coordinatorKey) != c.config.Self {
+			c.waitStartTime = time.Time{}
+			continue
+		}
+		start := time.Now()
+		if err := c.runCycleIfDue(ctx); err != nil && !errors.Is(err, ErrPaused) {
+			c.config.Logger.Warn("automatic garbage collection failed", "error", err)
+			if !isTransient(err) {
+				delay = max(c.config.Interval, idleRatio*time.Since(start))
+			}
+		}
+	}
+}
+
+func (c *coordinator) runCycleIfDue(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c.mutex.Lock()
+	c.cancelAutomatic = cancel
+	c.mutex.Unlock()
+	isDue, err := c.isCycleDue(ctx)
+	if isDue && c.hasOtherCoordinator(ctx) && !c.hasWaitExpired(ctx) {
+		return nil
+	}
+	c.waitStartTime = time.Time{}
+	if isDue && c.cycleLock.TryAcquire(1) {
+		defer c.cycleLock.Release(1)
+		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: min(c.config.Interval/2, maxAutomaticFloorDelay)})
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// hasOtherCoordinator reports whether another node that can own work answers that it runs a cycle. A new cycle
+// would end that one, so none would complete while the preferred coordinator fails more often than a cycle takes.
+func (c *coordinator) hasOtherCoordinator(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, coordinatorQueryTimeout)
+	defer cancel()
+	var isFound atomic.Bool
+	var calls sync.WaitGroup
+	for _, node := range c.config.Members.GetSnapshot().ListNodes() {
+		if node.Name != c.config.Self && node.CanOwnWork() {
+			calls.Go(func() {
+				if isRunning, err := callNode[bool](ctx, c.config, node.Name, isRunningMethod, struct{}{}); err == nil && isRunning {
+					isFound.Store(true)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	return isFound.Load()
+}
+
+// hasWaitExpired starts or continues the wait for another coordinator, whose cycle may hang although its node answers.
+// After the timeout, this node has been the preferred coordinator for long enough to complete a cycle itself.
+func (c *coordinator) hasWaitExpired(ctx context.Context) bool {
+	if c.waitStartTime.IsZero() {
+		c.waitStartTime = time.Now()
+	}
+	last, err := GetLastReport(ctx, c.config.Catalog)
+	return err == nil && time.Since(c.waitStartTime) >= max(minSubstituteTimeout, idleRatio*last.Duration)
+}
+
+// isCycleDue reports whether the interval has passed and a cycle could find garbage.
+func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
+	last, err := GetLastReport(ctx, c.config.Catalog)
+	if err != nil {
+		return false, err
+	}
+	interval := max(c.config.Interval, idleRatio*last.Duration)
+	if c.config.Store.GetUsage().NearlyFull { // Placement fills all nodes evenly.
+		interval /= checksPerInterval
+	}
+	if elapsed := time.Since(last.EndTime.Time()); elapsed.Abs() < interval {
+		return false, nil
+	}
+	if len(last.Problems) > 0 || last.Failure != "" || last.Recent.BlockCount > 0 || time.Since(last.EndTime.Time()) > MaxIdleInterval {
+		return true, nil
+	}
+	roots, err := c.config.Catalog.ListRoots(ctx)
+	if err != nil {
+		return false, err
+	}
+	return computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest || findOldestBackupTime(roots.Pins) != last.OldestBackupTime, nil
+}
+
+func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error) {
+	if err := checkSweepsAllowed(ctx, c.config); err != nil {
+		return Report{}, err
+	}
+	c.isRunning.Store(true)
+	defer c.isRunning.Store(false)
+	report, err := next.run(ctx)
+	if err != nil {
+		if ctx.Err() == nil {
+			c.metrics.failedCycles.Inc()
+		}
+		return Report{}, err
+	}
+	c.metrics.cycleSeconds.Observe(report.Duration.Seconds())
+	c.config.Logger.Info("garbage collection finished", "generation", report.Generation, "duration", report.Duration,
+		"deleted_copies", report.Deleted.BlockCount, "freed_bytes", report.FreedBytes, "problems", report.Problems)
+	return report, nil
+}

@@ -1,0 +1,145 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+)
+
+const (
+	// markBatchCount marks are sorted and sent together. One holder's share fits in a message.
+	markBatchCount = 1 << 18
+	// marksPerQuantum gives a worker a million marks per second at the floor of its class.
+	marksPerQuantum  = scheduling.QuantumBytes / 8
+	maxParallelSends = 16
+)
+
+// marker walks one shard and sends each mark to the holders of its partition.
+type marker struct {
+	*participant
+	ctx        context.Context
+	getOptions pool.GetOptions
+	table      *placement.Table
+	sessions   map[id.Node]sessionID
+
+	isLive bool
+	batch  []mark
+
+	failedHoldersMutex sync.Mutex
+	failedHolders      map[id.Node]string
+}
+
+func (p *participant) handleMark(ctx context.Context, _ id.Node, request markRequest) (markResponse, error) {
+	s, err := p.findSession(request.Sessions[p.config.Self])
+	if err != nil {
+		return markResponse{}, err
+	}
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	// A newer cycle that this node has missed may have collected the roots.
+	options := pool.GetOptions{IsBackground: true, AbsenceCheck: func(ctx context.Context) bool {
+		state, err := p.config.Catalog.GetGCState(ctx)
+		return err == nil && state.Floor > s.generation
+	}}
+	m := &marker{participant: p, ctx: ctx, getOptions: options, table: s.table, sessions: request.Sessions, failedHolders: map[id.Node]string{}}
+	if err = m.walkRoots(request.Roots); err == nil {
+		m.sendBatch()
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return markResponse{FailedHolders: m.failedHolders}, err
+}
+
+func (m *marker) walkRoots(roots []root) error {
+	var walker *timeindex.Walker
+	for i, r := range roots {
+		if i == 0 || r.Volume != roots[i-1].Volume || !slices.Equal(r.Imports, roots[i-1].Imports) {
+			walker = m.newWalker(r.Imports)
+		} else if r.Hash == roots[i-1].Hash {
+			continue
+		}
+		var err error
+		if m.isLive = r.IsLive; m.isLive {
+			err = walker.WalkLive(m.ctx, r.Hash)
+		}
+		if m.isLive = false; err == nil {
+			err = walker.Walk(m.ctx, r.Hash)
+		}
+		if err != nil && !defect.IsEnabled(defect.IgnoreUnreadablePage) {
+			return fmt.Errorf("%w: volume %s, root %s: %w", ErrUnreadableIndex, r.Volume, r.Hash, err)
+		}
+	}
+	return nil
+}
+
+func (m *marker) newWalker(imports []id.Move) *timeindex.Walker {
+	reader := m.config.Pool
+	if len(imports) > 0 && m.config.OpenReader != nil {
+		reader = m.config.OpenReader(imports)
+	}
+	return m.config.Index.WithGetOptions(m.getOptions).NewWalker(reader, m.addMark, m.addMark)
+}
+
+func (m *marker) addMark(hash block.Hash) {
+	if m.batch = append(m.batch, newMark(hash, m.isLive)); len(m.batch) == markBatchCount {
+		m.sendBatch()
+	}
+	if len(m.batch)%marksPerQuantum == 0 {
+		_ = m.markFlow.Acquire(m.ctx, scheduling.QuantumBytes) // handleMark checks the context.
+	}
+}
+
+// sendBatch returns when each holder has acknowledged its marks or is in failedHolders, or when ctx has ended.
+func (m *marker) sendBatch() {
+	batch := m.batch
+	m.batch = m.batch[:0]
+	m.metrics.marks.Add(float64(len(batch)))
+	if m.ctx.Err() != nil {
+		return
+	}
+	nodes := m.table.GetNodes()
+	encoders := make([]markEncoder, len(nodes))
+	for _, next := range sortMarks(batch) {
+		for _, holder := range m.table.GetHolders(m.table.GetPrefixPartition(uint64(next))) {
+			encoders[holder].addMark(next)
+		}
+	}
+	var sends errgroup.Group
+	sends.SetLimit(maxParallelSends)
+	// The random order keeps all workers from sending to the same holder at once.
+	for _, i := range rand.Perm(len(nodes)) {
+		holder := nodes[i].Name
+		session, isParticipant := m.sessions[holder]
+		if !isParticipant || len(encoders[i].encoded) == 0 {
+			continue
+		}
+		sends.Go(func() error {
+			request := addMarksRequest{Session: session, Marks: encoders[i].encoded}
+			_, err := callWhileUp[struct{}](m.ctx, m.config, holder, addMarksMethod, request)
+			if err != nil {
+				m.failedHoldersMutex.Lock()
+				defer m.failedHoldersMutex.Unlock()
+				m.failedHolders[holder] = err.Error()
+			}
+			return err
+		})
+	}
+	if sends.Wait() != nil {
+		for holder := range m.failedHolders {
+			delete(m.sessions, holder)
+		}
+	}
+}

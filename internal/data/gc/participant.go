@@ -1,0 +1,159 @@
+package gc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/store/blockstore"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+)
+
+// tableTimeout keeps a node that is cut off from the catalog from delaying a cycle.
+const tableTimeout = 10 * time.Second
+
+// participant answers the coordinator's and the workers' requests on one node.
+type participant struct {
+	config   *Config
+	metrics  *metrics
+	markFlow *scheduling.Flow
+
+	mutex   sync.Mutex
+	current *session
+}
+
+// session is a node's state of one cycle. It does not survive a restart.
+type session struct {
+	id         sessionID
+	generation id.Generation
+	sweepLimit id.Generation
+	table      *placement.Table
+	marks      *spool
+	hasSwept   atomic.Bool
+
+	// lifetime ends with the session, or when its coordinator is lost.
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+}
+
+func newParticipant(config *Config, counters *metrics) *participant {
+	p := &participant{config: config, metrics: counters, markFlow: config.Scheduler.NewFlow(scheduling.ClassMaintenance)}
+	transport.HandleTyped(config.Endpoint, beginMethod, p.handleBegin)
+	transport.HandleTyped(config.Endpoint, markMethod, p.handleMark)
+	transport.HandleTyped(config.Endpoint, addMarksMethod, p.handleAddMarks)
+	transport.HandleTyped(config.Endpoint, sweepMethod, p.handleSweep)
+	transport.HandleTyped(config.Endpoint, endMethod, p.handleEnd)
+	transport.HandleTyped(config.Endpoint, compactMethod, p.handleCompact)
+	return p
+}
+
+// handleBegin replaces the session of an older cycle.
+func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, request beginRequest) (sessionID, error) {
+	if err := refuseCycleDuringUpgrade(ctx, p.config); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	table, err := p.config.Tables.WaitForVersion(ctx, request.TableVersion)
+	if err != nil {
+		return 0, fmt.Errorf("wait for placement table version %d: %w", request.TableVersion, err)
+	}
+	if table.Version != request.TableVersion {
+		return 0, pool.ErrStaleTable
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if previous := p.current; previous != nil {
+		if previous.generation >= request.Generation {
+			return 0, fmt.Errorf("%w: generation %d has begun", errInterrupted, previous.generation)
+		}
+		previous.cancel(fmt.Errorf("%w: generation %d has begun", errInterrupted, request.Generation))
+	}
+	s := &session{id: sessionID(rand.Uint64() | 1), generation: request.Generation, sweepLimit: request.SweepLimit, table: table}
+	s.marks = newSpool(p.config.FS, p.config.FS.PathJoin(p.config.SpoolDirectory, fmt.Sprintf("%016x", s.id)))
+	s.marks.bufferCount = cmp.Or(p.config.spoolBufferCount, s.marks.bufferCount)
+	if request.Range != nil {
+		s.marks.hashRange, s.marks.mayNarrow = *request.Range, true
+	}
+	s.lifetime, s.cancel = bindToNode(context.Background(), p.config, coordinator)
+	p.current = s
+	context.AfterFunc(s.lifetime, func() { p.closeSession(s) })
+	return s.id, nil
+}
+
+func (p *participant) getCurrentSession() *session {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current
+}
+
+func (p *participant) findSession(identifier sessionID) (*session, error) {
+	s := p.getCurrentSession()
+	if s == nil || (s.id != identifier && !defect.IsEnabled(defect.SweepAfterRestart)) {
+		return nil, fmt.Errorf("%w: node %s has restarted or joined a newer cycle", errInterrupted, p.config.Self)
+	}
+	return s, nil
+}
+
+// bindContext returns a context that ends with ctx or with the session.
+func (s *session) bindContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	bound, cancel := context.WithCancelCause(s.lifetime)
+	stop := context.AfterFunc(ctx, func() { cancel(fmt.Errorf("%w: %w", errInterrupted, context.Cause(ctx))) })
+	return bound, func() { stop(); cancel(nil) }
+}
+
+func (p *participant) handleAddMarks(_ context.Context, _ id.Node, request addMarksRequest) (struct{}, error) {
+	s, err := p.findSession(request.Session)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.marks.addEncoded(request.Marks)
+}
+
+func (p *participant) handleEnd(_ context.Context, _ id.Node, identifier sessionID) (struct{}, error) {
+	s, err := p.findSession(identifier)
+	if err == nil {
+		p.closeSession(s)
+	}
+	return struct{}{}, err
+}
+
+// closeSession stops the session's work and deletes its marks. It is idempotent.
+func (p *participant) closeSession(s *session) {
+	p.mutex.Lock()
+	if p.current == s {
+		p.current = nil
+	}
+	p.mutex.Unlock()
+	s.cancel(errInterrupted)
+	if err := s.marks.close(); err != nil {
+		p.config.Logger.Warn("GC marks remain on disk until the next start", "error", err)
+	}
+}
+
+func (p *participant) handleCompact(ctx context.Context, _ id.Node, request compactRequest) (compactResponse, error) {
+	compact := p.config.Store.ReclaimSpace
+	if request.MustErase {
+		compact = p.eraseGarbage
+	} else if request.IsFull {
+		compact = p.config.Store.Compact
+	}
+	before := p.config.Store.GetUsage().GarbageBytes
+	err := compact(ctx)
+	lacksSpace := errors.Is(err, blockstore.ErrFull)
+	if err != nil && !lacksSpace {
+		return compactResponse{}, fmt.Errorf("compact packs: %w", err)
+	}
+	after := p.config.Store.GetUsage().GarbageBytes
+	return compactResponse{FreedBytes: before - min(before, after), GarbageBytes: after, HasErased: request.MustErase && !lacksSpace, LacksSpace: lacksSpace}, nil
+}

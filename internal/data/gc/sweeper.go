@@ -1,0 +1,78 @@
+package gc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/store/blockstore"
+)
+
+const reportPollInterval = 5 * time.Second
+
+// handleSweep deletes this node's garbage. The coordinator names the session
+// only if it has acknowledged the marks of every shard.
+func (p *participant) handleSweep(ctx context.Context, _ id.Node, identifier sessionID) (response sweepResponse, err error) {
+	s, err := p.findSession(identifier)
+	if err != nil {
+		return sweepResponse{}, err
+	}
+	ctx, cancel := s.bindContext(ctx)
+	defer cancel()
+	if !s.hasSwept.Swap(true) {
+		go p.closeSessionAfterCycle(s)
+	}
+
+	table, below := s.table, s.sweepLimit
+	if defect.IsEnabled(defect.SweepNewPartitions) {
+		table = p.config.Tables.GetTable()
+	}
+	if defect.IsEnabled(defect.SweepCurrentGeneration) {
+		below++
+	}
+	hasMarks := make([]bool, table.GetPartitionCount())
+	for _, partition := range table.ListPartitions(p.config.Self) {
+		hasMarks[partition] = true
+	}
+	census := &response.Census
+	err = s.marks.readAll(func(marks *markCursor) (err error) {
+		response.Range = new(s.marks.hashRange)
+		census.Deleted, err = p.config.Store.Sweep(ctx, *response.Range, below, func(entry blockstore.Entry) (bool, error) {
+			found, isMarked, err := marks.findMark(entry.Hash)
+			switch {
+			case isMarked && found.isLive():
+				census.Live.AddEntry(entry)
+			case isMarked:
+				census.History.AddEntry(entry)
+			case entry.Stamp >= below || !hasMarks[table.GetPartition(entry.Hash)]:
+				census.Recent.AddEntry(entry)
+			default:
+				return false, err
+			}
+			return true, err
+		})
+		return err
+	})
+	p.metrics.deletedBlocks.Add(float64(census.Deleted.BlockCount))
+	if err != nil {
+		return sweepResponse{}, fmt.Errorf("sweep: %w", err)
+	}
+	if *response.Range == blockstore.AllHashes {
+		p.metrics.liveBytes.Set(float64(census.Live.StoredBytes))
+		p.metrics.historyBytes.Set(float64(census.History.StoredBytes))
+	}
+	p.metrics.lastSweepTime.SetToCurrentTime()
+	return response, nil
+}
+
+// closeSessionAfterCycle ends s even if the coordinator cannot reach this node. Scrubs wait for a session that has swept.
+func (p *participant) closeSessionAfterCycle(s *session) {
+	for retry.Sleep(s.lifetime, reportPollInterval) == nil {
+		if report, err := GetLastReport(s.lifetime, p.config.Catalog); err == nil && report.Generation >= s.generation {
+			p.closeSession(s)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/bufferpool"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+)
+
+// A round times out so that a paused holder does not prevent asking the others again.
+const (
+	minSearchRoundTimeout = 250 * time.Millisecond
+	maxSearchRoundTimeout = 16 * time.Second
+)
+
+// search is the slow path of a get. It asks all holders at once, in rounds.
+//
+// Under one table, copies move only to owners, and a holder drops its copy only
+// after all owners have it. A block that is handed off can therefore be missed
+// by one complete round, but not by a second one under the same table.
+type search struct {
+	client       *Client
+	hashes       []block.Hash
+	remaining    []int // Indexes into hashes.
+	deliver      deliverFunc
+	roundTimeout time.Duration
+	// unanswered has the indexes that each holder left open in the last failed round.
+	unanswered map[id.Node][]int
+	// incompleteHolder is a holder that has answered with incompleteSearchMarker, if any.
+	incompleteHolder id.Node
+}
+
+type searchReply struct {
+	holder id.Node
+	blocks []byte
+	err    error
+}
+
+func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes []int, options GetOptions, deliver deliverFunc) error {
+	c.metrics.searchedBlocks.Add(float64(len(indexes)))
+	s := &search{client: c, hashes: hashes, remaining: indexes, deliver: deliver, roundTimeout: minSearchRoundTimeout}
+	roundCount := 2
+	if defect.IsEnabled(defect.SearchOneRound) {
+		roundCount = 1
+	}
+	return retry.UntilSuccess(ctx, func() error {
+		routing := c.router.getRouting()
+		for range roundCount {
+			if err := s.runRound(ctx, routing); err != nil {
+				if position := slices.IndexFunc(s.remaining, s.isProbablyAbsent); position >= 0 && ctx.Err() == nil && options.CanEndWait(ctx) {
+					return retry.Permanent(fmt.Errorf("%w: %s, %s", ErrProbablyAbsent, hashes[s.remaining[position]], err.Error()))
+				}
+				return fmt.Errorf("get block %s: %w", hashes[s.remaining[0]], err)
+			}
+			if len(s.remaining) == 0 {
+				return nil
+			}
+		}
+		err := fmt.Errorf("%w: %s", ErrNotFound, hashes[s.remaining[0]])
+		if s.incompleteHolder != "" {
+			err = fmt.Errorf("%w; %w: restart node %s with that disk or, if it is lost, with another one or without its --extra-disk", err, ErrUnreadableDisk, s.incompleteHolder)
+		}
+		return retry.Permanent(err)
+	})
+}
+
+// runRound returns nil once all blocks are delivered or all holders have answered.
+func (s *search) runRound(ctx context.Context, routing *routing) error {
+	ctx, cancel := context.WithTimeout(ctx, s.roundTimeout)
+	defer cancel()
+	unanswered := s.groupByHolder(routing)
+	replies := make(chan searchReply, len(unanswered))
+	for holder, indexes := range unanswered {
+		request := searchRequest{Version: routing.table.Version}
+		for _, index := range indexes {
+			request.Hashes = append(request.Hashes, s.hashes[index][:]...)
+		}
+		go func() {
+			blocks, err := transport.CallTyped[searchRequest, []byte](ctx, s.client.config.Endpoint, holder, searchMethod, request)
+			if errors.Is(err, ErrStaleTable) {
+				_ = s.client.tables.fetchVersion(ctx, holder, request.Version+1) // The next round retries.
+				cancel()
+			}
+			replies <- searchReply{holder: holder, blocks: blocks, err: err}
+		}()
+	}
+	var failure error
+	for range cap(replies) {
+		reply := <-replies
+		if reply.err == nil {
+			reply.err = s.deliverReply(reply, unanswered[reply.holder])
+		}
+		switch {
+		case len(s.remaining) == 0:
+			return nil
+		case reply.err == nil:
+			delete(unanswered, reply.holder)
+		case failure == nil:
+			failure = reply.err
+		}
+	}
+	if failure == nil {
+		return nil
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		s.roundTimeout = min(2*s.roundTimeout, maxSearchRoundTimeout)
+	}
+	s.unanswered = unanswered
+	// Only the text is kept, since the round's timeout is not the caller's.
+	return fmt.Errorf("waiting for nodes %v: %s", slices.Sorted(maps.Keys(unanswered)), failure.Error())
+}
+
+func (s *search) isProbablyAbsent(index int) bool {
+	holderCount := 0
+	for _, indexes := range s.unanswered {
+		if slices.Contains(indexes, index) {
+			holderCount++
+		}
+	}
+	return holderCount < placement.OwnerCount
+}
+
+func (s *search) groupByHolder(routing *routing) map[id.Node][]int {
+	indexesByHolder := map[id.Node][]int{}
+	for _, index := range s.remaining {
+		for _, holder := range routing.table.GetHolders(routing.table.GetPartition(s.hashes[index])) {
+			if target := routing.routes[holder]; !target.isDestroyed {
+				indexesByHolder[target.name] = append(indexesByHolder[target.name], index)
+			}
+		}
+	}
+	return indexesByHolder
+}
+
+func (s *search) deliverReply(reply searchReply, indexes []int) error {
+	content := bufferpool.Get(block.MaxPageSize)
+	defer content.Release()
+	for _, index := range indexes {
+		encoded, rest, err := cutEncoded(reply.blocks)
+		if err != nil {
+			return err
+		}
+		reply.blocks = rest
+		position := slices.Index(s.remaining, index)
+		if position >= 0 && s.client.verifyCopy(reply.holder, block.Block{Hash: s.hashes[index], Encoded: encoded}, content) {
+			s.remaining = slices.Delete(s.remaining, position, position+1)
+			s.deliver(index, encoded, content.Bytes)
+		}
+	}
+	if len(reply.blocks) > 0 && reply.blocks[0] == incompleteSearchMarker {
+		s.incompleteHolder = reply.holder
+	}
+	return nil
+}
+
+// ReadCopies returns the intact copies that one holder has of at most
+// MaxHashesPerGet hashes. It makes one background request, and does not retry.
+func (c *Client) ReadCopies(ctx context.Context, holder id.Node, hashes []block.Hash) ([]block.Block, error) {
+	reply, err := c.config.Endpoint.Call(ctx, holder, backgroundGetMethod, encodeHashes(hashes))
+	if err != nil {
+		return nil, err
+	}
+	content := bufferpool.Get(block.MaxPageSize)
+	defer content.Release()
+	copies := make([]block.Block, 0, len(hashes))
+	for _, hash := range hashes {
+		received := block.Block{Hash: hash}
+		if received.Encoded, reply, err = cutEncoded(reply); err != nil {
+			return nil, err
+		}
+		if c.verifyCopy(holder, received, content) {
+			copies = append(copies, received)
+		}
+	}
+	return copies, nil
+}

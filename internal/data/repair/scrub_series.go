@@ -1,0 +1,55 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+)
+
+// maxSeriesLength bounds a request, and lets several nodes share the snapshots of one volume.
+const maxSeriesLength = 1024
+
+// snapshotSeries is the roots of consecutive snapshots of one volume. A walk of all costs little
+// more than a walk of one. They are not pinned, so only a result without findings is conclusive.
+type snapshotSeries struct {
+	Roots   []block.Hash
+	Imports []id.Move
+}
+
+// groupIntoSeries returns the snapshots that can share a walk, and all other references.
+func groupIntoSeries(references []rootReference) (groups [][]rootReference, others []rootReference) {
+	snapshotsByKey := map[string][]rootReference{}
+	for _, reference := range references {
+		if snapshot := reference.Snapshot; snapshot == nil {
+			others = append(others, reference)
+		} else {
+			key := fmt.Sprint(snapshot.Volume, snapshot.Imports)
+			snapshotsByKey[key] = append(snapshotsByKey[key], reference)
+		}
+	}
+	for _, snapshots := range snapshotsByKey {
+		slices.SortFunc(snapshots, func(a, b rootReference) int { return cmp.Compare(b.Snapshot.Time, a.Snapshot.Time) })
+		groups = slices.AppendSeq(groups, slices.Chunk(snapshots, maxSeriesLength))
+	}
+	return groups, others
+}
+
+// scrubSeries reports whether all of snapshots are intact. Otherwise each needs a walk of its own.
+func (c *clusterScrub) scrubSeries(ctx context.Context, shard uint64, snapshots []rootReference) (isIntact bool, err error) {
+	series := &snapshotSeries{Imports: snapshots[0].Snapshot.Imports}
+	for _, reference := range snapshots {
+		series.Roots = append(series.Roots, reference.Snapshot.Root)
+	}
+	result, err := c.requestWalk(ctx, shard, rootReference{Description: snapshots[0].Description, Volume: snapshots[0].Volume, Series: series})
+	isIntact = len(result.Lost) == 0 && result.UnavailableCount == 0 && result.RemoteCount == 0 && result.Failure == ""
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.report.RepairedCopyCount += result.RepairedCount; isIntact {
+		c.report.CheckedBlockCount += result.CheckedCount
+	}
+	return isIntact, err
+}

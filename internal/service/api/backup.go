@@ -1,0 +1,35 @@
+package api
+
+import (
+	"context"
+	"math"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+)
+
+type backupService struct {
+	varvev1.UnimplementedBackupServiceServer
+	Config
+}
+
+func (s *backupService) CreateBackup(ctx context.Context, request *varvev1.CreateBackupRequest) (*varvev1.Backup, error) {
+	backup, incompleteNames, err := s.Volumes.CreateBackup(ctx, request.AcceptIncomplete)
+	if err != nil {
+		return nil, err
+	}
+	content, err := catalog.EncodeBackup(backup)
+	return &varvev1.Backup{
+		CreatedAt: FormatTimestamp(backup.CreatedAt), VolumeCount: uint32(backup.CountVolumes()), Content: content, IncompleteVolumes: incompleteNames,
+	}, err
+}
+
+func (s *backupService) ReleaseBackups(ctx context.Context, request *varvev1.ReleaseBackupsRequest) (*varvev1.ReleaseBackupsResponse, error) {
+	before := clock.Timestamp(math.MaxInt64)
+	if request.Before != nil {
+		before = parseTimestamp(request.Before)
+	}
+	count, err := s.Catalog.ReleaseBackups(ctx, before)
+	return &varvev1.ReleaseBackupsResponse{ReleasedBackupCount: uint32(count)}, err
+}

@@ -1,0 +1,84 @@
+package blockstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
+)
+
+// DropIfStampAtMost deletes each block whose stamp is at most that of its
+// entry, atomically with the check. It returns the totals of the deleted blocks.
+func (s *Store) DropIfStampAtMost(entries []Entry) (dropped Totals, err error) {
+	e, err := s.acquireEngine()
+	if err != nil {
+		return dropped, err
+	}
+	defer e.release()
+	defer notify.Send(e.deletionSignal)
+	for batch := range slices.Chunk(entries, maxBatchCount) {
+		totals, err := e.dropBatch(batch)
+		if err != nil {
+			return dropped, err
+		}
+		dropped.Add(totals)
+	}
+	return dropped, nil
+}
+
+// Sweep deletes the blocks of hashRange that are unmarked and whose stamp is
+// less than below. It calls isMarked for every block, in hash order, and
+// returns the totals of the deleted blocks. ReclaimSpace or Compact frees their space.
+func (s *Store) Sweep(ctx context.Context, hashRange HashRange, below id.Generation, isMarked func(Entry) (bool, error)) (swept Totals, err error) {
+	err = s.runBackgroundTask(ctx, func(e *engine, task *backgroundTask) error {
+		return e.visitPages(task, hashRange, func(page []indexEntry) error {
+			var candidates []Entry
+			for _, entry := range page {
+				if !e.isPresent(&entry) {
+					continue
+				}
+				if marked, err := isMarked(entry.Entry); err != nil {
+					return err
+				} else if !marked && entry.Stamp < below {
+					candidates = append(candidates, Entry{Hash: entry.Hash, Stamp: below - 1})
+				}
+			}
+			totals, err := e.dropBatch(candidates)
+			swept.Add(totals)
+			return err
+		})
+	})
+	return swept, err
+}
+
+func (e *engine) dropBatch(limits []Entry) (dropped Totals, err error) {
+	hashes := collectHashes(limits, func(entry *Entry) block.Hash { return entry.Hash })
+	err = e.updateEntries(hashes, func(current []indexEntry) error {
+		var selected []indexEntry
+		for i, entry := range current {
+			if entry.exists() && (entry.Stamp <= limits[i].Stamp || defect.IsEnabled(defect.SkipStampRecheck)) {
+				selected = append(selected, entry)
+			}
+		}
+		slices.SortFunc(selected, compareEntryHashes)
+		dropped = e.deleteEntries(slices.Compact(selected))
+		return nil
+	})
+	return dropped, err
+}
+
+// deleteEntries removes distinct existing entries. The caller holds the hash locks.
+func (e *engine) deleteEntries(entries []indexEntry) (deleted Totals) {
+	changes := make([]indexChange, len(entries))
+	for i, entry := range entries {
+		changes[i].before = entry
+		deleted.AddEntry(entry.Entry)
+	}
+	e.applyChanges(changes)
+	return deleted
+}
+
+func compareEntryHashes(a, b indexEntry) int { return a.Hash.Compare(b.Hash) }

@@ -1,0 +1,204 @@
+package logstore
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/sys/fileio/fileiotest"
+)
+
+// blockedTimeout is how long a call that must not complete is observed.
+const blockedTimeout = 30 * time.Millisecond
+
+func openRealStore(t *testing.T, disk *fileiotest.FS, boot id.Boot, segments ...id.Segment) testStore {
+	return openWithConfig(t, Config{FS: disk, Directory: disk.Directory, Boot: boot, MaxFileSize: MinFileSize}, segments...)
+}
+
+// requireRecords checks that a segment holds exactly the sequences from 1 to last.
+func (s testStore) requireRecords(segmentID id.Segment, last id.Sequence) {
+	require.Equal(s.t, []Run{{First: 1, End: last + 1, RequestEnd: last + 1}}, s.sealAndVerify(segmentID).Runs)
+}
+
+// waitForIdleCommitters prevents that a committer, on its return from the previous group, takes the next one before StartCommit.
+func (s testStore) waitForIdleCommitters() {
+	frame, stacks := fmt.Sprintf("waitForGroup(%p", s.Store), make([]byte, 4<<20)
+	require.Eventually(s.t, func() bool {
+		idleCount := 0
+		for stack := range strings.SplitSeq(string(stacks[:runtime.Stack(stacks, true)]), "\n\n") {
+			if strings.Contains(stack, frame) && strings.Contains(stack, "[sync.Cond.Wait") {
+				idleCount++
+			}
+		}
+		return idleCount == committerCount
+	}, time.Minute, time.Millisecond)
+}
+
+// stallAppends blocks the submission of sequence 1 and queues 2 and 3. resume continues it on the descriptor that
+// selectDescriptor returns. results receives the outcome of each append.
+func (s testStore) stallAppends(disk *fileiotest.FS, selectDescriptor func(uintptr) uintptr) (results [3]chan error, resume func()) {
+	s.waitForIdleCommitters()
+	stalled, resumed := make(chan struct{}), make(chan struct{})
+	disk.SetHook(func(descriptor uintptr) uintptr {
+		disk.SetHook(keepDescriptor)
+		close(stalled)
+		<-resumed
+		return selectDescriptor(descriptor)
+	})
+	for index := range results {
+		result := make(chan error, 1)
+		results[index] = result
+		mustStartCommit, err := s.Append(testSegment, newBatch(id.Sequence(index+1), 5000), 0, func(err error) { result <- err })
+		require.NoError(s.t, err)
+		require.Equal(s.t, index == 0, mustStartCommit)
+		if mustStartCommit {
+			go s.StartCommit()
+		}
+		<-stalled
+	}
+	resume = sync.OnceFunc(func() { close(resumed) })
+	s.t.Cleanup(resume)
+	return results, resume
+}
+
+func keepDescriptor(descriptor uintptr) uintptr { return descriptor }
+
+func TestAsyncCommitsSurviveConcurrentSealsRotationAndClose(t *testing.T) {
+	disk, segments := fileiotest.NewFS(t), []id.Segment{1, 2, 3, 4}
+	var asyncCount atomic.Int32
+	disk.SetHook(func(descriptor uintptr) uintptr {
+		asyncCount.Add(1)
+		return descriptor
+	})
+	store := openRealStore(t, disk, firstBoot, segments...)
+	var writers, progress sync.WaitGroup
+	var acceptedCounts, syncedCounts [4]atomic.Uint64
+	progress.Add(len(segments))
+	for index, segmentID := range segments {
+		writers.Go(func() {
+			random, slots := rand.New(rand.NewPCG(1, uint64(index))), make(chan struct{}, 1+index)
+			for sequence := id.Sequence(1); sequence <= 1000; sequence++ {
+				if slots <- struct{}{}; sequence == 100 {
+					progress.Done()
+				}
+				if store.startAppend(segmentID, newBatch(sequence, 1+random.IntN(20<<10)), 0, func(err error) {
+					assert.NoError(t, err)
+					syncedCounts[index].Add(1)
+					<-slots
+				}) != nil {
+					return
+				}
+				acceptedCounts[index].Add(1)
+			}
+		})
+	}
+	progress.Wait()
+	sealed, err := store.Seal(t.Context(), segments[1], firstBoot)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	writers.Wait()
+	require.Positive(t, asyncCount.Load())
+	require.NotEmpty(t, store.retiredFiles)
+	require.EqualValues(t, acceptedCounts[1].Load()+1, sealed.Runs[0].End)
+
+	store = openRealStore(t, disk, firstBoot+1)
+	for index, segmentID := range segments {
+		require.Equal(t, acceptedCounts[index].Load(), syncedCounts[index].Load())
+		store.requireRecords(segmentID, id.Sequence(acceptedCounts[index].Load()))
+	}
+}
+
+func TestSealAndCloseWaitForAnAsyncCommit(t *testing.T) {
+	disk := fileiotest.NewFS(t)
+	store := openRealStore(t, disk, firstBoot, testSegment)
+	results, resume := store.stallAppends(disk, keepDescriptor)
+	ctx, cancel := context.WithTimeout(t.Context(), blockedTimeout)
+	defer cancel()
+	_, err := store.Seal(ctx, testSegment, firstBoot)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	closed := make(chan error, 1)
+	go func() { closed <- store.Close() }()
+	time.Sleep(blockedTimeout)
+	require.Empty(t, closed)
+	require.Empty(t, results[0])
+	require.Zero(t, store.GetUsage().LiveBytes)
+
+	resume()
+	require.NoError(t, <-closed)
+	for _, result := range results {
+		require.Len(t, result, 1)
+		require.NoError(t, <-result)
+	}
+	openRealStore(t, disk, firstBoot+1).requireRecords(testSegment, 3)
+}
+
+func TestSealDoesNotDependOnAPendingStartCommit(t *testing.T) {
+	store := openRealStore(t, fileiotest.NewFS(t), firstBoot, testSegment)
+	for sequence := id.Sequence(1); sequence <= 2; sequence++ {
+		mustStartCommit, err := store.Append(testSegment, newBatch(sequence, 10), 0, func(error) {})
+		require.NoError(t, err)
+		require.Equal(t, sequence == 1, mustStartCommit)
+	}
+	store.requireRecords(testSegment, 2)
+	require.NoError(t, store.Close())
+	store.StartCommit()
+}
+
+func TestRefusedAsyncCommitUsesBlockingCalls(t *testing.T) {
+	disk := fileiotest.NewFS(t)
+	store := openRealStore(t, disk, firstBoot, testSegment)
+	results, resume := store.stallAppends(disk, func(uintptr) uintptr { return vfs.InvalidFd })
+	resume()
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+	store.appendRange(testSegment, 4, 6, 10)
+	require.NoError(t, store.Close())
+	openRealStore(t, disk, firstBoot+1).requireRecords(testSegment, 5)
+}
+
+func TestFailedAsyncCommitFailsOnlyItsGroup(t *testing.T) {
+	unwritable, err := unix.MemfdCreate("unwritable", unix.MFD_ALLOW_SEALING|unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Close(unwritable)) }()
+	_, err = unix.FcntlInt(uintptr(unwritable), unix.F_ADD_SEALS, unix.F_SEAL_WRITE)
+	require.NoError(t, err)
+	disk := fileiotest.NewFS(t)
+	store := openRealStore(t, disk, firstBoot, testSegment)
+	results, resume := store.stallAppends(disk, func(uintptr) uintptr { return uintptr(unwritable) })
+	resume()
+	require.ErrorIs(t, <-results[0], unix.EPERM)
+	require.NoError(t, <-results[1])
+	require.NoError(t, <-results[2])
+	require.Equal(t, []Run{{First: 2, End: 4, RequestEnd: 4}}, store.sealAndVerify(testSegment).Runs)
+	require.NoError(t, store.CopyBatches(t.Context(), testVolume, testSegment, []Batch{newBatch(1, 10)}))
+	require.NoError(t, store.Close())
+	openRealStore(t, disk, firstBoot+1).requireRecords(testSegment, 3)
+}
+
+func TestRecordsSurviveInFilesThatWereAddedUnderLoad(t *testing.T) {
+	const lastSequence = 40
+	disk := fileiotest.NewFS(t)
+	config := Config{FS: disk, Directory: disk.Directory, Boot: firstBoot, MaxFileSize: MinFileSize, PreallocatedBytes: MinFileSize}
+	store := openWithConfig(t, config, testSegment)
+	for sequence := id.Sequence(1); sequence <= lastSequence; sequence++ {
+		store.appendRange(testSegment, sequence, sequence+1, []int{4126, MaxBodySize}[sequence%2])
+	}
+	require.Equal(t, pageSize, store.activeFile.sectorSize)
+	require.NoError(t, store.Close())
+	store = openRealStore(t, disk, firstBoot+1)
+	store.requireRecords(testSegment, lastSequence)
+	require.Equal(t, IntegrityUnknown, store.sealAndVerify(testSegment).Integrity)
+}

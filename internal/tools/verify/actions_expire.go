@@ -1,0 +1,61 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/version"
+)
+
+// expiryRefusals are the codes for a bound outside the history, too many ranges, a credential
+// other than an administrator's, and a node that has yet to learn the cluster version.
+var expiryRefusals = []codes.Code{codes.OutOfRange, codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented}
+
+// expireRange drops a range that spans a few actions, so that most of the history remains to be checked. It then reads a past state.
+func (d *volumeDriver) expireRange(ctx context.Context) error {
+	d.detectExpirySupport(ctx)
+	if !d.supportsExpiry.Load() {
+		return nil
+	}
+	to := d.selectInstant()
+	from := max(d.knownSince, to.add(-time.Duration(d.random.ExpFloat64()*2*float64(d.config.ActionInterval))))
+	if from >= to {
+		return nil
+	}
+	d.boundaryInstants = []Time{from, from + 1, to - 1, to}
+	request := &varvev1.ExpireHistoryRequest{
+		Name: d.name, Range: &varvev1.TimeRange{From: convertInstant(Request{Instant: from}), To: convertInstant(Request{Instant: to})},
+	}
+	err := d.repeatStep(ctx, KindExpire, func(ctx context.Context) error {
+		_, err := callOnce(ctx, d, Request{Kind: KindExpire, From: from, To: to}, d.cluster.Client.ExpireHistory, request)
+		if slices.Contains(expiryRefusals, status.Code(err)) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.readView(ctx)
+}
+
+// detectExpirySupport asks all clusters, because a volume with an expired range cannot move to one of an older version.
+func (r *run) detectExpirySupport(ctx context.Context) {
+	if r.supportsExpiry.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.config.AttemptTimeout)
+	defer cancel()
+	for _, cluster := range r.config.Clusters {
+		response, err := cluster.Client.GetStatus(ctx, &varvev1.GetStatusRequest{})
+		if err != nil || response.ClusterVersion < uint64(version.Cluster2) {
+			return
+		}
+	}
+	r.supportsExpiry.Store(true)
+}

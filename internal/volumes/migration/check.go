@@ -1,0 +1,110 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/units"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// maxClockSkew is the largest proven difference between two cluster times at which a move starts.
+const maxClockSkew = 500 * time.Millisecond
+
+// getRequiredVersion returns the checkRequest.Version of a volume. Below version.Cluster2, a
+// destination may drop the expired ranges from the record, and return another state for their instants.
+// It would also change the sector size, and so hide the volume's partitions.
+func getRequiredVersion(record catalog.Volume) int {
+	if len(record.ExpiredTimes) > 0 || record.Has512ByteSectors {
+		return int(version.Cluster2)
+	}
+	return protocolVersion
+}
+
+// checkDestination changes nothing in either cluster, except that it reserves request.StoredBytes briefly.
+func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
+	sent := s.Clock.ReadInterval()
+	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
+	if errors.Is(err, ErrRefused) && request.Version > protocolVersion {
+		request.Version = protocolVersion
+		if s.checkDestination(ctx, peer, request) == nil { // Only the version was refused, and release 0.1.0 cannot say why.
+			return fmt.Errorf("a volume with 512-byte sectors or expired history cannot move to cluster %q before its upgrade: %w", peer, err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if skew := computeMinSkew(sent, response, s.Clock.ReadInterval()); skew > maxClockSkew {
+		return fmt.Errorf("%w: the time of cluster %q differs from that of %q by at least %s, more than %s; synchronize the clocks of their voters",
+			ErrRefused, peer, s.Cluster, skew.Round(time.Millisecond), maxClockSkew)
+	}
+	return nil
+}
+
+// computeMinSkew returns by how much the request or the response arrived before it was sent.
+func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.Interval) time.Duration {
+	return max(sent.Earliest.Sub(response.Received.Latest), response.Replied.Earliest.Sub(answered.Latest), 0)
+}
+
+func (s *Service) handleCheck(ctx context.Context, peer string, request checkRequest) (response checkResponse, err error) {
+	response.Received = s.Clock.ReadInterval()
+	if err := s.checkFormatSupport(ctx, request.Version); err != nil {
+		return response, err
+	}
+	for _, name := range request.Names {
+		if _, err := s.Catalog.GetVolumeByName(ctx, name); err == nil {
+			return response, s.newNameConflictError(name)
+		} else if !errors.Is(err, catalog.ErrNotFound) {
+			return response, err
+		}
+	}
+	if request.StoredBytes > 0 && len(request.Names) > 0 {
+		availableBytes := s.MeasurePool(ctx).AvailableBytes
+		err = s.Registry.ReserveSpace(ctx, peer, request.Names[len(request.Names)-1], request.StoredBytes, s.readTime(), func(reservedBytes uint64) error {
+			return s.checkSpace(ctx, request.StoredBytes, availableBytes-min(availableBytes, reservedBytes))
+		})
+	}
+	response.Replied = s.Clock.ReadInterval()
+	return response, err
+}
+
+// checkFormatSupport refuses a move whose protocol, which has the number of the cluster version that introduced it, is too new.
+func (s *Service) checkFormatSupport(ctx context.Context, requiredVersion int) error {
+	current, err := s.Catalog.GetClusterVersion(ctx)
+	if err == nil && requiredVersion > int(current) {
+		return fmt.Errorf("%w: it needs cluster version %d, and cluster %q has version %d; upgrade all nodes there", ErrRefused, requiredVersion, s.Cluster, current)
+	}
+	return err
+}
+
+func (s *Service) newNameConflictError(name string) error {
+	return fmt.Errorf("%w: cluster %q has a volume %q, which may be deleted; delete and purge it there first", volume.ErrExists, s.Cluster, name)
+}
+
+// checkSpace counts what the open incoming moves have yet to pull.
+func (s *Service) checkSpace(ctx context.Context, storedBytes, availableBytes uint64) error {
+	moves, err := s.Registry.ListMoves(ctx, false)
+	if err != nil {
+		return err
+	}
+	for _, move := range moves {
+		if move.Direction == registry.Incoming && move.State.NeedsSource() {
+			progress, err := s.Registry.GetProgress(ctx, move.ID)
+			if err != nil {
+				return err
+			}
+			availableBytes -= min(availableBytes, move.StoredBytes-min(move.StoredBytes, progress.PulledBytes))
+		}
+	}
+	if storedBytes > availableBytes {
+		return fmt.Errorf("%w: it needs up to %s of space with history, and cluster %q has %s; add nodes or disks there, "+
+			"or use --skip-space-check if most blocks are duplicates", ErrRefused, units.FormatBytes(storedBytes), s.Cluster, units.FormatBytes(availableBytes))
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package migration
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
+	"github.com/varve-storage/varve/internal/volumes/migration/link"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+)
+
+type offsetClock time.Duration
+
+func (c offsetClock) ReadInterval() clock.Interval {
+	now := clock.FromTime(time.Now()).Add(time.Duration(c))
+	return clock.Interval{Earliest: now, Latest: now}
+}
+
+// newServicePair returns paired services that have a catalog and a link, but no pool.
+func newServicePair(t *testing.T, destinationOffset time.Duration) (source, destination *Service) {
+	names, ports := []string{"a", "b"}, []*transporttest.Port{transporttest.NewPort(t), transporttest.NewPort(t)}
+	var services [2]*Service
+	for index, name := range names {
+		metadata := catalogtest.New(t)
+		moves := registry.New(metadata)
+		credential, err := ports[1-index].Authority.Issue(pki.RolePeer, name, time.Hour)
+		require.NoError(t, err)
+		_, err = moves.UpdatePeer(t.Context(), names[1-index], func(peer *registry.Peer) error {
+			*peer = registry.Peer{Name: names[1-index], Addresses: []string{ports[1-index].Address}, Credential: credential}
+			return nil
+		})
+		require.NoError(t, err)
+		services[index] = NewService(Config{
+			Cluster: name, Catalog: metadata, Registry: moves, Link: link.New(moves, transport.DialTCP, func() bool { return true }, nil), Clock: offsetClock(time.Duration(index) * destinationOffset),
+		})
+		listener := ports[index].Mux.Listen(pki.ServiceMove, pki.RolePeer)
+		go func() { _ = services[index].Link.Serve(t.Context(), listener) }()
+	}
+	return services[0], services[1]
+}
+
+func TestDistantClocksAreRefused(t *testing.T) {
+	for offset, expected := range map[time.Duration]error{-time.Hour: ErrRefused, -100 * time.Millisecond: nil, 100 * time.Millisecond: nil, time.Hour: ErrRefused} {
+		source, _ := newServicePair(t, offset)
+		require.ErrorIs(t, source.CheckPeer(t.Context(), "b"), expected, "offset %s", offset)
+	}
+}
+
+func TestImportWaitsOutLastStamp(t *testing.T) {
+	source, destination := newServicePair(t, -100*time.Millisecond)
+	stamp := source.readTime()
+	require.NoError(t, destination.waitForLastStamp(t.Context(), stamp))
+	require.Greater(t, destination.readTime(), stamp)
+	require.ErrorIs(t, destination.waitForLastStamp(t.Context(), stamp.Add(time.Hour)), ErrRefused)
+}
+
+func TestRefusalOutlastsDelayedMessages(t *testing.T) {
+	source, destination := newServicePair(t, 0)
+	ctx, proposal := t.Context(), registry.Proposal{ID: 7, Name: "orders"}
+	requireRefused := func(decided outcome, err error) {
+		require.NoError(t, err)
+		require.Equal(t, registry.Aborted, decided.State)
+	}
+	requireRefused(callPeer[outcome](ctx, source, "b", refuseMethod, proposal.ID))
+	for range 2 {
+		requireRefused(callPeer[outcome](ctx, source, "b", prepareMethod, proposal))
+		requireRefused(callPeer[outcome](ctx, source, "b", importMethod, offer{Move: proposal.ID}))
+		move, err := destination.Registry.GetMove(ctx, proposal.ID)
+		require.NoError(t, err)
+		require.NoError(t, destination.discardRefusedMove(ctx, move))
+	}
+	_, err := destination.handleRefuse(ctx, "c", proposal.ID)
+	require.ErrorIs(t, err, registry.ErrUnknownMove)
+}

@@ -1,0 +1,156 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+const (
+	reasonAborted           = "it was aborted by a command"
+	abortListingConcurrency = 8
+)
+
+// Commit fences the writers of prepared moves, and returns once their destinations
+// can attach the volumes. From the fence on, a move finishes without its caller.
+func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Move, error) {
+	if len(moveIDs) > maxVolumeCount {
+		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
+	}
+	candidates, err := mapConcurrently(moveIDs, func(moveID id.Move) (candidate, error) { return s.checkCommit(ctx, moveID) })
+	if err != nil {
+		return nil, err
+	}
+	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) {
+		if err := s.markLeaving(ctx, c.move, getRequiredVersion(c.volume)); err != nil {
+			return c.move, err
+		}
+		move, err := s.waitForOutcome(ctx, c.move.ID)
+		if err == nil && move.State == registry.Aborted {
+			err = s.newAbortedError(move)
+		}
+		return move, err
+	})
+}
+
+// checkCommit repeats the checks whose result may have changed during the warm-up.
+func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (candidate, error) {
+	var record catalog.Volume
+	move, err := s.Registry.GetMove(ctx, moveID)
+	switch {
+	case err != nil:
+	case move.Direction != registry.Outgoing:
+		err = fmt.Errorf("%w: move %s is incoming; commit it on cluster %q", ErrWrongState, moveID, move.Peer)
+	case move.State == registry.Aborted:
+		err = s.newAbortedError(move)
+	case move.State == registry.Warming:
+		s.Volumes.DrainForMove(ctx, move.Volume)
+		// markLeaving handles a volume that a concurrent command has moved.
+		if record, err = s.Catalog.GetVolume(ctx, move.Volume); err == nil || errors.Is(err, catalog.ErrNotFound) {
+			request := checkRequest{Version: getRequiredVersion(record), Names: []string{move.Name}}
+			err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, request))
+		}
+	}
+	return candidate{volume: record, move: move}, err
+}
+
+func (s *Service) newAbortedError(move registry.Move) error {
+	return fmt.Errorf("%w: volume %q remains in cluster %q, because move %s has ended: %s", ErrWrongState, move.Name, s.Cluster, move.ID, move.Reason)
+}
+
+// markLeaving ends the warm-up. From then on no command changes or attaches the volume.
+func (s *Service) markLeaving(ctx context.Context, move registry.Move, checkedVersion int) error {
+	if move.State != registry.Warming {
+		return nil
+	}
+	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
+		if getRequiredVersion(*record) > checkedVersion {
+			return fmt.Errorf("%w: history of volume %q was expired during the move; run the command again", volume.ErrPreconditionFailed, move.Name)
+		}
+		err := volume.CheckMovable(*record)
+		record.Leaving = move.ID
+		return err
+	}, s.Volumes.RequireNoRestorePlan(ctx, move.Name), s.Registry.ChangeMove(move.ID, newTransition(registry.Leaving, registry.Warming)))
+	if err != nil {
+		if current, getErr := s.Registry.GetMove(ctx, move.ID); getErr == nil && current.State != registry.Warming {
+			return nil // A concurrent command has committed or aborted the move.
+		}
+	}
+	return err
+}
+
+// newTransition returns a mutation that replaces any of the previous states with next.
+func newTransition(next registry.State, previous ...registry.State) func(*registry.Move) error {
+	return func(move *registry.Move) error {
+		err := requireState(move, previous...)
+		move.State = next
+		return err
+	}
+}
+
+func (s *Service) waitForOutcome(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	return s.Registry.WaitForMove(ctx, moveID, func(move registry.Move) bool { return move.State.IsImported() || move.State == registry.Aborted })
+}
+
+// Abort ends the outgoing move of a volume, if it has one, and returns once the volume can
+// be attached here. After the fence that needs the destination, which may have imported the volume.
+func (s *Service) Abort(ctx context.Context, name string) error {
+	// A concurrent Prepare either stores its move before the listing, or fails on this record.
+	if err := s.Registry.RecordAbort(ctx, name, s.readTime()); err != nil {
+		return err
+	}
+	moves, err := s.listMovesForAbort(ctx, name, false)
+	if err != nil {
+		return err
+	}
+	for _, move := range moves {
+		if _, err := s.Registry.UpdateMove(ctx, move.ID, s.requestAbort); err != nil {
+			return err
+		}
+		if _, err := s.waitForOutcome(ctx, move.ID); err != nil {
+			return fmt.Errorf("wait until cluster %q has refused the move: %w", move.Peer, err)
+		}
+	}
+	if _, err = s.Volumes.Get(ctx, name); err != nil {
+		moves, _ := s.listMovesForAbort(ctx, name, true) // They only improve the message.
+		if last := findLastOutgoingMove(moves, name); last.State.IsImported() {
+			return fmt.Errorf("%w: cluster %q already owns volume %q; run `varve --cluster %s volume move %s --to %s` to move it back",
+				ErrWrongState, last.Peer, name, last.Peer, name, s.Cluster)
+		}
+	}
+	return err
+}
+
+// listMovesForAbort returns the outgoing moves of the volumes called name.
+func (s *Service) listMovesForAbort(ctx context.Context, name string, includeClosed bool) (selected []registry.Move, _ error) {
+	if err := s.abortListingSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.abortListingSlots.Release(1)
+	moves, err := s.Registry.ListMoves(ctx, includeClosed)
+	for _, move := range moves {
+		if move.Direction == registry.Outgoing && move.Name == name {
+			selected = append(selected, move)
+		}
+	}
+	return selected, err
+}
+
+// requestAbort needs no answer from the destination only if the volume was never offered.
+func (s *Service) requestAbort(move *registry.Move) error {
+	if move.State == registry.Warming {
+		return s.markAborted(move, reasonAborted)
+	}
+	return newTransition(registry.Aborting, registry.Leaving)(move)
+}
+
+// markAborted applies to a move whose outcome is not an import.
+func (s *Service) markAborted(move *registry.Move, reason string) error {
+	move.Reason, move.EndedAt = reason, s.readTime()
+	return newTransition(registry.Aborted, "", registry.Warming, registry.Leaving, registry.Aborting)(move)
+}

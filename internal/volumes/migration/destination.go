@@ -1,0 +1,224 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
+)
+
+const (
+	// maxStampWait is the longest wait for the last imported stamp. Only a step of a cluster time exceeds it.
+	maxStampWait = 2 * time.Second
+	// publishPagesTimeout bounds what the pages for the first publishes add to a cut-over.
+	publishPagesTimeout = 250 * time.Millisecond
+)
+
+func (s *Service) handlePrepare(ctx context.Context, peer string, proposal registry.Proposal) (outcome, error) {
+	if err := id.ValidateName(proposal.Name); err != nil {
+		return outcome{}, err
+	}
+	requireUnexpired, err := s.requireUnexpiredMove(ctx, peer, proposal.ID)
+	if err != nil {
+		return outcome{}, err
+	}
+	identity, err := s.Registry.GetPeerIdentity(ctx, peer)
+	if err != nil {
+		return outcome{}, err
+	}
+	move, err := s.createIncomingMove(ctx, peer, identity, proposal, requireUnexpired, s.Registry.AdmitMove(proposal.ID, peer))
+	if err == nil {
+		err = s.Registry.ReleaseSpace(ctx, peer, proposal.Name)
+	}
+	return getOutcome(move), err
+}
+
+// createIncomingMove returns the existing record of the move, if there is one.
+func (s *Service) createIncomingMove(
+	ctx context.Context, peer string, identity *registry.PeerIdentity, proposal registry.Proposal, conditions ...catalog.Option,
+) (registry.Move, error) {
+	return s.Registry.UpdateMove(ctx, proposal.ID, func(move *registry.Move) error {
+		if move.State != "" {
+			return cmp.Or(checkParty(*move, peer, registry.Incoming), registry.ErrUnchanged)
+		}
+		*move = s.newIncomingMove(peer, proposal)
+		move.PeerIdentity = identity
+		return nil
+	}, conditions...)
+}
+
+func (s *Service) newIncomingMove(peer string, proposal registry.Proposal) registry.Move {
+	return registry.Move{
+		Proposal: proposal, Direction: registry.Incoming, Peer: peer,
+		Volume: id.NewRandom[id.Volume](), State: registry.Warming, StartedAt: s.readTime(),
+	}
+}
+
+// getOutcome reports Aborting as Aborted, because at the destination only cleanup is left of it.
+func getOutcome(move registry.Move) outcome {
+	if move.State == registry.Aborting {
+		move.State = registry.Aborted
+	}
+	return outcome{State: move.State, Reason: move.Reason}
+}
+
+func (s *Service) handleRefuse(ctx context.Context, peer string, moveID id.Move) (outcome, error) {
+	return s.refuseMove(ctx, peer, moveID, reasonAborted)
+}
+
+// refuseMove decides against a move, known or not, unless it is decided already.
+func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, reason string) (outcome, error) {
+	move, err := s.Registry.UpdateMove(ctx, moveID, func(move *registry.Move) error {
+		if move.State == "" {
+			*move = s.newIncomingMove(peer, registry.Proposal{ID: moveID})
+		}
+		move.Reason = reason
+		return cmp.Or(checkParty(*move, peer, registry.Incoming), newTransition(registry.Aborting, registry.Warming)(move))
+	})
+	return getOutcome(move), err
+}
+
+// discardRefusedMove removes the snapshots that an import may have staged.
+func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) error {
+	staged, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	if len(staged) > 0 {
+		err = s.removeStagedSnapshots(ctx, move)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error { return s.markAborted(move, move.Reason) })
+	return err
+}
+
+// handleImport decides a move, unless it is decided already.
+func (s *Service) handleImport(ctx context.Context, peer string, sealed offer) (outcome, error) {
+	move, err := s.getPeerMove(ctx, peer, sealed.Move, registry.Incoming)
+	if err == nil && move.State == registry.Warming {
+		defect.PauseAt(ctx, defect.PointMoveOffered)
+		if err = ignoreUnchanged(s.importVolume(ctx, move, sealed)); err == nil {
+			move, err = s.Registry.GetMove(ctx, move.ID)
+		}
+		defect.PauseAt(ctx, defect.PointMoveImported)
+	}
+	if errors.Is(err, catalog.ErrExists) {
+		return s.refuseMove(ctx, peer, sealed.Move, s.newNameConflictError(move.Name).Error())
+	}
+	for _, permanent := range []error{ErrRefused, registry.ErrUnknownMove, pool.ErrFull, pool.ErrNotFound, timeindex.ErrUnknownVersion, timeindex.ErrCorruptPage} {
+		if errors.Is(err, permanent) {
+			return s.refuseMove(ctx, peer, sealed.Move, err.Error())
+		}
+	}
+	return getOutcome(move), err
+}
+
+func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed offer) error {
+	if sealed.Volume == nil || sealed.Volume.Root.IsZero() {
+		return fmt.Errorf("%w: the offer has no root", ErrRefused)
+	}
+	source, imports := *sealed.Volume, []id.Move{move.ID}
+	index, err := s.openIndex(ctx, source.Root, imports, pool.GetOptions{})
+	if err != nil {
+		return err
+	}
+	// With these pages, writes are destaged even if the link fails right after the cut-over.
+	prefetchContext, cancel := context.WithTimeout(ctx, publishPagesTimeout)
+	_ = index.GetView().ReadPublishPages(prefetchContext)
+	cancel()
+	var snapshots []catalog.Snapshot
+	if sealed.HasSnapshots {
+		if snapshots, err = s.listSourceSnapshots(ctx, move); err != nil {
+			return err
+		}
+	}
+	if err := s.stageSnapshots(ctx, move, snapshots); err != nil {
+		return err
+	}
+	// After a step back of the source, its ambiguous instants reach until the stamp.
+	isStampAmbiguous := slices.ContainsFunc(source.AmbiguousTimes, func(instants clock.Interval) bool { return instants.Contains(source.PublishedTime) })
+	if err := s.waitForLastStamp(ctx, source.PublishedTime); err != nil && (!isStampAmbiguous || !errors.Is(err, ErrRefused)) {
+		return err
+	}
+	manifest := registry.NewManifest(source, snapshots)
+	if err := s.Registry.StoreManifestPages(ctx, move.ID, manifest); err != nil {
+		return err
+	}
+	for {
+		err := s.commitImport(ctx, move, manifest, index)
+		if !errors.Is(err, catalog.ErrBelowFloor) {
+			return err
+		}
+		if err := s.Pool.RefreshGeneration(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForLastStamp keeps stamps from decreasing if the source's cluster time is ahead.
+func (s *Service) waitForLastStamp(ctx context.Context, stamp clock.Timestamp) error {
+	if ahead := stamp.Sub(s.Clock.ReadInterval().Latest); ahead > maxStampWait {
+		return fmt.Errorf("%w: the last write is stamped %s after the time of cluster %q", ErrRefused, ahead.Round(time.Millisecond), s.Cluster)
+	}
+	return clock.WaitUntilPast(ctx, s.Clock, stamp)
+}
+
+// commitImport records the move in the history of index, and creates the volume with the resulting root.
+func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest *registry.Manifest, index *timeindex.Index) error {
+	now, imports := max(s.readTime(), manifest.Volume.PublishedTime+1), []id.Move{move.ID}
+	event := timeindex.Event{Time: now, Kind: timeindex.EventMove, Detail: fmt.Sprintf("from cluster %s to cluster %s", move.Peer, s.Cluster)}
+	update, err := index.Prepare(ctx, timeindex.Change{Events: []timeindex.Event{event}})
+	if err != nil {
+		return err
+	}
+	defer index.Discard(update)
+	record := newDetachedCopy(manifest.Volume, move.Volume, move.Name)
+	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
+	record.Root, record.Imports, record.ImportedTime = update.Root, imports, record.PublishedTime
+	if _, isAhead := datapath.MarkAmbiguousTimes(&record, s.Clock.ReadInterval(), now); isAhead {
+		record.PublishedTime = now // A catalog restore orders the copies of a volume by it.
+	}
+	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), s.acceptMove(move, manifest.Volume.Root, func(move *registry.Move) {
+		move.ImportedAt = now
+		blockCount, _ := index.EstimateRetainedData()
+		move.BlockCount = max(move.BlockCount, blockCount) // The source's estimate has the snapshots, but not the last writes.
+	})}
+	if !move.HeatRoot.IsZero() {
+		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
+	}
+	_, err = s.Catalog.CreateVolume(ctx, record, steps...)
+	return err
+}
+
+// acceptMove is the transaction step that starts the hydration of root. edit completes the record of the move.
+func (s *Service) acceptMove(move registry.Move, root block.Hash, edit func(*registry.Move)) catalog.Option {
+	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: root, Volume: move.Volume, Imports: []id.Move{move.ID}, Purpose: catalog.PinImport}
+	startHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		move.Root, move.Pins = pin.Root, []id.Pin{pin.ID}
+		edit(move)
+		return newTransition(registry.Hydrating, registry.Warming)(move)
+	})
+	return func(tx *catalog.Transaction) error {
+		return cmp.Or(startHydration(tx), catalog.AddPin(pin)(tx))
+	}
+}
+
+// newDetachedCopy returns record under another ID and name, without its writer, log and move.
+func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) catalog.Volume {
+	record.ChangeID(volumeID)
+	record.Name, record.ClaimedName, record.Leaving = name, "", 0
+	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
+	record.LastRestore.RequestRevision = 0 // It orders restores only within one catalog.
+	return record
+}

@@ -1,0 +1,107 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+)
+
+const (
+	outcomeExpiryInterval = time.Hour
+	// keptOutcomeCount is how many closed moves with each peer stay listed although no restore needs them.
+	keptOutcomeCount = 10_000
+)
+
+func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
+	for retry.Sleep(ctx, outcomeExpiryInterval) == nil {
+		if err := s.Registry.ExpireRecordedMoves(ctx, s.readTime()); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot expire this node's records of moves", "error", err)
+		}
+		if !s.isCoordinator() {
+			continue
+		}
+		if err := s.expireOutcomes(ctx, keptOutcomeCount); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("cannot expire the records of closed moves", "error", err)
+		}
+	}
+	return nil
+}
+
+// expireOutcomes deletes, beyond the newest keptCount of each peer, the moves that
+// both clusters had closed before any backup that either can be restored to.
+func (s *Service) expireOutcomes(ctx context.Context, keptCount int) error {
+	if clusterVersion, err := s.Catalog.GetClusterVersion(ctx); clusterVersion < version.Cluster2 {
+		return err
+	}
+	moves, err := s.Registry.ListMoves(ctx, true)
+	slices.SortFunc(moves, func(a, b registry.Move) int { return cmp.Compare(b.EndedAt, a.EndedAt) })
+	closedByPeer := map[string][]id.Move{}
+	for _, move := range moves {
+		if move.State.IsFinal() {
+			closedByPeer[move.Peer] = append(closedByPeer[move.Peer], move.ID)
+		}
+	}
+	for peer, closed := range closedByPeer {
+		for batch := range slices.Chunk(closed[min(keptCount, len(closed)):], movesPerPage) {
+			err = errors.Join(err, s.expirePeerOutcomes(ctx, peer, batch))
+		}
+	}
+	return err
+}
+
+func (s *Service) expirePeerOutcomes(ctx context.Context, peer string, moveIDs []id.Move) error {
+	moveIDs, err := s.selectExpirableMoves(ctx, peer, moveIDs)
+	if err != nil || len(moveIDs) == 0 {
+		return err
+	}
+	switch agreed, err := callPeer[[]id.Move](ctx, s, peer, expirableMethod, moveIDs); {
+	case errors.Is(err, transport.ErrUnknownMethod), errors.Is(err, registry.ErrNotPaired):
+		return nil // Release 0.1.0 needs every outcome, and a former peer adds none.
+	case err != nil:
+		return err
+	default:
+		slices.Sort(agreed)
+		return s.Registry.DeleteOutcomes(ctx, peer, slices.DeleteFunc(moveIDs, func(moveID id.Move) bool {
+			_, isAgreed := slices.BinarySearch(agreed, moveID)
+			return !isAgreed
+		}))
+	}
+}
+
+// selectExpirableMoves returns those of moveIDs that are open neither in this catalog nor in one of its backups, and that no backup predates.
+func (s *Service) selectExpirableMoves(ctx context.Context, peer string, moveIDs []id.Move) ([]id.Move, error) {
+	restore, restoreErr := s.Catalog.GetRestore(ctx)
+	moves, movesErr := s.Registry.ListPeerMoves(ctx, peer, true)
+	backupTimes, backupsErr := s.Catalog.GetBackupTimes(ctx)
+	if err := errors.Join(restoreErr, movesErr, backupsErr); err != nil || restore.IsUnconfirmed {
+		return nil, err
+	}
+	isNeeded := map[id.Move]bool{}
+	for _, move := range moves {
+		isNeeded[move.ID] = !move.State.IsFinal() || backupTimes.Earliest != 0 && move.EndedAt >= backupTimes.Earliest
+	}
+	return slices.DeleteFunc(moveIDs, func(moveID id.Move) bool { return isNeeded[moveID] }), nil
+}
+
+// requireUnexpiredMove returns the condition under which a new record of a move is not that of a
+// delayed duplicate. A move that its source has open cannot have expired before that answer.
+func (s *Service) requireUnexpiredMove(ctx context.Context, peer string, moveID id.Move) (catalog.Option, error) {
+	expiryCount, err := s.Registry.GetExpiryCount(ctx, peer)
+	if err == nil && expiryCount > 0 {
+		var current offer
+		if current, err = callPeer[offer](ctx, s, peer, offerMethod, moveID); current.State.IsFinal() {
+			err = fmt.Errorf("%w: move %s is %s", ErrWrongState, moveID, current.State)
+		}
+	}
+	return s.Registry.RequireExpiryCount(peer, expiryCount), err
+}

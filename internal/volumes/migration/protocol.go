@@ -1,0 +1,149 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/rpc/transport"
+	"github.com/varve-storage/varve/internal/volumes/migration/link"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+const (
+	protocolVersion = 1
+	// peerTimeout is how long a call keeps trying the addresses of an unreachable peer.
+	peerTimeout = 8 * time.Second
+)
+
+// The source calls these methods of the destination.
+var (
+	checkMethod   = transport.Method{Code: 0x0801, Lane: transport.LaneLog, Name: "move.check"}
+	prepareMethod = transport.Method{Code: 0x0802, Lane: transport.LaneLog, Name: "move.prepare"}
+	importMethod  = transport.Method{Code: 0x0803, Lane: transport.LaneLog, Name: "move.import"}
+	refuseMethod  = transport.Method{Code: 0x0804, Lane: transport.LaneLog, Name: "move.refuse"}
+	reportMethod  = transport.Method{Code: 0x0805, Lane: transport.LaneLog, Name: "move.report"}
+)
+
+// The destination calls these methods of the source.
+var (
+	offerMethod     = transport.Method{Code: 0x0806, Lane: transport.LaneLog, Name: "move.offer"}
+	snapshotsMethod = transport.Method{Code: 0x0807, Lane: transport.LaneLog, Name: "move.snapshots"}
+	releaseMethod   = transport.Method{Code: 0x0808, Lane: transport.LaneLog, Name: "move.release"}
+)
+
+// A cluster whose catalog was restored calls these methods of its peers.
+var (
+	importsMethod      = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
+	historyMethod      = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
+	manifestMethod     = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
+	manifestPageMethod = transport.Method{Code: 0x08e0, Lane: transport.LaneLog, Name: "move.manifest-page"}
+	claimsMethod       = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
+	reopenMethod       = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
+	// reopenChainedMethod is reopenMethod for a request with Imports, which an earlier release would ignore.
+	reopenChainedMethod = transport.Method{Code: 0x08e1, Lane: transport.LaneLog, Name: "move.reopen-chained"}
+)
+
+// Either cluster calls this method before it deletes the records of closed moves.
+var expirableMethod = transport.Method{Code: 0x080d, Lane: transport.LaneLog, Name: "move.expirable"}
+
+// checkRequest asks whether the destination would accept volumes.
+type checkRequest struct {
+	Version     int
+	Names       []string
+	StoredBytes uint64
+}
+
+// checkResponse holds the destination's cluster time at the start and at the end of the check.
+type checkResponse struct {
+	Received, Replied clock.Interval
+}
+
+// offer is the source's side of a move. Volume is nil until the writer is fenced and its log is published.
+type offer struct {
+	Move         id.Move
+	State        registry.State
+	Volume       *catalog.Volume
+	HasSnapshots bool
+}
+
+// outcome is the destination's side of a move.
+type outcome struct {
+	State  registry.State
+	Reason string
+}
+
+type snapshotsRequest struct {
+	Move   id.Move
+	Offset uint
+}
+
+// Report is what the destination knows about a move.
+type Report struct {
+	Progress registry.Progress
+	// Volume is nil before the import, and after the volume has left the destination.
+	Volume *volume.Info
+}
+
+func (s *Service) registerHandlers() {
+	link.Handle(s.Link, checkMethod, s.handleCheck)
+	link.Handle(s.Link, prepareMethod, requireMergedMoves(s, s.handlePrepare))
+	link.Handle(s.Link, importMethod, requireMergedMoves(s, s.handleImport))
+	link.Handle(s.Link, refuseMethod, requireMergedMoves(s, s.handleRefuse))
+	link.Handle(s.Link, reportMethod, s.handleReport)
+	link.Handle(s.Link, importsMethod, s.handleImports)
+	link.Handle(s.Link, offerMethod, requireMergedMoves(s, s.handleOffer))
+	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
+	link.Handle(s.Link, releaseMethod, requireMergedMoves(s, s.handleRelease))
+}
+
+// registerHistoryHandlers registers the methods that release 0.1.0 lacks.
+func (s *Service) registerHistoryHandlers() {
+	link.Handle(s.Link, historyMethod, s.handleHistory)
+	link.Handle(s.Link, manifestMethod, s.handleManifest)
+	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
+	link.Handle(s.Link, reopenMethod, s.handleReopen)
+	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
+	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
+}
+
+// callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.
+func callPeer[Response, Request any](ctx context.Context, s *Service, peer string, method transport.Method, request Request) (response Response, err error) {
+	deadline, hasRelay := time.Now().Add(peerTimeout), s.Link.HasRelay(peer)
+	err = retry.UntilSuccess(ctx, func() (err error) {
+		response, err = link.Call[Response](ctx, s.Link, link.Route{Peer: peer}, method, request)
+		if !hasRelay && s.Link.HasRelay(peer) { // The peer has answered that node, which has tried no address yet.
+			deadline, hasRelay = time.Now().Add(peerTimeout), true
+		}
+		switch {
+		case !errors.Is(err, transport.ErrUnreachable):
+			return retry.Permanent(err)
+		case time.Now().After(deadline):
+			return retry.Permanent(fmt.Errorf("%w: %s; check the link and the nodes of cluster %q", ErrPeerUnavailable, err.Error(), peer))
+		}
+		return err
+	})
+	return response, err
+}
+
+// getPeerMove returns a move that peer takes part in. Any other move is unknown to it.
+func (s *Service) getPeerMove(ctx context.Context, peer string, moveID id.Move, direction registry.Direction) (registry.Move, error) {
+	move, err := s.Registry.GetMove(ctx, moveID)
+	if err == nil {
+		err = checkParty(move, peer, direction)
+	}
+	return move, err
+}
+
+func checkParty(move registry.Move, peer string, direction registry.Direction) error {
+	if move.Peer != peer || move.Direction != direction {
+		return fmt.Errorf("%w %s", registry.ErrUnknownMove, move.ID)
+	}
+	return nil
+}

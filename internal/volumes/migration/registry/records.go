@@ -1,0 +1,176 @@
+package registry
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+)
+
+// Peer is a paired cluster. Field names are part of the stored format.
+type Peer struct {
+	Name string
+	// Addresses are those of the peer's nodes that serve this cluster.
+	Addresses []string
+	// Credential has pki.RolePeer and was issued by the peer's authority.
+	Credential pki.Credential
+	// Catalog is the ID of the peer's catalog. It is empty until the first connection, and for release 0.1.0.
+	Catalog id.Catalog `cbor:",omitempty"`
+	// BitsPerSecond is the budget of all pulls from the peer.
+	BitsPerSecond uint64
+}
+
+// PeerIdentity distinguishes clusters of the same name. Field names are part of the stored format.
+type PeerIdentity struct {
+	Catalog       id.Catalog `cbor:",omitempty"`
+	AuthorityHash uint64     `cbor:",omitempty"`
+}
+
+// GetIdentity returns the value for Move.PeerIdentity.
+func (p Peer) GetIdentity() *PeerIdentity {
+	return &PeerIdentity{Catalog: p.Catalog, AuthorityHash: xxhash.Sum64String(p.Credential.Authority)}
+}
+
+// IsPeerReplaced reports whether peers has another cluster under the name of the move's peer.
+func (m Move) IsPeerReplaced(peers []Peer) bool {
+	index := slices.IndexFunc(peers, func(peer Peer) bool { return peer.Name == m.Peer })
+	if index < 0 || m.PeerIdentity == nil {
+		return false
+	}
+	current := peers[index].GetIdentity()
+	if current.Catalog != "" && m.PeerIdentity.Catalog != "" {
+		return current.Catalog != m.PeerIdentity.Catalog
+	}
+	return current.AuthorityHash != m.PeerIdentity.AuthorityHash
+}
+
+// Direction is the part that a cluster plays in a move.
+type Direction string
+
+// The directions.
+const (
+	Outgoing Direction = "outgoing"
+	Incoming Direction = "incoming"
+)
+
+// State is the progress of a move, as one cluster knows it.
+type State string
+
+// The states, in order. Leaving occurs only at the source.
+const (
+	// Warming means that the source serves the volume, and the destination copies its hot set.
+	Warming State = "warming"
+	// Leaving means that the source has given up the volume, and does not know the outcome yet.
+	Leaving State = "leaving"
+	// Aborting is Leaving while the source asks the destination to refuse the move.
+	// At the destination it means that the move is refused, and that its staged snapshots may remain.
+	Aborting State = "aborting"
+	// Hydrating means that the destination owns the volume and still needs the source's blocks.
+	Hydrating State = "hydrating"
+	// Releasing means that the destination has three copies of every block that it needs.
+	Releasing State = "releasing"
+	Completed State = "completed"
+	Aborted   State = "aborted"
+)
+
+// IsFinal reports whether a move in state s is closed.
+func (s State) IsFinal() bool { return s == Completed || s == Aborted }
+
+// IsImported reports whether the destination is known to have imported the volume.
+func (s State) IsImported() bool { return s == Hydrating || s == Releasing || s == Completed }
+
+// NeedsSource reports whether the destination may pull blocks.
+func (s State) NeedsSource() bool { return s != Releasing && !s.IsFinal() }
+
+// Move is one cluster's record of a move. Field names are part of the stored format.
+type Move struct {
+	Proposal
+	Direction Direction
+	Peer      string
+	// PeerIdentity is nil if a node of an earlier release has written the record.
+	PeerIdentity *PeerIdentity `cbor:",omitempty"`
+	// Volume is the ID that the volume has, or will have, in this cluster.
+	Volume id.Volume
+	State  State
+	// Reason explains the state Aborted.
+	Reason string `cbor:",omitempty"`
+
+	StartedAt, ImportedAt, EndedAt clock.Timestamp
+	// ExpiresAt is when the source aborts a move that is still Warming.
+	ExpiresAt clock.Timestamp `cbor:",omitempty"`
+
+	// Root has every acknowledged write. It is zero until the source's writer is fenced.
+	Root block.Hash
+	// Departed is the record that the source has removed. It is kept while the move needs the source.
+	Departed *catalog.Volume `cbor:",omitempty"`
+	// Imports are the earlier moves through which the source reads the volume.
+	Imports []id.Move `cbor:",omitempty"`
+	// Pins are deleted when the move no longer needs the source.
+	Pins []id.Pin `cbor:",omitempty"`
+
+	// RestoreTime changes when either catalog is restored while the move is open.
+	RestoreTime clock.Timestamp `cbor:",omitempty"`
+	// IsAdopted means that a restored source has rebuilt the record from the destination's.
+	IsAdopted bool `cbor:",omitempty"`
+	// IsSourceReleased means that a restored destination repeats a completed hydration, which only verifies its own blocks.
+	IsSourceReleased bool `cbor:",omitempty"`
+	// IsIncomplete means that the destination has released the source without all blocks of Root, which are lost or not needed.
+	IsIncomplete bool `cbor:",omitempty"`
+}
+
+// IsRepeatedBy reports whether other is an import of what m has handed over. A merge can store that under another ID.
+func (m Move) IsRepeatedBy(other Move) bool {
+	return other.Direction == Incoming && m.HasSameCutOver(other)
+}
+
+// HasSameCutOver reports whether other is imported, and is either cluster's record of m or of a move that replaces it.
+func (m Move) HasSameCutOver(other Move) bool {
+	return other.State.IsImported() && other.GetCutOver() == m.GetCutOver()
+}
+
+// CutOver is equal for a move and for those that replace it after a restore.
+type CutOver struct {
+	Name      string
+	Root      block.Hash
+	StartedAt clock.Timestamp
+}
+
+// GetCutOver requires that m is imported.
+func (m Move) GetCutOver() CutOver {
+	return CutOver{Name: m.Name, Root: m.Root, StartedAt: m.StartedAt}
+}
+
+// Proposal is the part of a Move that both clusters share from the start.
+type Proposal struct {
+	ID id.Move
+	// Name is the name of the volume, and SourceVolume its ID at the source.
+	Name         string
+	SourceVolume id.Volume
+	// WarmRoot is the volume's root at the start, and HeatRoot that of its heat map, or zero.
+	WarmRoot, HeatRoot block.Hash
+	// BlockCount and StoredBytes estimate the volume with its history.
+	BlockCount, StoredBytes uint64
+}
+
+// Progress is what the destination has pulled. It changes every second, so no node watches it.
+type Progress struct {
+	// Phase names what is being pulled.
+	Phase  string
+	IsWarm bool
+	// HotBlockCount is the size of the hot set, of which the first WarmedBlockCount blocks are stored.
+	HotBlockCount, WarmedBlockCount uint64
+	// HydratedBlockCount is comparable to Proposal.BlockCount.
+	HydratedBlockCount uint64
+	// PulledBytes crossed the link for the warm-up and the hydration.
+	PulledBytes                     uint64
+	BlocksPerSecond, BytesPerSecond float64
+	// The first VisitCount hashes of the walk, whose digest is VisitDigest, have three copies.
+	VisitCount, VisitDigest uint64
+	// Failure is the error of the last attempt.
+	Failure string `cbor:",omitempty"`
+}

@@ -1,0 +1,222 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
+)
+
+// pollTimePerMove limits the polls of all hydrating moves together to 10 per second.
+const pollTimePerMove = 100 * time.Millisecond
+
+// expireWarming keeps the log of the volume short, and aborts a move whose command has not come back. Its writer was never fenced.
+func (s *Service) expireWarming(ctx context.Context, move registry.Move) error {
+	if remaining := move.ExpiresAt.Sub(s.readTime()); remaining > 0 {
+		s.Volumes.DrainForMove(ctx, move.Volume)
+		return retry.Sleep(ctx, min(remaining, volume.DrainInterval))
+	}
+	_, err := s.Registry.UpdateMove(ctx, move.ID, func(current *registry.Move) error {
+		if current.State != registry.Warming || current.ExpiresAt != move.ExpiresAt {
+			return registry.ErrUnchanged
+		}
+		return s.markAborted(current, "no command cut it over after its warm-up")
+	})
+	return err
+}
+
+// handOverVolume offers a leaving volume to the destination and applies the outcome.
+func (s *Service) handOverVolume(ctx context.Context, move registry.Move) error {
+	if move.Root.IsZero() {
+		return s.sealVolume(ctx, move)
+	}
+	defect.PauseAt(ctx, defect.PointMoveSealed)
+	sealed, err := s.buildOffer(ctx, move)
+	if err != nil {
+		return err
+	}
+	decided, err := callPeer[outcome](ctx, s, move.Peer, importMethod, sealed)
+	if err != nil {
+		return err
+	}
+	defect.PauseAt(ctx, defect.PointMoveDecided)
+	return s.applyOutcome(ctx, move, decided)
+}
+
+// sealVolume fences the writer, publishes its log, and pins the resulting root.
+func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
+	defect.PauseAt(ctx, defect.PointMoveLeaving)
+	requireLeaving := func(record *catalog.Volume) error {
+		if record.Leaving != move.ID {
+			return registry.ErrUnchanged
+		}
+		return nil
+	}
+	fenced, err := s.Volumes.Fence(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, requireLeaving)
+	if err != nil {
+		return ignoreUnchanged(err)
+	}
+	defect.PauseAt(ctx, defect.PointMoveFenced)
+	pin := newSourcePin(move, id.NewRandom[id.Pin](), fenced.Root)
+	fencedAt := s.Clock.ReadInterval().Earliest
+	_, err = s.Catalog.UpdateVolume(ctx, fenced, func(record *catalog.Volume) error {
+		if record.Root != pin.Root || record.Attachment != nil || len(record.Segments) > 0 || record.LeaseOutstanding {
+			return fmt.Errorf("volume %q changed after its fence", record.Name)
+		}
+		record.PublishedTime = max(record.PublishedTime, fencedAt)
+		datapath.MarkAmbiguousTimes(record, s.Clock.ReadInterval(), record.PublishedTime)
+		return nil
+	}, catalog.AddPin(pin), s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		if !move.Root.IsZero() {
+			return registry.ErrUnchanged
+		}
+		move.Root, move.Pins = pin.Root, append(move.Pins, pin.ID)
+		return requireState(move, registry.Leaving)
+	}))
+	return ignoreUnchanged(err)
+}
+
+func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
+	result := offer{Move: move.ID, State: move.State}
+	if move.State != registry.Leaving || move.Root.IsZero() {
+		return result, nil
+	}
+	record, err := s.Volumes.GetRecordForMove(ctx, move.Volume)
+	if err != nil {
+		return offer{}, err
+	}
+	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	record.Root = move.Root
+	result.Volume, result.HasSnapshots = &record, len(snapshots) > 0
+	return result, err
+}
+
+func (s *Service) handleOffer(ctx context.Context, peer string, moveID id.Move) (offer, error) {
+	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
+	if err != nil {
+		return offer{}, err
+	}
+	return s.buildOffer(ctx, move)
+}
+
+// requestRefusal asks the destination to refuse an aborting move, and applies the outcome.
+func (s *Service) requestRefusal(ctx context.Context, move registry.Move) error {
+	if defect.IsEnabled(defect.AbortWithoutRefusal) {
+		return s.applyOutcome(ctx, move, outcome{State: registry.Aborted})
+	}
+	decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID)
+	if err != nil {
+		return err
+	}
+	return s.applyOutcome(ctx, move, decided)
+}
+
+// applyOutcome removes an imported volume from this cluster, or takes a refused one back.
+// The snapshots of a removed volume remain, unlisted, until the release.
+// It ignores an outcome if the destination's catalog was restored after move was read.
+func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided outcome) error {
+	changeMove := func(mutate func(*registry.Move) error) catalog.Option {
+		return s.Registry.ChangeMove(move.ID, func(current *registry.Move) error {
+			if current.RestoreTime != move.RestoreTime {
+				return fmt.Errorf("%w: cluster %q was restored after it decided move %s", ErrWrongState, move.Peer, move.ID)
+			}
+			return mutate(current)
+		})
+	}
+	record, err := s.Volumes.GetRecordForMove(ctx, move.Volume)
+	switch {
+	case errors.Is(err, catalog.ErrNotFound), err == nil && record.Leaving != move.ID:
+		return nil // Another node has applied it.
+	case err != nil:
+	case decided.State.IsImported():
+		err = s.Catalog.RemoveVolume(ctx, record, changeMove(func(move *registry.Move) error {
+			move.ImportedAt, move.Departed = max(s.readTime(), record.PublishedTime+1), &record
+			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
+		}))
+	case decided.State == registry.Aborted:
+		_, err = s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: record.ID}, func(record *catalog.Volume) error {
+			record.Leaving = 0
+			return nil
+		}, changeMove(func(move *registry.Move) error { return s.markAborted(move, decided.Reason) }))
+	default:
+		err = fmt.Errorf("cluster %q returned state %q, which is no outcome", move.Peer, decided.State)
+	}
+	return ignoreUnchanged(err)
+}
+
+// followDestination ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
+func (s *Service) followDestination(ctx context.Context, move registry.Move) error {
+	open, _ := s.Registry.ListCachedMoves()
+	if err := retry.Sleep(ctx, max(offerPollInterval, time.Duration(len(open))*pollTimePerMove)); err != nil {
+		return err
+	}
+	// The request changes nothing at a destination that has imported the volume.
+	switch decided, err := callPeer[outcome](ctx, s, move.Peer, refuseMethod, move.ID); decided.State {
+	case registry.Releasing, registry.Completed:
+		_, err = s.handleRelease(ctx, move.Peer, move.ID)
+		return err
+	case registry.Aborted:
+		return s.recoverDepartedVolume(ctx, move, "the destination's catalog has lost the import")
+	default:
+		return err
+	}
+}
+
+// handleRelease returns once nothing of the move is a GC root here.
+func (s *Service) handleRelease(ctx context.Context, peer string, moveID id.Move) (struct{}, error) {
+	move, err := s.getPeerMove(ctx, peer, moveID, registry.Outgoing)
+	if err != nil {
+		return struct{}{}, err
+	}
+	if move.Root.IsZero() {
+		return struct{}{}, fmt.Errorf("%w: move %s was not offered", ErrWrongState, moveID)
+	}
+	// The release may overtake the reply to the import.
+	if err := s.applyOutcome(ctx, move, outcome{State: registry.Releasing}); err != nil {
+		return struct{}{}, err
+	}
+	move, err = s.startRelease(ctx, moveID)
+	if err == nil && move.State == registry.Releasing {
+		err = s.finishRelease(ctx, move)
+	}
+	return struct{}{}, err
+}
+
+// startRelease deletes the pins of a hydrating move, and keeps its manifest.
+func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Move, error) {
+	move, err := s.Registry.GetMove(ctx, moveID)
+	if err != nil || move.State != registry.Hydrating {
+		return move, err
+	}
+	manifest, err := s.loadManifest(ctx, move)
+	if err == nil {
+		err = s.Registry.StoreManifestPages(ctx, moveID, manifest)
+	}
+	if err != nil {
+		return move, err
+	}
+	return s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating), s.Registry.SetManifest(moveID, manifest))
+}
+
+func (s *Service) finishRelease(ctx context.Context, move registry.Move) error {
+	if err := s.removeOrphanedSnapshots(ctx, move.Volume); err != nil {
+		return err
+	}
+	return s.completeMove(ctx, move)
+}
+
+func (s *Service) completeMove(ctx context.Context, move registry.Move) error {
+	_, err := s.Registry.UpdateMove(ctx, move.ID, func(move *registry.Move) error {
+		move.EndedAt = s.readTime()
+		return newTransition(registry.Completed, registry.Releasing)(move)
+	})
+	return err
+}

@@ -1,0 +1,84 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+)
+
+const (
+	// reportTimeout is how long a status waits for the destination.
+	reportTimeout = 3 * time.Second
+	// maxEstimatedFraction is shown while the work exceeds its estimate.
+	maxEstimatedFraction = 0.99
+)
+
+// Status is a move with the destination's report on it.
+type Status struct {
+	Move registry.Move
+	Report
+}
+
+// EstimateCompletion returns how far the warm-up or the hydration is. remaining is zero if it is unknown.
+func (s Status) EstimateCompletion() (fraction float64, remaining time.Duration) {
+	doneCount, totalCount := s.Progress.HydratedBlockCount, s.Move.BlockCount
+	switch state := s.Move.State; {
+	case state == registry.Releasing, state == registry.Completed, !state.IsImported() && s.Progress.IsWarm:
+		return 1, 0
+	case !state.IsImported():
+		doneCount, totalCount = s.Progress.WarmedBlockCount, s.Progress.HotBlockCount
+	}
+	if rate := s.Progress.BlocksPerSecond; rate >= 1 && totalCount > doneCount {
+		remaining = time.Duration(min(float64(totalCount-doneCount)/rate+1, 1e9)) * time.Second
+	}
+	return min(float64(doneCount)/float64(max(totalCount, 1)), maxEstimatedFraction), remaining
+}
+
+// GetStatuses adds the reports to moves. A destination that does not answer shows as Progress.Failure.
+func (s *Service) GetStatuses(ctx context.Context, moves []registry.Move) []Status {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	statuses := make([]Status, len(moves))
+	var reports sync.WaitGroup
+	for index, move := range moves {
+		reports.Go(func() {
+			report, err := s.getReport(ctx, move)
+			if err != nil && !move.State.IsFinal() {
+				report.Progress.Failure = fmt.Sprintf("the destination sent no report: %v", err)
+			}
+			statuses[index] = Status{Move: move, Report: report}
+		})
+	}
+	reports.Wait()
+	return statuses
+}
+
+func (s *Service) getReport(ctx context.Context, move registry.Move) (report Report, err error) {
+	if move.Direction == registry.Outgoing {
+		return callPeer[Report](ctx, s, move.Peer, reportMethod, move.ID)
+	}
+	if report.Progress, err = s.Registry.GetProgress(ctx, move.ID); err != nil || !move.State.IsImported() {
+		return report, err
+	}
+	record, err := s.Catalog.GetVolume(ctx, move.Volume)
+	if err == nil {
+		report.Volume = new(s.Volumes.DescribeRecord(record))
+	} else if errors.Is(err, catalog.ErrNotFound) {
+		err = nil
+	}
+	return report, err
+}
+
+func (s *Service) handleReport(ctx context.Context, peer string, moveID id.Move) (Report, error) {
+	move, err := s.getPeerMove(ctx, peer, moveID, registry.Incoming)
+	if err != nil {
+		return Report{}, err
+	}
+	return s.getReport(ctx, move)
+}

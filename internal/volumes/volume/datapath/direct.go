@@ -1,0 +1,245 @@
+package datapath
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/volumes/volume/record"
+)
+
+// A direct write puts its blocks in the pool first, and then logs only their hashes, so it is
+// stored three times instead of six. It is staged until the put ends, and so is every request
+// behind it, which keeps the order of arrival. journal/direct-writes.md has the measurements.
+
+const (
+	// Limits.DirectQueueBytes applies once per nodesPerThreshold, because a small put in a large
+	// cluster would cost a message and a sync for every few blocks.
+	nodesPerThreshold = 16
+	// Writes stay direct down to this fraction of the threshold. A mixture is slower than either path.
+	hysteresisDivisor = 3
+	// A group that is not full waits, and grows, while directPipelineDepth puts are in flight.
+	directPipelineDepth = 2
+	// minStagingBytes is the least length of the staged requests at which further ones wait.
+	minStagingBytes = 8 << 20
+	// After a failed put, writes keep their data for a delay that doubles with each such put, and halves with each successful one.
+	minDirectRetryDelay = 20 * time.Millisecond
+	maxDirectRetryDelay = 10 * time.Second
+)
+
+type groupState uint8
+
+const (
+	// groupOpen takes further requests.
+	groupOpen groupState = iota
+	groupPutting
+	// groupStored is ready to be logged as references, and groupUnstored with its data.
+	groupStored
+	groupUnstored
+)
+
+// directGroup is a run of staged requests that share one put.
+type directGroup struct {
+	requests  []request
+	byteCount int
+	state     groupState
+	// flow gives the class of the put and of the references. The admission has charged it.
+	flow *scheduling.Flow
+	// references has the reference records of each request, once the group is stored.
+	references [][][]byte
+	// hold and generation are the confirmed GC hold and the lowest stamp, from before the put.
+	hold       id.GCHold
+	generation id.Generation
+	// useCount counts the queue and the pending requests that use the buffers of requests.
+	useCount int
+}
+
+// stager holds the requests that are admitted but not yet sequenced, and runs their direct puts.
+type stager struct {
+	*writerCore
+	sequencer    *sequencer
+	hold         *holdKeeper
+	bulk         *bulkGate
+	hasDeepQueue atomic.Bool
+
+	groups      []*directGroup
+	stagedBytes int
+	// putCount counts the puts in flight.
+	putCount       int
+	retryDelay     time.Duration
+	suspendedUntil time.Time
+}
+
+func (g *directGroup) releaseBuffers() {
+	if g.useCount--; g.useCount > 0 {
+		return
+	}
+	for _, staged := range g.requests {
+		if staged.buffer != nil {
+			staged.buffer.Release()
+		}
+	}
+}
+
+// encodeWrite compresses data. A bulk write is one that gains more from a direct put than it loses to the extra round trip.
+func (s *stager) encodeWrite(offset block.Offset, data []byte) request {
+	s.updateQueueDepth(len(data))
+	encoded := request{dataBytes: len(data), isBulk: s.hasDeepQueue.Load() && len(data) >= block.Size}
+	if encoded.isBulk && s.canPutDirectly() {
+		encoded.payloads, encoded.buffer = record.EncodePooledWrite(offset, data)
+	} else {
+		encoded.payloads = record.EncodeWrite(offset, data)
+	}
+	return encoded
+}
+
+func (s *stager) updateQueueDepth(addedBytes int) {
+	threshold := s.getDirectThreshold()
+	if s.hasDeepQueue.Load() {
+		threshold /= hysteresisDivisor
+	}
+	s.hasDeepQueue.Store(threshold > 0 && int(s.sequencer.queuedBytes.Load())+addedBytes >= threshold)
+}
+
+// addRequest sequences an admitted request, unless it or an earlier one needs a direct put. It requires the mutex.
+func (s *stager) addRequest(added request) {
+	if added.buffer != nil || len(s.groups) > 0 {
+		s.stageRequest(added)
+	} else {
+		s.sequencer.sequenceRequest(added)
+	}
+	s.sequencer.queuedBytes.Add(int64(added.dataBytes))
+}
+
+// dispatchWrites sends the admitted writes to the log, on the calling goroutine, or to the pool.
+func (s *stager) dispatchWrites() {
+	s.log.Dispatch()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startOpenGroup()
+}
+
+func (s *stager) getDirectThreshold() int {
+	return int(s.config.Budget.limits.DirectQueueBytes) * max(1, s.config.Members.GetSnapshot().CountNodes()/nodesPerThreshold)
+}
+
+func (s *stager) isGroupFull(group *directGroup) bool {
+	return group.byteCount >= s.getDirectThreshold()/directPipelineDepth
+}
+
+// isFull requires the mutex.
+func (s *stager) isFull() bool {
+	return s.stagedBytes >= minStagingBytes && s.stagedBytes >= s.getDirectThreshold()
+}
+
+func (s *stager) canPutDirectly() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hold.confirmed != 0 && time.Now().After(s.suspendedUntil)
+}
+
+// stageRequest requires the mutex.
+func (s *stager) stageRequest(added request) {
+	if count := len(s.groups); count == 0 || s.groups[count-1].state != groupOpen {
+		group := &directGroup{hold: s.hold.confirmed, generation: s.hold.generation, useCount: 1}
+		if added.buffer == nil {
+			group.state = groupUnstored
+		}
+		s.groups = append(s.groups, group)
+	}
+	group := s.groups[len(s.groups)-1]
+	group.requests = append(group.requests, added)
+	group.byteCount += added.dataBytes
+	s.stagedBytes += added.dataBytes
+	if s.isGroupFull(group) {
+		s.startOpenGroup()
+	}
+}
+
+// startOpenGroup requires the mutex.
+func (s *stager) startOpenGroup() {
+	if len(s.groups) == 0 {
+		return
+	}
+	group := s.groups[len(s.groups)-1]
+	if group.state != groupOpen || !s.isGroupFull(group) && s.putCount >= directPipelineDepth {
+		return
+	}
+	group.state, group.flow = groupPutting, s.bulk.selectFlow()
+	s.putCount++
+	s.workers.Go(func() {
+		references, generation, err := s.putGroup(group)
+		s.completeGroup(group, references, generation, err)
+	})
+}
+
+func (s *stager) putGroup(group *directGroup) (references [][][]byte, generation id.Generation, err error) {
+	references = make([][][]byte, len(group.requests))
+	blocks := make([]block.Block, 0, group.byteCount/block.Size)
+	for index, staged := range group.requests {
+		if staged.buffer == nil {
+			continue
+		}
+		references[index] = make([][]byte, len(staged.payloads))
+		for position, payload := range staged.payloads {
+			if references[index][position], blocks, err = record.EncodeReferences(payload, blocks); err != nil {
+				return nil, 0, err
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.config.Budget.limits.DirectPutTimeout)
+	defer cancel()
+	generation, err = s.config.Pool.Put(ctx, blocks, pool.PutOptions{Flow: group.flow, IsCharged: true, FailsFast: true})
+	return references, generation, err
+}
+
+func (s *stager) completeGroup(group *directGroup, references [][][]byte, generation id.Generation, err error) {
+	defer s.log.Dispatch()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putCount--
+	if err != nil || generation < group.generation {
+		s.config.Budget.directFailureCount.Inc()
+		s.retryDelay = min(max(2*s.retryDelay, minDirectRetryDelay), maxDirectRetryDelay)
+		group.state, s.suspendedUntil = groupUnstored, time.Now().Add(s.retryDelay)
+	} else {
+		group.state, group.references, group.generation = groupStored, references, generation
+		s.hold.generation = max(s.hold.generation, generation)
+		s.retryDelay /= 2
+	}
+	s.sequenceReadyGroups()
+	s.startOpenGroup()
+}
+
+// sequenceReadyGroups requires the mutex.
+func (s *stager) sequenceReadyGroups() {
+	readyCount := 0
+	for ; readyCount < len(s.groups) && s.groups[readyCount].state >= groupStored; readyCount++ {
+		group := s.groups[readyCount]
+		isProtected := group.state == groupStored && group.hold != 0 && group.hold == s.hold.confirmed
+		for index, staged := range group.requests {
+			switch {
+			case staged.buffer == nil:
+			case isProtected:
+				staged.group, staged.dataPayloads, staged.payloads = group, staged.payloads, group.references[index]
+				group.useCount++
+			default:
+				staged.payloads = record.ClonePayloads(staged.payloads)
+			}
+			s.sequencer.sequenceRequest(staged)
+		}
+		if isProtected {
+			s.hold.addReferences(group.generation, s.sequencer.sequenced)
+			s.config.Budget.directBytes.Add(float64(group.byteCount))
+		}
+		s.stagedBytes -= group.byteCount
+		group.releaseBuffers()
+	}
+	s.groups = slices.Delete(s.groups, 0, readyCount)
+	s.broadcastChange()
+}

@@ -1,0 +1,196 @@
+package datapath
+
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/volumes/volume/tail"
+)
+
+// maxExtentCount bounds the extents that are collected between two lease checks.
+const maxExtentCount = 4096
+
+// StartRead fills buffer with the state after all acknowledged writes. See blockio.Backend.
+func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []byte, done func(error)) {
+	if err := checkRange(offset, uint64(len(buffer)), w.GetSize()); err != nil || len(buffer) == 0 {
+		done(err)
+		return
+	}
+	if w.ctx.Err() != nil {
+		done(context.Cause(w.ctx))
+		return
+	}
+	w.config.Scheduler.NoteRequests(1)
+	w.heat.RecordRead(offset, len(buffer))
+	end, readCount := offset+block.Offset(len(buffer)), w.stalls.activeReads.addRead()
+	finish := func(err error) {
+		endRead(ctx, readCount, err)
+		done(err)
+	}
+	w.mutex.Lock()
+	if !w.tryAdmitRead(offset, end) {
+		w.mutex.Unlock()
+		go func() {
+			if err := w.admitRead(ctx, offset, end); err != nil {
+				finish(err)
+			} else {
+				w.StartRead(ctx, offset, buffer, finish)
+			}
+		}()
+		return
+	}
+	read := tail.NewRead(offset, buffer)
+	read.AddBatch(w.tail.active)
+	image := w.tail.image
+	w.mutex.Unlock()
+	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
+		// As in checkLease, the test of w.ctx follows that of the lease.
+		if err == nil && (w.log.HasLease() || defect.IsEnabled(defect.SkipReadLease)) && w.ctx.Err() == nil {
+			finish(nil)
+			return
+		}
+		go func() {
+			if isSuperseded, err := w.checkRead(ctx, image, err); isSuperseded {
+				w.StartRead(ctx, offset, buffer, finish)
+			} else {
+				finish(err)
+			}
+		}()
+	})
+	w.readahead.observeRead(w.ctx, image, offset, len(buffer))
+}
+
+// ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.
+func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
+	if err := checkRange(offset, length, w.GetSize()); err != nil {
+		return err
+	}
+	if err := w.admitRead(ctx, offset, offset+block.Offset(length)); err != nil {
+		return err
+	}
+	return visitExtents(offset, length, visit, func(offset, end block.Offset) (extents []extent, err error) {
+		err = w.readUnderLease(ctx, func() (image tail.Image, err error) {
+			w.mutex.Lock()
+			if image = w.tail.image; w.tail.active.OverlapsRange(offset.Index(), (end-1).Index()+1) {
+				image = image.Extend(w.tail.active)
+			}
+			w.mutex.Unlock()
+			image = w.destager.addViewCheck(image)
+			extents, err = collectExtents(ctx, image, offset, end)
+			return image, err
+		})
+		return extents, err
+	})
+}
+
+// tryAdmitRead fails while a closed connection has an unacknowledged write to the bytes [offset, end). Its successor
+// cannot know of that write, and would see the data change. It requires the mutex.
+func (w *Writer) tryAdmitRead(offset, end block.Offset) bool {
+	w.admission.noteRead()
+	for _, group := range w.stager.groups {
+		if hasWriteOfClosedClient(group.requests, offset, end) {
+			return false
+		}
+	}
+	return !hasWriteOfClosedClient(w.sequencer.pending, offset, end)
+}
+
+func (w *Writer) admitRead(ctx context.Context, offset, end block.Offset) error {
+	return w.waitUntil(ctx, func() bool { return w.tryAdmitRead(offset, end) })
+}
+
+func hasWriteOfClosedClient(requests []request, offset, end block.Offset) bool {
+	var openClient *scheduling.Client // It saves the system calls for further writes of that client.
+	for index := range requests {
+		if write := &requests[index]; write.offset < end && offset < write.end && write.client != openClient {
+			if write.client.IsClosed() {
+				return true
+			}
+			openClient = write.client
+		}
+	}
+	return false
+}
+
+// readUnderLease runs read, which returns the image that it used, until checkRead accepts its result.
+func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) (err error) {
+	readCount := w.stalls.activeReads.addRead()
+	defer func() { endRead(ctx, readCount, err) }()
+	for w.ctx.Err() == nil {
+		image, err := read()
+		if isSuperseded, err := w.checkRead(ctx, image, err); !isSuperseded {
+			return err
+		}
+	}
+	return context.Cause(w.ctx)
+}
+
+// checkRead returns the result of a read of image that ended with readErr. Nothing pins
+// that image, so a read that has failed on a superseded view must run again.
+func (w *Writer) checkRead(ctx context.Context, image tail.Image, readErr error) (isSuperseded bool, err error) {
+	if readErr == nil {
+		return false, w.checkLease(ctx)
+	}
+	if w.stopIfFatal(readErr); ctx.Err() != nil {
+		return false, readErr
+	}
+	if w.tail.getImage().View == image.View {
+		if err := w.destager.reloadVolume(ctx); err != nil {
+			return false, err
+		}
+	}
+	return w.tail.getImage().View != image.View && ctx.Err() == nil, readErr
+}
+
+func (w *Writer) checkLease(ctx context.Context) error {
+	var err error
+	if !w.log.HasLease() {
+		err = w.log.AcquireLease(ctx)
+	}
+	// Abort surrenders the lease before it expires.
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	return err
+}
+
+// extent is a range of bytes that starts at the end of the previous one.
+type extent struct {
+	end         block.Offset
+	isAllocated bool
+}
+
+// visitExtents visits the extents that successive calls of collect return.
+func visitExtents(offset block.Offset, length uint64, visit func(uint64, bool) bool, collect func(offset, end block.Offset) ([]extent, error)) error {
+	for end := offset + block.Offset(length); offset < end; {
+		extents, err := collect(offset, end)
+		if err != nil {
+			return err
+		}
+		for _, extent := range extents {
+			if !visit(uint64(extent.end-offset), extent.isAllocated) {
+				return nil
+			}
+			offset = extent.end
+		}
+	}
+	return nil
+}
+
+// collectExtents returns the first maximal extents of [offset, end), up to maxExtentCount.
+func collectExtents(ctx context.Context, image tail.Image, offset, end block.Offset) ([]extent, error) {
+	var extents []extent
+	err := image.ListExtents(ctx, offset.Index(), (end-1).Index()+1, func(endBlock block.Index, isAllocated bool) bool {
+		if len(extents) == 0 || extents[len(extents)-1].isAllocated != isAllocated {
+			if len(extents) == maxExtentCount {
+				return false
+			}
+			extents = append(extents, extent{isAllocated: isAllocated})
+		}
+		extents[len(extents)-1].end = min(endBlock.Offset(), end)
+		return true
+	})
+	return extents, err
+}

@@ -1,0 +1,166 @@
+package datapath
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/data/timeindex"
+)
+
+const (
+	// maxCommitWait is the largest backward step of cluster time that writes wait out.
+	maxCommitWait = 2 * time.Second
+	// ambiguousMargin leaves room for the stamps of later writes, which are 1 ns apart
+	// until cluster time has caught up.
+	ambiguousMargin = 100 * time.Millisecond
+	// maxThreadSleep is the longest wait that blocks a thread. Go's timers have a resolution of 1 ms.
+	maxThreadSleep = 2 * time.Millisecond
+	// maxTimerSleep bounds one sleep, so that a change of cluster time is noticed.
+	maxTimerSleep = 20 * time.Millisecond
+	// notableClockBound is the error bound above which the history gets an event.
+	notableClockBound = 10 * time.Millisecond
+)
+
+// clockState is what a writer remembers about cluster time.
+type clockState struct {
+	// ambiguous is a range that the catalog records in the volume's AmbiguousTimes.
+	ambiguous clock.Interval
+	// widestBound is the largest error bound of a stamp since the last publish.
+	widestBound, reportedBound time.Duration
+	lastWriteStamp             clock.Timestamp
+	// lastStep is the last step that noteSteps has seen.
+	lastStep clock.StepNumber
+	// stale holds the ranges of stamps that may have missed a step, and that the volume record does not account for.
+	stale []clock.Interval
+}
+
+// canAcknowledge reports whether every restorable instant after earliest is also after stamp.
+func (c *clockState) canAcknowledge(stamp, earliest clock.Timestamp) bool {
+	return stamp < earliest || c.ambiguous.Earliest <= earliest && stamp <= c.ambiguous.Latest
+}
+
+// takeBoundEvents returns an event if the error bound is notable and has doubled since the last one.
+func (c *clockState) takeBoundEvents(now clock.Timestamp) []timeindex.Event {
+	bound := c.widestBound
+	c.widestBound = 0
+	if 0 < bound && bound < notableClockBound {
+		c.reportedBound = 0
+	}
+	if bound < max(notableClockBound, 2*c.reportedBound) {
+		return nil
+	}
+	c.reportedBound = bound
+	detail := fmt.Sprintf("error bound %s", bound.Round(time.Millisecond))
+	return []timeindex.Event{{Time: now, Kind: timeindex.EventClockBound, Detail: detail}}
+}
+
+// takeStamp requires the mutex.
+func (s *sequencer) takeStamp() clock.Timestamp {
+	s.noteSteps()
+	s.clock.lastWriteStamp = s.takeBarrierStamp()
+	return s.lastStamp
+}
+
+// takeBarrierStamp requires the mutex. A stale barrier misorders no write.
+func (s *sequencer) takeBarrierStamp() clock.Timestamp {
+	now := s.config.Clock.ReadInterval()
+	s.clock.widestBound = max(s.clock.widestBound, now.ErrorBound())
+	s.lastStamp = max(s.lastStamp+1, now.Latest)
+	return s.lastStamp
+}
+
+// noteSteps requires the mutex.
+func (s *sequencer) noteSteps() {
+	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
+		if s.clock.lastStep = step.Number; s.clock.lastWriteStamp >= step.Window.Earliest {
+			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: step.Window.Earliest, Latest: s.clock.lastWriteStamp})
+		}
+	}
+}
+
+// confirmStamps must precede the publish of the stamps up to last. Only runPublisher calls it.
+func (s *sequencer) confirmStamps(last clock.Timestamp) error {
+	if err := s.config.Clock.ConfirmThrough(s.ctx, last); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	s.noteSteps()
+	stale := s.clock.stale
+	s.mutex.Unlock()
+	for _, stamps := range stale {
+		if err := s.config.Destage.MarkStaleStamps(s.ctx, s.volumeID, stamps.Earliest, stamps); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clock.stale = s.clock.stale[len(stale):]
+	return nil
+}
+
+// MarkAmbiguousTimes records in volume that cluster time has stepped back, if stamp is too
+// far ahead of now to wait for. Stamps cannot decrease, so the instants in between no
+// longer select a prefix of the writes. It returns the recorded range.
+func MarkAmbiguousTimes(volume *catalog.Volume, now clock.Interval, stamp clock.Timestamp) (marked clock.Interval, isMarked bool) {
+	if stamp.Sub(now.Latest) <= maxCommitWait {
+		return clock.Interval{}, false
+	}
+	// The earlier start tolerates a widening of the error bound.
+	marked = clock.Interval{Earliest: now.Earliest.Add(-ambiguousMargin), Latest: stamp.Add(ambiguousMargin)}
+	return volume.AddAmbiguousTimes(marked), true
+}
+
+// runCommitWaiter acknowledges the requests that became durable before their stamp had passed.
+func (s *sequencer) runCommitWaiter() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.stampPending:
+		}
+		s.mutex.Lock()
+		var stamp clock.Timestamp
+		if len(s.pending) > 0 {
+			stamp = s.pending[0].stamp
+		}
+		s.mutex.Unlock()
+		if err := s.waitForStamp(stamp); err != nil {
+			s.cancel(err)
+			return
+		}
+		s.acknowledgeRequests(0)
+	}
+}
+
+// waitForStamp may return early, in which case acknowledgeRequests asks for another wait.
+func (s *sequencer) waitForStamp(stamp clock.Timestamp) error {
+	now := s.config.Clock.ReadInterval()
+	switch remaining := stamp.Sub(now.Earliest); {
+	case stamp.Sub(now.Latest) > maxCommitWait:
+		return s.recordBackwardStep(now, stamp)
+	case remaining > maxThreadSleep:
+		return retry.Sleep(s.ctx, min(remaining-time.Millisecond, maxTimerSleep))
+	case remaining >= 0:
+		s.config.Clock.SleepBriefly(remaining)
+	}
+	return nil
+}
+
+func (s *sequencer) recordBackwardStep(now clock.Interval, stamp clock.Timestamp) error {
+	var marked clock.Interval
+	_, err := s.config.Catalog.UpdateVolume(s.ctx, catalog.Volume{ID: s.volumeID}, func(volume *catalog.Volume) error {
+		marked, _ = MarkAmbiguousTimes(volume, now, stamp)
+		return s.checkEpoch(*volume)
+	})
+	if err != nil {
+		return err
+	}
+	s.logger.Warn("cluster time stepped back, so a range of instants is not restorable", "from", marked.Earliest, "to", marked.Latest)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clock.ambiguous = marked
+	return nil
+}

@@ -1,0 +1,15 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/varve-storage/varve/internal/base/id"
+)
+
+// WriterProgressTimeout is the least time for which a command waits for a writer that publishes nothing.
+const WriterProgressTimeout = writerProgressTimeout
+
+// ResizeAsOlderRelease proceeds without a silent writer, as a node does that has yet to be upgraded.
+func (m *Manager) ResizeAsOlderRelease(ctx context.Context, volume id.Volume, sizeBytes uint64) error {
+	return m.Settings.flusher.flushVolume(ctx, flushRequest{Volume: volume, SizeBytes: sizeBytes})
+}

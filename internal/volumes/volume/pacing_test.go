@@ -1,0 +1,60 @@
+package volume_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/data/pool"
+	"github.com/varve-storage/varve/internal/data/pool/pooltest"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/sys/scheduling/schedulingtest"
+	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
+)
+
+func TestNoRequestWaitsForAPacedPut(t *testing.T) {
+	limits := smallLimits
+	limits.DirectQueueBytes = 0
+	f := newFixture(t, volumetest.Options{Limits: limits})
+	f.Pool.SetHooks(pooltest.Hooks{BeforePut: func(ctx context.Context, _ []block.Block, options pool.PutOptions) error {
+		if options.MaxDelay > 0 {
+			select {
+			case <-options.Flow.Expedited():
+			case <-ctx.Done():
+			}
+		}
+		return nil
+	}})
+	target := f.createDisk("data")
+	for seed := range 300 { // Many batches, which exceed the budget together.
+		target.writeData(0, generateBlock(seed))
+	}
+	f.publishVolume("data")
+	for seed := range 3 { // Each batch exceeds the budget.
+		target.writeData(0, generateData(seed, volumeBytes))
+	}
+	f.detachVolume("data")
+	f.attachVolume("data", 1).requireData(0, generateData(2, volumeBytes))
+}
+
+func TestBurstDefersDestageAndRetentionButNoCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits, scheduler := smallLimits, scheduling.NewScheduler(nil)
+		limits.DirectQueueBytes = 0
+		f := newSerialFixture(t, volumetest.Options{Limits: limits, Scheduler: scheduler})
+		for _, node := range f.Nodes[1:] { // Simulated time then passes each stamp before its acknowledgement.
+			f.Log.Network.SetDelay(f.Nodes[0].Name, node.Name, time.Millisecond)
+		}
+		target, data := f.createDisk("data"), generateData(1, int(limits.BatchBytes))
+		f.publishVolume("data")
+		schedulingtest.StartBurst(t.Context(), scheduler)
+		target.writeData(0, data)
+		require.NoError(t, f.manager.ApplyRetention(f.ctx))
+		require.False(t, f.hasBlock(data[:block.Size]))
+		f.publishVolume("data")
+		require.True(t, f.hasBlock(data[:block.Size]))
+	})
+}
