@@ -8,6 +8,8 @@ const (
 	Cluster1 Cluster = 1
 	// Cluster2 adds the formats of release 0.2.0.
 	Cluster2 Cluster = 2
+	// Cluster3 adds the formats of release 0.3.0.
+	Cluster3 Cluster = 3
 	// MaxCluster is the highest cluster version that this build supports.
-	MaxCluster = Cluster2
+	MaxCluster = Cluster3
 )
