@@ -18,10 +18,7 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
-const (
-	bulkWriterCount = 10
-	bulkVolumeSize  = 64 << 20
-)
+const bulkVolumeSize = 64 << 20
 
 // beginDisturbance waits until a quarter of --duration is measured, and records the time.
 func (r *run) beginDisturbance(ctx context.Context) error {
@@ -70,7 +67,7 @@ func (r *run) runBulkWriters(ctx context.Context) error {
 	if len(r.writingNodes) == 0 {
 		return nil
 	}
-	targets, err := r.createVolumes(ctx, bulkWriterCount, bulkVolumeSize, time.Hour)
+	targets, err := r.createVolumes(ctx, r.bulkWriterCount, bulkVolumeSize, time.Hour)
 	if err != nil {
 		return err
 	}

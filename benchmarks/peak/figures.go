@@ -28,6 +28,7 @@ type figure struct {
 }
 
 var (
+	commitP50     = newCommitMeasure("commit p50 ms", func(p bench.Percentiles) uint64 { return p.P50 })
 	commitP99     = newCommitMeasure("commit p99 ms", func(p bench.Percentiles) uint64 { return p.P99 })
 	longestCommit = newCommitMeasure("longest commit ms", func(p bench.Percentiles) uint64 { return p.Max })
 	cpuPerWrite   = newCostMeasure("CPU µs per write", func(c bench.Cost) float64 { return c.CPUMicrosecondsPerWrite })
@@ -44,9 +45,10 @@ var (
 		}
 		return (r.Disturbance.End - r.Disturbance.Start).Seconds()
 	}}
-	bulkRate    = measure{"bulk writers' MiB/s", func(r record) float64 { return r.BulkBytesPerSecond / (1 << 20) }}
-	writeRate   = measure{"writes/s", func(r record) float64 { return r.Result.WritesPerSecond }}
-	servedShare = measure{"served share of capacity", func(r record) float64 {
+	bulkRate     = measure{"bulk writers' MiB/s", func(r record) float64 { return r.BulkBytesPerSecond / (1 << 20) }}
+	cpuUnderLoad = measure{"CPU µs per write, undrained", func(r record) float64 { return r.Result.CPUMicrosecondsPerWrite }}
+	writeRate    = measure{"writes/s", func(r record) float64 { return r.Result.WritesPerSecond }}
+	servedShare  = measure{"served share of capacity", func(r record) float64 {
 		return r.Result.WritesPerSecond / (r.Load / 2 * bench.WriteRatePerNode * float64(r.NodeCount))
 	}}
 	lowRateP99 = measure{"low-rate volumes' p99 ms", func(r record) float64 { return float64(r.Result.LowRateCommit.ComputePercentiles().P99) / 1000 }}
@@ -59,11 +61,17 @@ var conditions = []measure{
 }
 
 var figures = []figure{
+	{scenario: "1x", measure: commitP50, reference: firstBinary},
 	{scenario: "1x", measure: commitP99, reference: firstBinary},
-	{scenario: "1x", measure: cpuPerWrite, reference: firstBinary, maximum: 1.0 / 3},
+	{scenario: "1x", measure: cpuUnderLoad, reference: firstBinary},
+	{scenario: "1x", measure: cpuPerWrite, reference: firstBinary, maximum: 0.5},
 	{scenario: "1x", measure: diskBytes, maximum: 6.5},
+	{scenario: "5x", measure: commitP50, reference: firstBinary, maximum: 1.0 / 3},
+	{scenario: "5x", measure: commitP99, reference: firstBinary, maximum: 0.25},
+	{scenario: "10x", measure: commitP50, reference: firstBinary},
 	{scenario: "10x", measure: commitP99, reference: "1x", maximum: 2},
-	{scenario: "10x", measure: cpuPerWrite, reference: firstBinary, maximum: 1.0 / 3},
+	{scenario: "10x", measure: cpuUnderLoad, reference: firstBinary},
+	{scenario: "10x", measure: cpuPerWrite, reference: firstBinary, maximum: 0.5},
 	{scenario: "10x", measure: diskBytes, maximum: 5.5},
 	{scenario: "10x", measure: drainTime},
 	{scenario: "bursts", measure: commitP99, reference: "1x", maximum: 2},
@@ -76,8 +84,21 @@ var figures = []figure{
 	{scenario: "kill", measure: longestCommit, maximum: 25, separateMaximum: 100},
 	{scenario: "pause", measure: commitP99, reference: "before-fault", maximum: 1.5},
 	{scenario: "pause", measure: longestCommit, maximum: 25, separateMaximum: 100},
+	{scenario: "small", measure: commitP99, reference: firstBinary},
 	{scenario: "bulk", measure: commitP99, reference: "small", maximum: 2},
-	{scenario: "bulk", measure: bulkRate, reference: firstBinary},
+	{scenario: "bulk", measure: bulkRate, minimum: 100},
+	newStageFigure(stageCommit, "p50 µs", stageResult.getP50),
+	newStageFigure(stageCommit, "p99 µs", stageResult.getP99),
+	newStageFigure(stageDeepWrites, "per s", stageResult.computeRate),
+	newStageFigure(stageDeepWrites, "CPU µs", stageResult.computeCPUMicroseconds),
+	newStageFigure(stageBulk, "MiB/s", stageResult.computeRate),
+	newStageFigure(stageBulk, "CPU µs", stageResult.computeCPUMicroseconds),
+	newStageFigure(stageRead, "p50 µs", stageResult.getP50),
+	newStageFigure(stageRead, "p99 µs", stageResult.getP99),
+	newStageFigure(stageDeepReads, "per s", stageResult.computeRate),
+	newStageFigure(stageDeepReads, "CPU µs", stageResult.computeCPUMicroseconds),
+	newStageFigure(stageScan, "MiB/s", stageResult.computeRate),
+	newStageFigure(stageCacheHit, "p50 µs", stageResult.getP50),
 	{scenario: scenarioMove, measure: commitP99, reference: "1x-stored", maximum: 1.2},
 	{scenario: scenarioMove, measure: completionTime, reference: firstBinary},
 	{scenario: "gc", measure: commitP99, reference: "1x-stored", maximum: 1.2},

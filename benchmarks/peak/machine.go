@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -67,7 +66,7 @@ func (r *run) saveProfile(ctx context.Context, node devcluster.NodeStatus) error
 }
 
 func (r *run) saveNodeLogs() (err error) {
-	for _, node := range slices.Concat(r.writingNodes, r.otherNodes) {
+	for _, node := range r.listNodes() {
 		content, readErr := os.ReadFile(node.LogFile)
 		err = errors.Join(err, readErr, r.saveNodeFile(node, "log", content))
 	}

@@ -34,7 +34,8 @@ type options struct {
 	dataDirectory, outputDirectory  string
 	dataMiB, diskCapMiB, minFreeGiB uint64
 	prefill, measuresReferences     bool
-	savesProfiles                   bool
+	savesProfiles, isScorecard      bool
+	bulkWriterCount                 int
 
 	p99Limit                  time.Duration
 	capacityLoads, capacities []float64
@@ -60,6 +61,11 @@ func newCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "peak [flags] [NAME=]BINARY...", Short: "Measure varve binaries in alternating runs", Args: cobra.MinimumNArgs(1), SilenceUsage: true,
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if o.isScorecard {
+				if err := applyScorecardDefaults(command.Flags()); err != nil {
+					return err
+				}
+			}
 			if err := errors.Join(o.parseBinaries(arguments), o.validate()); err != nil {
 				return err
 			}
@@ -68,11 +74,13 @@ func newCommand() *cobra.Command {
 			}
 			s := series{options: &o, nextSlot: time.Unix(o.startUnixTime, 0), progress: command.ErrOrStderr()}
 			err := s.runRounds(command.Context())
-			return errors.Join(err, writeReport(command.OutOrStdout(), s.records, o.outputDirectory, false))
+			return errors.Join(err, writeReport(command.OutOrStdout(), s.records, &o, false))
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&o.rows, "rows", nil, "rows to measure (default all): "+strings.Join(listRowNames(), ","))
+	flags.BoolVar(&o.isScorecard, "scorecard", false, "default to one short round of the main rows, and print one line per figure")
+	flags.IntVar(&o.bulkWriterCount, "bulk-writers", 1, "volumes that write 1 MiB requests in the row bulk")
 	flags.IntVar(&o.roundCount, "rounds", 3, "runs of each binary in each scenario")
 	flags.BoolVar(&o.measuresReferences, "references", true, "also run the scenarios with which the rows are compared")
 	flags.DurationVar(&o.duration, "duration", time.Minute, "length of a run; the other times of a scenario scale with it")
@@ -81,7 +89,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&o.dataDirectory, "dir", os.TempDir(), "directory on the disk under test")
 	command.PersistentFlags().StringVar(&o.outputDirectory, "output", "", "directory for each run's JSON record and node logs, and each scenario's SVG plot")
 	flags.BoolVar(&o.savesProfiles, "profile", false, "also save a CPU profile of this machine's first node in --output")
-	flags.Uint64Var(&o.dataMiB, "data-mib", 512, "data per writing node that move, gc, scrub and repair work on")
+	flags.Uint64Var(&o.dataMiB, "data-mib", 512, "data per writing node that move, gc, scrub and repair work on; the row limits uses twice as much")
 	flags.Uint64Var(&o.diskCapMiB, "disk-cap-mib", 20, "MiB/s per node in the row capped; 0 if another tool caps the disks")
 	flags.Uint64Var(&o.minFreeGiB, "min-free-gib", 4, "fail a run when --dir has less space")
 	flags.BoolVar(&o.prefill, "prefill", true, "on one machine, write every block and drain before the warm-up")
@@ -101,7 +109,7 @@ func newCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return writeReport(command.OutOrStdout(), records, o.outputDirectory, true)
+			return writeReport(command.OutOrStdout(), records, &o, true)
 		},
 	})
 	return command
@@ -133,8 +141,8 @@ func (o *options) validate() error {
 	}
 	scenarios := o.listScenarioNames()
 	switch {
-	case o.roundCount < 1 || o.duration < 2*time.Second:
-		return errors.New("--rounds must be at least 1, and --duration at least 2s")
+	case min(o.roundCount, o.bulkWriterCount, int(o.dataMiB)) < 1 || o.duration < 2*time.Second:
+		return errors.New("--rounds, --bulk-writers and --data-mib must be at least 1, and --duration at least 2s")
 	case len(o.capacities) > 0 && len(o.capacities) != len(o.binaries):
 		return errors.New("--capacities needs one value per binary")
 	case o.drainTimeout <= 0 && slices.Contains(scenarios, scenarioCapacity):
@@ -143,8 +151,8 @@ func (o *options) validate() error {
 		return nil
 	case len(o.addresses) < config.VoterCount || o.machineIndex < 0 || o.machineIndex >= len(o.addresses) || o.outputDirectory == "":
 		return errors.New("separate machines require at least five --addresses, an --index among them, and --output")
-	case slices.Contains(scenarios, scenarioMove):
-		return errors.New("the row move runs only on one machine; select others with --rows")
+	case slices.Contains(scenarios, scenarioMove) || slices.Contains(scenarios, scenarioLimits):
+		return errors.New("the rows move and limits run only on one machine; select others with --rows")
 	case slices.Contains(scenarios, scenarioCapacity) && (len(o.capacityLoads) == 0 || slices.Contains(scenarios, scenarioOverload) && len(o.capacities) == 0):
 		return errors.New("on separate machines, the row capacity requires --capacity-loads, and the row overload --capacities")
 	}

@@ -41,6 +41,15 @@ func TestRunReportsPlotsAndCleansUp(t *testing.T) {
 	require.Equal(t, output, reloaded)
 }
 
+func TestScorecardMeasuresEveryStageOfTheLimits(t *testing.T) {
+	flags := strings.Fields("--scorecard --rows limits --duration 2s --data-mib 4 --min-free-gib 0")
+	output, err := runCommand(t, append(flags, "--dir", t.TempDir(), "new="+harness.GetBinary(t))...)
+	require.NoError(t, err)
+	for _, stage := range limitStages {
+		require.Regexp(t, "limits "+stage.name+`: (p50 µs|per s|MiB/s) [\d.]*[1-9]`, output)
+	}
+}
+
 func TestReportMergesMachinesAndCountsFailedRounds(t *testing.T) {
 	directory := t.TempDir()
 	saveRecord := func(scenario string, round, machineIndex int, disturbance *interval, millisecondsBySecond ...int) {

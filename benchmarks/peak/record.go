@@ -50,6 +50,8 @@ type record struct {
 	BulkBytesPerSecond float64       `json:"bulk_bytes_per_second,omitempty"`
 	// Processors has the highest values among the machines.
 	Processors processorUsage `json:"processors"`
+	// Stages replaces Result in scenarioLimits.
+	Stages map[string]stageResult `json:"stages,omitempty"`
 	// Result is nil for a machine without volumes, and for a load that did not complete.
 	Result *bench.Result `json:"result,omitempty"`
 }
@@ -62,15 +64,18 @@ func (r record) computeCommits() bench.Percentiles {
 	return r.Result.Timeline.MergeInterval(r.Disturbance.Start, r.Disturbance.End).ComputePercentiles()
 }
 
-func (r record) isValid() bool { return r.Error == "" && r.Result != nil }
+func (r record) isValid() bool { return r.Error == "" && (r.Result != nil || r.Stages != nil) }
 
 func (r record) isHeld() bool {
-	return r.isValid() && len(r.Result.ListCapacityViolations(r.P99Limit)) == 0
+	return r.isValid() && r.Result != nil && len(r.Result.ListCapacityViolations(r.P99Limit)) == 0
 }
 
 func (r record) summarizeRun() string {
 	if !r.isValid() {
 		return fmt.Sprintf("%s: %s", r.runKey, cmp.Or(r.Error, "this machine has no volumes, or their load was not served"))
+	}
+	if r.Result == nil {
+		return fmt.Sprintf("%s: %d stages", r.runKey, len(r.Stages))
 	}
 	commits := r.computeCommits()
 	parts := []string{fmt.Sprintf("%s: %d commits, p50 %d µs, p99 %d µs, longest %d µs", r.runKey, commits.Count, commits.P50, commits.P99, commits.Max)}

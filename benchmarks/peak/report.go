@@ -24,7 +24,7 @@ type report struct {
 }
 
 // writeReport prints the figures, saves the plots, and returns the errors of the runs. A missed goal is no error.
-func writeReport(w io.Writer, records []record, plotDirectory string, requiresAllMachines bool) (err error) {
+func writeReport(w io.Writer, records []record, o *options, requiresAllMachines bool) (err error) {
 	var keys []runKey
 	partsByKey := map[runKey][]record{}
 	for _, part := range records {
@@ -42,12 +42,18 @@ func writeReport(w io.Writer, records []record, plotDirectory string, requiresAl
 	if len(records) == 0 || records[0].MachineCount > 1 && !requiresAllMachines {
 		return err // One machine's share has no figures.
 	}
+	err = errors.Join(err, r.savePlots(o.outputDirectory))
+	if o.isScorecard {
+		return errors.Join(err, r.writeScorecard(w))
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ROW\tFIGURE\tBINARY\tEACH ROUND\tREFERENCE\tRATIO\tGOAL")
 	reported := slices.Clone(figures)
 	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
 		for _, condition := range conditions {
-			reported = append(reported, figure{scenario: name, measure: condition})
+			if name != scenarioLimits {
+				reported = append(reported, figure{scenario: name, measure: condition})
+			}
 		}
 	}
 	for _, f := range reported {
@@ -57,7 +63,7 @@ func writeReport(w io.Writer, records []record, plotDirectory string, requiresAl
 			}
 		}
 	}
-	return errors.Join(err, table.Flush(), r.savePlots(plotDirectory))
+	return errors.Join(err, table.Flush())
 }
 
 func (r report) listValues(m measure, scenario, binary string) []float64 {
@@ -122,7 +128,7 @@ func (r report) savePlots(directory string) error {
 	}
 	plots := map[string][]bench.Series{}
 	for _, run := range r.records {
-		if !run.isValid() {
+		if !run.isValid() || run.Result == nil {
 			continue
 		}
 		if plots[run.Scenario] == nil {

@@ -35,6 +35,9 @@ type run struct {
 }
 
 func (r *run) measureScenario(ctx context.Context) error {
+	if r.record.Scenario == scenarioLimits && len(r.writingNodes) > 0 {
+		return r.measureLimits(ctx)
+	}
 	if r.storesData && len(r.writingNodes) > 0 {
 		if err := r.storeData(ctx); err != nil {
 			return err
@@ -79,7 +82,7 @@ func (r *run) generateLoad(ctx context.Context) error {
 		return err
 	}
 	runLoad := func() (bench.Result, error) {
-		return bench.Run(ctx, r.config, targets, newSampler(slices.Concat(r.writingNodes, r.otherNodes)), io.Discard)
+		return bench.Run(ctx, r.config, targets, newSampler(r.listNodes()), io.Discard)
 	}
 	var result bench.Result
 	if r.expiresHistory && r.machineIndex == 0 {
@@ -111,5 +114,7 @@ func (r *run) createVolumes(ctx context.Context, count int, size uint64, retenti
 	}
 	return bench.CreateVolumes(ctx, r.cluster, bench.Config{VolumeCount: count, VolumeSize: size}, nodes, retention)
 }
+
+func (r *run) listNodes() []devcluster.NodeStatus { return slices.Concat(r.writingNodes, r.otherNodes) }
 
 func (r *run) getMeasurementEnd() time.Time { return r.measurementStart.Add(r.config.Duration) }

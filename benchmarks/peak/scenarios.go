@@ -12,6 +12,8 @@ const (
 	scenarioCapacity = "capacity"
 	scenarioOverload = "overload"
 	scenarioMove     = "move"
+	// scenarioLimits has closed loops on one volume instead of a scheduled load.
+	scenarioLimits = "limits"
 
 	smallVolumeWriteRate = 200
 	// A burst is the last second of its period.
@@ -34,6 +36,7 @@ type scenario struct {
 var scenarios = map[string]scenario{
 	"1x":     {load: 1},
 	"2.5x":   {load: 2.5},
+	"5x":     {load: 5},
 	"10x":    {load: 10},
 	"bursts": {load: 1, adjustConfig: func(c *bench.Config) { c.BurstFactor = burstFactor }},
 	"step": {load: 1, disturb: (*run).waitForStep, adjustConfig: func(c *bench.Config) {
@@ -44,6 +47,7 @@ var scenarios = map[string]scenario{
 	"before-fault":   {load: 10, faultNodeCount: 2},
 	"kill":           {load: 10, faultNodeCount: 2, disturb: newSignalSender(syscall.SIGKILL)},
 	"pause":          {load: 10, faultNodeCount: 2, disturb: newSignalSender(syscall.SIGSTOP)},
+	scenarioLimits:   {},
 	"small":          {},
 	"bulk":           {disturb: (*run).runBulkWriters},
 	"1x-stored":      {load: 1, faultNodeCount: 1, storesData: true},

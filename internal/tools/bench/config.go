@@ -2,7 +2,7 @@
 //
 // Invariants:
 //   - The schedule depends only on Config, never on how fast replies arrive, and a latency
-//     counts from the request's scheduled time.
+//     counts from the request's scheduled time. ClosedLoop, which finds maximum rates, is the exception.
 //   - No two written blocks are equal, within a run or between runs, and none is compressible.
 //   - Every read is verified, and so is every block after the last write.
 package bench
