@@ -119,7 +119,9 @@ type BeginRestorePlanRequest struct {
 	Selector string                 `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
 	To       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The age from which the client computed the field to, if any.
-	Age           *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
+	Age *durationpb.Duration `protobuf:"bytes,4,opt,name=age,proto3" json:"age,omitempty"`
+	// Only return the plan of an interrupted request, whose restored volumes keep their later writes. NOT_FOUND without one.
+	Resume        bool `protobuf:"varint,5,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,6 +182,13 @@ func (x *BeginRestorePlanRequest) GetAge() *durationpb.Duration {
 		return x.Age
 	}
 	return nil
+}
+
+func (x *BeginRestorePlanRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
 }
 
 type BeginRestorePlanResponse struct {
@@ -406,12 +415,13 @@ const file_varve_v1_restore_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12=\n" +
 	"\fstarted_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vstartedTime\x12\x1a\n" +
 	"\brevision\x18\x05 \x01(\x03R\brevision\x12\x1c\n" +
-	"\tcompleted\x18\x06 \x01(\bR\tcompleted\"\xa4\x01\n" +
+	"\tcompleted\x18\x06 \x01(\bR\tcompleted\"\xbc\x01\n" +
 	"\x17BeginRestorePlanRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1a\n" +
 	"\bselector\x18\x02 \x01(\tR\bselector\x12*\n" +
 	"\x02to\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x02to\x12+\n" +
-	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\"\x8b\x02\n" +
+	"\x03age\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12\x16\n" +
+	"\x06resume\x18\x05 \x01(\bR\x06resume\"\x8b\x02\n" +
 	"\x18BeginRestorePlanResponse\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x15.varve.v1.RestorePlanR\x04plan\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12P\n" +

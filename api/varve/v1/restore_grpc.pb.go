@@ -34,6 +34,8 @@ const (
 type RestorePlanServiceClient interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
 	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.
+	// Without resume, it is FAILED_PRECONDITION if a volume that this plan has restored was used since,
+	// unless the plan has other volumes left and is less than an hour old.
 	BeginRestorePlan(ctx context.Context, in *BeginRestorePlanRequest, opts ...grpc.CallOption) (*BeginRestorePlanResponse, error)
 	ListRestorePlans(ctx context.Context, in *ListRestorePlansRequest, opts ...grpc.CallOption) (*ListRestorePlansResponse, error)
 	// EndRestorePlan deletes a plan, if it exists. It changes no volume.
@@ -87,6 +89,8 @@ func (c *restorePlanServiceClient) EndRestorePlan(ctx context.Context, in *EndRe
 type RestorePlanServiceServer interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
 	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.
+	// Without resume, it is FAILED_PRECONDITION if a volume that this plan has restored was used since,
+	// unless the plan has other volumes left and is less than an hour old.
 	BeginRestorePlan(context.Context, *BeginRestorePlanRequest) (*BeginRestorePlanResponse, error)
 	ListRestorePlans(context.Context, *ListRestorePlansRequest) (*ListRestorePlansResponse, error)
 	// EndRestorePlan deletes a plan, if it exists. It changes no volume.

@@ -27,7 +27,7 @@ func (s *restorePlanService) BeginRestorePlan(ctx context.Context, request *varv
 func parseRestorePlan(ctx context.Context, request *varvev1.BeginRestorePlanRequest) volume.RestorePlan {
 	return volume.RestorePlan{
 		Names: request.Names, Selector: request.Selector, To: parseTimestamp(request.To), Age: request.Age.AsDuration(),
-		Role: string(getCaller(ctx).Role),
+		Role: string(getCaller(ctx).Role), MustResume: request.Resume,
 	}
 }
 
@@ -43,10 +43,10 @@ func (s *restorePlanService) describeResumedPlan(ctx context.Context, plan volum
 func (s *restorePlanService) ListRestorePlans(ctx context.Context, request *varvev1.ListRestorePlansRequest) (*varvev1.ListRestorePlansResponse, error) {
 	plans, err := s.Volumes.ListRestorePlans(ctx)
 	response := &varvev1.ListRestorePlansResponse{}
-	if err != nil || len(plans) == 0 {
-		return response, err
+	var isCompleted map[string]bool
+	if err == nil && len(plans) > 0 {
+		isCompleted, err = s.Volumes.FindCompletedPlans(ctx, plans)
 	}
-	isCompleted, err := s.Volumes.FindCompletedPlans(ctx, plans)
 	for _, plan := range plans {
 		message := formatRestorePlan(plan)
 		message.Completed = isCompleted[plan.ID]

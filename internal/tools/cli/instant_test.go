@@ -251,3 +251,31 @@ func TestRestoreReadsALocalTimeInTheZoneOfTZ(t *testing.T) {
 	t.Setenv("TZ", "Asia/Tokio")
 	runner.requireFailure(ExitUsage, line, "Asia/Tokio")
 }
+
+func TestRestoreAfterAnUnreportedOneNamesBothChoices(t *testing.T) {
+	const line = "volume restore data --to golden --force"
+	runner := startTestCluster(t)
+	runner.requireSuccess("volume create data --size 1Mi")
+	require.NoError(t, runner.attachVolume("data").Write(t.Context(), 0, []byte("old")))
+	runner.requireSuccess("snapshot create data golden")
+	for choice, expected := range map[string]string{"--resume": "new", "--abort": "old"} {
+		_, closedOutput := io.Pipe()
+		require.NoError(t, closedOutput.Close())
+		require.Equal(t, ExitFailure, Run(t.Context(), runner.splitArguments(line), closedOutput, io.Discard))
+		attachment := runner.attachVolume("data")
+		require.NoError(t, attachment.Write(t.Context(), 0, []byte("new")))
+
+		runner.requireFailure(ExitFailure, line+" --dry-run", choice)
+		runner.requireFailure(ExitFailure, line, choice)
+		require.Equal(t, "new", readText(t, attachment, 0))
+		if choice == "--resume" {
+			runner.requireSuccess(line + " --resume")
+		} else {
+			runner.requireSuccess("volume restore data --abort")
+			runner.requireSuccess(line)
+			attachment = runner.attachVolume("data")
+		}
+		runner.requireFailure(ExitFailure, line+" --resume", "unfinished restore of these volumes")
+		require.Equal(t, expected, readText(t, attachment, 0))
+	}
+}

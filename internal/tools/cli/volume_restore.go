@@ -62,9 +62,9 @@ func (r *volumeRestore) isSuperseded() bool {
 }
 
 type restoreOptions struct {
-	to                              units.Instant
-	selector                        string
-	force, dryRun, skipNewer, abort bool
+	to                                      units.Instant
+	selector                                string
+	force, dryRun, skipNewer, resume, abort bool
 }
 
 func newVolumeRestoreCommand(app *application) *cobra.Command {
@@ -80,6 +80,8 @@ After an interruption, run the same command again, on any machine: it finishes a
 same instant, and leaves the volumes that are already restored unchanged. With --force,
 it fences any writer of the others, even one that has attached since. While only some
 volumes are restored, attaching the others needs --force; --abort ends that state.
+If a restored volume was used since, and no volume remains or an hour has passed, the
+command fails: --resume keeps the later writes, and after --abort it rolls them back.
 
 ` + timeHelp,
 		Example: `  varve volume restore orders --to "15m ago"
@@ -93,10 +95,12 @@ volumes are restored, attaching the others needs --force; --abort ends that stat
 	flags.BoolVar(&options.force, "force", false, "fence the writers of attached volumes")
 	flags.BoolVar(&options.dryRun, "dry-run", false, "check every volume and change nothing")
 	flags.BoolVar(&options.skipNewer, "skip-newer", false, "leave out the volumes that did not exist at the instant")
+	flags.BoolVar(&options.resume, "resume", false, "only finish an interrupted restore, and keep the later writes of the volumes that it has restored")
 	flags.BoolVar(&options.abort, "abort", false, "end the interrupted restores of the volumes, and leave each volume as it is")
 	command.MarkFlagsOneRequired("to", "abort")
 	command.MarkFlagsMutuallyExclusive("abort", "to")
 	command.MarkFlagsMutuallyExclusive("abort", "dry-run")
+	command.MarkFlagsMutuallyExclusive("abort", "resume")
 	app.setClientAction(command, "10m", func(ctx context.Context, cluster *client.Client, names []string) (err error) {
 		if options.selector != "" {
 			if names, err = selectVolumeNames(ctx, cluster, options.selector); err != nil {
@@ -135,7 +139,7 @@ func (app *application) restoreVolumes(ctx context.Context, cluster *client.Clie
 	if err != nil {
 		return err
 	}
-	request := &varvev1.BeginRestorePlanRequest{Selector: options.selector, To: instant.GetTime(), Age: instant.Age}
+	request := &varvev1.BeginRestorePlanRequest{Selector: options.selector, To: instant.GetTime(), Age: instant.Age, Resume: options.resume}
 	var hasSnapshot map[string]bool
 	if options.to.Kind == units.InstantSnapshot {
 		if request.To, hasSnapshot, err = findSnapshotTime(ctx, cluster, sortedNames, options.to.Snapshot); err != nil {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -48,6 +49,8 @@ type RestorePlan struct {
 	Role string `cbor:",omitempty"`
 	// Revision is that of the record, which each BeginRestorePlan rewrites.
 	Revision id.Revision `cbor:"-"`
+	// MustResume is set in a request that only finishes an earlier plan, and accepts that its restored volumes keep later writes.
+	MustResume bool `cbor:"-"`
 }
 
 // getKey is equal for concurrent identical requests.
@@ -75,6 +78,8 @@ func (p RestorePlan) isStartedBefore(restore catalog.VolumeRestore) bool {
 // restoreProgress omits the volumes that were since deleted or restored to another instant.
 type restoreProgress struct {
 	restored, pending []string
+	// reused has those of restored that were attached or written after the plan restored them.
+	reused []string
 }
 
 func (p RestorePlan) computeProgress(volumes ...catalog.Volume) (progress restoreProgress) {
@@ -84,9 +89,12 @@ func (p RestorePlan) computeProgress(volumes ...catalog.Volume) (progress restor
 		}
 		last := volume.LastRestore
 		isRestoredSinceStart := p.isStartedBefore(last)
-		hasLaterWrites := last.Sequence != volume.PublishedSequence || volume.Attachment != nil
+		hasLaterWrites := last.Sequence != volume.PublishedSequence || volume.Attachment != nil || len(volume.Segments) > 0
 		if last.To == p.To && (isRestoredSinceStart || !hasLaterWrites) {
 			progress.restored = append(progress.restored, volume.Name)
+			if hasLaterWrites {
+				progress.reused = append(progress.reused, volume.Name)
+			}
 		} else if !isRestoredSinceStart {
 			progress.pending = append(progress.pending, volume.Name)
 		}
@@ -108,7 +116,6 @@ func (p RestorePlan) checkConsistent(volumes []catalog.Volume) error {
 // isObsolete reports whether the plan has nothing to finish and, unless hasRestoredVolume, no repetition to expect.
 func (p RestorePlan) isObsolete(volumes []catalog.Volume, now clock.Timestamp) bool {
 	progress := p.computeProgress(volumes...)
-	// A repetition only finishes the plan, so it keeps the later writes even if no volume is pending.
 	isSuperseded := len(progress.pending) == 0 && len(progress.restored) == 0
 	return isSuperseded || p.hasExpired(now) && p.checkConsistent(volumes) == nil
 }
@@ -118,7 +125,7 @@ func (p RestorePlan) hasRestoredVolume(volumes []catalog.Volume) bool {
 	return slices.ContainsFunc(volumes, func(volume catalog.Volume) bool { return volume.LastRestore.PlanID == p.ID && volume.DeletedAt == 0 })
 }
 
-// isResumedBy reports whether request finishes the plan. Unlike its age, its instant does so after any delay:
+// isResumedBy reports whether request refers to the plan. Unlike its age, its instant does so after any delay:
 // a new plan would roll back the writes that the restored volumes have received since.
 func (p RestorePlan) isResumedBy(request RestorePlan, volumes []catalog.Volume, now clock.Timestamp) bool {
 	return p.isRepeatedBy(request) && (!p.isObsolete(volumes, now) || p.To == request.To && p.hasRestoredVolume(volumes))
@@ -128,10 +135,27 @@ func (p RestorePlan) hasExpired(now clock.Timestamp) bool {
 	return now.Sub(p.StartedAt) > RepetitionWindow
 }
 
-// checkUnambiguous fails if request repeats the age of the plan after RepetitionWindow. The plan must not be obsolete.
+// checkUnambiguous fails if request, which isResumedBy accepts, may also mean a new restore with another result.
 func (p RestorePlan) checkUnambiguous(request RestorePlan, volumes []catalog.Volume, now clock.Timestamp) error {
+	if request.MustResume {
+		return nil
+	}
 	if p.hasExpired(now) && p.To != request.To {
 		return fmt.Errorf("%q is ambiguous, because an earlier %w", units.FormatDuration(request.Age)+" ago", p.checkConsistent(volumes))
+	}
+	// Only a prompt repetition of a visibly incomplete command is certain to mean that command.
+	if progress := p.computeProgress(volumes...); len(progress.reused) > 0 && (len(progress.pending) == 0 || p.hasExpired(now)) {
+		return fmt.Errorf("%w: the command that started at %s has restored volume %q to %s without reporting its result, and that volume was used since; "+
+			"to keep the later writes, repeat this command with --resume; to roll them back too, run `varve volume restore %[3]s --abort` and repeat it",
+			ErrRestoreUnfinished, p.StartedAt, progress.reused[0], p.To)
+	}
+	return nil
+}
+
+// checkMayBegin fails if the request, which repeats no plan, must not record a new one.
+func (p RestorePlan) checkMayBegin() error {
+	if p.MustResume {
+		return fmt.Errorf("unfinished restore of these volumes to %s %w; without --resume, the command starts a new one", p.To, ErrNotFound)
 	}
 	return nil
 }
@@ -167,11 +191,12 @@ func (s *RestorePlans) BeginRestorePlan(ctx context.Context, request RestorePlan
 		return RestorePlan{}, false, err
 	}
 	record, err := s.records.Update(ctx, key, func(plan *RestorePlan, exists bool) error {
-		if !exists {
-			*plan = request
-		}
 		plan.Names = request.Names
-		return nil
+		if exists {
+			return nil
+		}
+		*plan = request
+		return request.checkMayBegin()
 	}, s.markers.PutRecord(planMarkerKey, request.ID))
 	record.Value.Revision = record.Revision
 	return record.Value, record.Value.ID != request.ID, err
@@ -185,7 +210,7 @@ func (s *RestorePlans) FindRepeatedPlan(ctx context.Context, request RestorePlan
 	plans, err := s.ListRestorePlans(ctx)
 	plans = slices.DeleteFunc(plans, func(plan RestorePlan) bool { return !plan.isRepeatedBy(request) })
 	if err != nil || len(plans) == 0 {
-		return RestorePlan{}, false, err
+		return RestorePlan{}, false, cmp.Or(err, request.checkMayBegin())
 	}
 	volumes, err := s.config.Catalog.ListVolumes(ctx)
 	if err != nil {
@@ -199,7 +224,7 @@ func (s *RestorePlans) FindRepeatedPlan(ctx context.Context, request RestorePlan
 			return plan, true, err
 		}
 	}
-	return RestorePlan{}, false, nil
+	return RestorePlan{}, false, request.checkMayBegin()
 }
 
 // ListUndoTimes returns, by name, the undo time of each volume that plan has restored. A repetition must leave those unchanged.
@@ -279,7 +304,7 @@ func (s *RestorePlans) selectPlanKey(ctx context.Context, request RestorePlan) (
 	if planCount >= maxRestorePlanCount {
 		return "", fmt.Errorf("%w: %d restores have not ended, which is the limit; restore many volumes with one command", ErrRestoreUnfinished, planCount)
 	}
-	return request.getKey(), nil
+	return request.getKey(), request.checkMayBegin()
 }
 
 // ListRestorePlans returns the plans that have not ended.

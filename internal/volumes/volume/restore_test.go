@@ -214,9 +214,14 @@ func TestLateRepetitionKeepsTheWritersOfACompletedRestorePlan(t *testing.T) {
 	target.writeData(0, generateBlock(1))
 	f.beginRestorePlan(f.readInstant(), "other")
 
-	_, isFound, err := f.manager.FindRepeatedPlan(f.ctx, volume.RestorePlan{Names: request.Names, To: instant.Time})
+	repetition := volume.RestorePlan{Names: request.Names, To: instant.Time}
+	_, _, err = f.manager.BeginRestorePlan(f.ctx, repetition)
+	require.ErrorIs(t, err, volume.ErrRestoreUnfinished)
+	repetition.MustResume = true
+	_, isFound, err := f.manager.FindRepeatedPlan(f.ctx, repetition)
 	require.NoError(t, err)
-	repeated := f.beginRestorePlan(instant, "data")
+	repeated, _, err := f.manager.BeginRestorePlan(f.ctx, repetition)
+	require.NoError(t, err)
 	require.Equal(t, plan.ID, repeated.ID)
 	require.True(t, isFound)
 	result, err := f.restoreForPlan("data", repeated)
@@ -228,4 +233,19 @@ func TestLateRepetitionKeepsTheWritersOfACompletedRestorePlan(t *testing.T) {
 	_, isResumed, err := f.manager.BeginRestorePlan(f.ctx, request)
 	require.NoError(t, err)
 	require.False(t, isResumed, "the same age is a new command after RepetitionWindow")
+}
+
+func TestLateRepetitionOfAPartialRestoreIsAmbiguousAfterLaterWrites(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	f.createVolume("data", volumeBytes)
+	f.createVolume("pending", volumeBytes)
+	instant := f.readInstant()
+	plan := f.beginRestorePlan(instant, "data", "pending")
+	require.NoError(t, getError(f.restoreForPlan("data", plan)))
+	f.attachVolume("data", 0).writeData(0, generateBlock(1))
+	require.Equal(t, plan.ID, f.beginRestorePlan(instant, "data", "pending").ID)
+
+	f.Clock.Advance(2 * volume.RepetitionWindow)
+	_, _, err := f.manager.BeginRestorePlan(f.ctx, volume.RestorePlan{Names: plan.Names, To: instant.Time})
+	require.ErrorContains(t, err, "--resume")
 }
