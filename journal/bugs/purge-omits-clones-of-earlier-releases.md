@@ -8,12 +8,13 @@ Found by a model reading the code. After 0.2.0 had moved a volume and its clone,
 
 **Cost:** a purge lists the moves.
 
-**Open.** No record has the link if an earlier release has purged a clone in between, or if this cluster has no record or manifest of a move that such a release made. Three substitutes were considered and rejected:
+**Unknown descent.** No record has the link if an earlier release has purged a clone in between, or if this cluster has no record or manifest of a move that such a release made.
+Such clones were omitted at first, because operators purge what the list names. But an omission leaves data that was meant to be erased, so they are listed as `possible-clone`, with the advice to check them.
+A clone of this release records that its ancestors are complete (`HasAllAncestors`), so the clones of a purged template are not listed for every later purge. Those of earlier releases are, unless they are a day older than the purged volume.
 
-| Substitute | Why not |
+| Rejected | Why |
 | --- | --- |
-| List every clone whose source is unknown | Operators purge what the list names, so this would destroy unrelated volumes. |
 | Compare blocks | Unrelated file systems share blocks, and a related clone may share only expired history. |
 | Read the clone's first event | It names only the purged clone. |
 
-**Test:** `TestPurgeListsTheClonesOfAVolumeThatAnEarlierReleaseImported`, `TestKnownIssuePurgeOmitsACloneWhoseSourceAnEarlierReleasePurged`.
+**Tests:** `TestPurgeListsTheClonesOfAVolumeThatAnEarlierReleaseImported`, `TestPurgeListsTheClonesOfUnknownDescent`.

@@ -180,6 +180,110 @@ func (x *CreateSnapshotRequest) GetExclusive() bool {
 	return false
 }
 
+type CreateGroupSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selector      string                 `protobuf:"bytes,1,opt,name=selector,proto3" json:"selector,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	At            *Instant               `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateGroupSnapshotRequest) Reset() {
+	*x = CreateGroupSnapshotRequest{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateGroupSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateGroupSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateGroupSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateGroupSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateGroupSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CreateGroupSnapshotRequest) GetSelector() string {
+	if x != nil {
+		return x.Selector
+	}
+	return ""
+}
+
+func (x *CreateGroupSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateGroupSnapshotRequest) GetAt() *Instant {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+type CreateGroupSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateGroupSnapshotResponse) Reset() {
+	*x = CreateGroupSnapshotResponse{}
+	mi := &file_varve_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateGroupSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateGroupSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateGroupSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateGroupSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateGroupSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CreateGroupSnapshotResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 type ListSnapshotsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty selects every volume.
@@ -195,7 +299,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varve_v1_snapshot_proto_msgTypes[2]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +311,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_snapshot_proto_msgTypes[2]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +324,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{2}
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListSnapshotsRequest) GetVolume() string {
@@ -262,7 +366,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varve_v1_snapshot_proto_msgTypes[3]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +378,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_snapshot_proto_msgTypes[3]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +391,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -314,7 +418,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varve_v1_snapshot_proto_msgTypes[4]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +430,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_snapshot_proto_msgTypes[4]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +443,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteSnapshotRequest) GetVolume() string {
@@ -366,7 +470,7 @@ type UndeleteSnapshotRequest struct {
 
 func (x *UndeleteSnapshotRequest) Reset() {
 	*x = UndeleteSnapshotRequest{}
-	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +482,7 @@ func (x *UndeleteSnapshotRequest) String() string {
 func (*UndeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varve_v1_snapshot_proto_msgTypes[5]
+	mi := &file_varve_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +495,7 @@ func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_varve_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UndeleteSnapshotRequest) GetVolume() string {
@@ -426,7 +530,13 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\x12\x1c\n" +
-	"\texclusive\x18\x04 \x01(\bR\texclusive\"\x97\x01\n" +
+	"\texclusive\x18\x04 \x01(\bR\texclusive\"o\n" +
+	"\x1aCreateGroupSnapshotRequest\x12\x1a\n" +
+	"\bselector\x18\x01 \x01(\tR\bselector\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\x02at\x18\x03 \x01(\v2\x11.varve.v1.InstantR\x02at\"O\n" +
+	"\x1bCreateGroupSnapshotResponse\x120\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"\x97\x01\n" +
 	"\x14ListSnapshotsRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x1d\n" +
 	"\n" +
@@ -442,9 +552,10 @@ const file_varve_v1_snapshot_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"E\n" +
 	"\x17UndeleteSnapshotRequest\x12\x16\n" +
 	"\x06volume\x18\x01 \x01(\tR\x06volume\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name2\xc0\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name2\xa4\x03\n" +
 	"\x0fSnapshotService\x12E\n" +
-	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x12.varve.v1.Snapshot\x12P\n" +
+	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x12.varve.v1.Snapshot\x12b\n" +
+	"\x13CreateGroupSnapshot\x12$.varve.v1.CreateGroupSnapshotRequest\x1a%.varve.v1.CreateGroupSnapshotResponse\x12P\n" +
 	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponse\x12I\n" +
 	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x16.google.protobuf.Empty\x12I\n" +
 	"\x10UndeleteSnapshot\x12!.varve.v1.UndeleteSnapshotRequest\x1a\x12.varve.v1.SnapshotB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
@@ -461,38 +572,44 @@ func file_varve_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_varve_v1_snapshot_proto_rawDescData
 }
 
-var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_varve_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_varve_v1_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),                // 0: varve.v1.Snapshot
-	(*CreateSnapshotRequest)(nil),   // 1: varve.v1.CreateSnapshotRequest
-	(*ListSnapshotsRequest)(nil),    // 2: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),   // 3: varve.v1.ListSnapshotsResponse
-	(*DeleteSnapshotRequest)(nil),   // 4: varve.v1.DeleteSnapshotRequest
-	(*UndeleteSnapshotRequest)(nil), // 5: varve.v1.UndeleteSnapshotRequest
-	(*timestamppb.Timestamp)(nil),   // 6: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 7: google.protobuf.Duration
-	(*Instant)(nil),                 // 8: varve.v1.Instant
-	(*emptypb.Empty)(nil),           // 9: google.protobuf.Empty
+	(*Snapshot)(nil),                    // 0: varve.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),       // 1: varve.v1.CreateSnapshotRequest
+	(*CreateGroupSnapshotRequest)(nil),  // 2: varve.v1.CreateGroupSnapshotRequest
+	(*CreateGroupSnapshotResponse)(nil), // 3: varve.v1.CreateGroupSnapshotResponse
+	(*ListSnapshotsRequest)(nil),        // 4: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),       // 5: varve.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),       // 6: varve.v1.DeleteSnapshotRequest
+	(*UndeleteSnapshotRequest)(nil),     // 7: varve.v1.UndeleteSnapshotRequest
+	(*timestamppb.Timestamp)(nil),       // 8: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),         // 9: google.protobuf.Duration
+	(*Instant)(nil),                     // 10: varve.v1.Instant
+	(*emptypb.Empty)(nil),               // 11: google.protobuf.Empty
 }
 var file_varve_v1_snapshot_proto_depIdxs = []int32{
-	6, // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
-	6, // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
-	7, // 2: varve.v1.Snapshot.requested_age:type_name -> google.protobuf.Duration
-	8, // 3: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
-	0, // 4: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	1, // 5: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	2, // 6: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	4, // 7: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	5, // 8: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
-	0, // 9: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
-	3, // 10: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	9, // 11: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
-	0, // 12: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8,  // 0: varve.v1.Snapshot.time:type_name -> google.protobuf.Timestamp
+	8,  // 1: varve.v1.Snapshot.deleted_time:type_name -> google.protobuf.Timestamp
+	9,  // 2: varve.v1.Snapshot.requested_age:type_name -> google.protobuf.Duration
+	10, // 3: varve.v1.CreateSnapshotRequest.at:type_name -> varve.v1.Instant
+	10, // 4: varve.v1.CreateGroupSnapshotRequest.at:type_name -> varve.v1.Instant
+	0,  // 5: varve.v1.CreateGroupSnapshotResponse.snapshots:type_name -> varve.v1.Snapshot
+	0,  // 6: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	1,  // 7: varve.v1.SnapshotService.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	2,  // 8: varve.v1.SnapshotService.CreateGroupSnapshot:input_type -> varve.v1.CreateGroupSnapshotRequest
+	4,  // 9: varve.v1.SnapshotService.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	6,  // 10: varve.v1.SnapshotService.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	7,  // 11: varve.v1.SnapshotService.UndeleteSnapshot:input_type -> varve.v1.UndeleteSnapshotRequest
+	0,  // 12: varve.v1.SnapshotService.CreateSnapshot:output_type -> varve.v1.Snapshot
+	3,  // 13: varve.v1.SnapshotService.CreateGroupSnapshot:output_type -> varve.v1.CreateGroupSnapshotResponse
+	5,  // 14: varve.v1.SnapshotService.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	11, // 15: varve.v1.SnapshotService.DeleteSnapshot:output_type -> google.protobuf.Empty
+	0,  // 16: varve.v1.SnapshotService.UndeleteSnapshot:output_type -> varve.v1.Snapshot
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_varve_v1_snapshot_proto_init() }
@@ -508,7 +625,7 @@ func file_varve_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_snapshot_proto_rawDesc), len(file_varve_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,10 +20,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	SnapshotService_CreateSnapshot_FullMethodName   = "/varve.v1.SnapshotService/CreateSnapshot"
-	SnapshotService_ListSnapshots_FullMethodName    = "/varve.v1.SnapshotService/ListSnapshots"
-	SnapshotService_DeleteSnapshot_FullMethodName   = "/varve.v1.SnapshotService/DeleteSnapshot"
-	SnapshotService_UndeleteSnapshot_FullMethodName = "/varve.v1.SnapshotService/UndeleteSnapshot"
+	SnapshotService_CreateSnapshot_FullMethodName      = "/varve.v1.SnapshotService/CreateSnapshot"
+	SnapshotService_CreateGroupSnapshot_FullMethodName = "/varve.v1.SnapshotService/CreateGroupSnapshot"
+	SnapshotService_ListSnapshots_FullMethodName       = "/varve.v1.SnapshotService/ListSnapshots"
+	SnapshotService_DeleteSnapshot_FullMethodName      = "/varve.v1.SnapshotService/DeleteSnapshot"
+	SnapshotService_UndeleteSnapshot_FullMethodName    = "/varve.v1.SnapshotService/UndeleteSnapshot"
 )
 
 // SnapshotServiceClient is the client API for SnapshotService service.
@@ -33,6 +34,9 @@ const (
 // SnapshotService names instants and keeps them beyond the retention.
 type SnapshotServiceClient interface {
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*Snapshot, error)
+	// CreateGroupSnapshot gives the selected volumes a snapshot of one instant: after any failure, all or none.
+	// It omits the volumes that were created after the instant. It is UNIMPLEMENTED below cluster version 3.
+	CreateGroupSnapshot(ctx context.Context, in *CreateGroupSnapshotRequest, opts ...grpc.CallOption) (*CreateGroupSnapshotResponse, error)
 	// ListSnapshots returns one page of snapshots.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// DeleteSnapshot by the CSI role is recoverable for the volume's retention. By other roles it is final.
@@ -53,6 +57,16 @@ func (c *snapshotServiceClient) CreateSnapshot(ctx context.Context, in *CreateSn
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Snapshot)
 	err := c.cc.Invoke(ctx, SnapshotService_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *snapshotServiceClient) CreateGroupSnapshot(ctx context.Context, in *CreateGroupSnapshotRequest, opts ...grpc.CallOption) (*CreateGroupSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateGroupSnapshotResponse)
+	err := c.cc.Invoke(ctx, SnapshotService_CreateGroupSnapshot_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +110,9 @@ func (c *snapshotServiceClient) UndeleteSnapshot(ctx context.Context, in *Undele
 // SnapshotService names instants and keeps them beyond the retention.
 type SnapshotServiceServer interface {
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error)
+	// CreateGroupSnapshot gives the selected volumes a snapshot of one instant: after any failure, all or none.
+	// It omits the volumes that were created after the instant. It is UNIMPLEMENTED below cluster version 3.
+	CreateGroupSnapshot(context.Context, *CreateGroupSnapshotRequest) (*CreateGroupSnapshotResponse, error)
 	// ListSnapshots returns one page of snapshots.
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// DeleteSnapshot by the CSI role is recoverable for the volume's retention. By other roles it is final.
@@ -114,6 +131,9 @@ type UnimplementedSnapshotServiceServer struct{}
 
 func (UnimplementedSnapshotServiceServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*Snapshot, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedSnapshotServiceServer) CreateGroupSnapshot(context.Context, *CreateGroupSnapshotRequest) (*CreateGroupSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateGroupSnapshot not implemented")
 }
 func (UnimplementedSnapshotServiceServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
@@ -159,6 +179,24 @@ func _SnapshotService_CreateSnapshot_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(SnapshotServiceServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _SnapshotService_CreateGroupSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateGroupSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SnapshotServiceServer).CreateGroupSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SnapshotService_CreateGroupSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SnapshotServiceServer).CreateGroupSnapshot(ctx, req.(*CreateGroupSnapshotRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -227,6 +265,10 @@ var SnapshotService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateSnapshot",
 			Handler:    _SnapshotService_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "CreateGroupSnapshot",
+			Handler:    _SnapshotService_CreateGroupSnapshot_Handler,
 		},
 		{
 			MethodName: "ListSnapshots",

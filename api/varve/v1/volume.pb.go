@@ -1927,7 +1927,7 @@ func (x *PurgeVolumeResponse) GetRetainedBy() []*Retainer {
 // Retainer is an object that keeps data of a volume beyond its purge.
 type Retainer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "backup", "clone", "move" or "snapshot".
+	// "backup", "clone", "move", "snapshot", or "possible-clone" for a clone whose descent is not recorded.
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The time of a backup, the ID of a move, or the name of a clone or snapshot.
 	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`

@@ -23,7 +23,12 @@ type Snapshot struct {
 	RequestHash uint64 `cbor:",omitempty"`
 	// DeletedAt is set while the snapshot is deleted but recoverable. It remains a GC root.
 	DeletedAt clock.Timestamp `cbor:",omitempty"`
+	// Group is the ID of the SnapshotGroup of a staged snapshot.
+	Group string `cbor:",omitempty"`
 }
+
+// IsStaged reports whether the existence of the snapshot depends on its SnapshotGroup. It is a GC root and has its name in any case.
+func (s Snapshot) IsStaged() bool { return s.Group != "" }
 
 func getSnapshotKey(volumeID id.Volume, name string) string { return volumeID.String() + "/" + name }
 

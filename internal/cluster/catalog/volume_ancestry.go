@@ -42,6 +42,11 @@ func (v Volume) ListAncestors() []id.Volume {
 	return []id.Volume{id.Volume(sourceID)}
 }
 
+// IsAncestryComplete reports whether the record by itself proves that the volume has no further ancestors.
+func (v Volume) IsAncestryComplete() bool {
+	return v.Origin == "" || v.HasAllAncestors && len(v.Ancestors) > 0
+}
+
 // ListCloneAncestors returns the Ancestors of a clone of the volume.
 func (v Volume) ListCloneAncestors() []id.Volume {
 	return limitRelatedIDs(slices.Concat(v.ListAncestors(), v.ListIDs()[:1]))
@@ -54,6 +59,7 @@ func (v *Volume) InheritAncestors(source Volume) (hasChanged bool) {
 		return false
 	}
 	v.Ancestors = limitRelatedIDs(slices.Concat(source.ListCloneAncestors(), ancestors[1:]))
+	v.HasAllAncestors = source.IsAncestryComplete()
 	return true
 }
 

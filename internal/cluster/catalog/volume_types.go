@@ -31,6 +31,8 @@ type Volume struct {
 	RequestHash uint64 `cbor:",omitempty"`
 	// Ancestors has an ID of each volume that a clone descends from, oldest first.
 	Ancestors []id.Volume `cbor:",omitempty"`
+	// HasAllAncestors is set if Ancestors starts with a volume that is no clone. An earlier release drops it.
+	HasAllAncestors bool `cbor:",omitempty"`
 	// FormerIDs are the IDs that the volume had before its moves, oldest first.
 	FormerIDs []id.Volume `cbor:",omitempty"`
 	// ImportedTime is the PublishedTime at which the volume last arrived. It is zero after a node of an earlier release has rewritten the record.

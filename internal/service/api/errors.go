@@ -29,7 +29,7 @@ var errorCodes = []struct {
 	{codes.NotFound, []error{volume.ErrNotFound, volume.ErrDeleted, catalog.ErrNotFound, registry.ErrUnknownMove}},
 	{codes.AlreadyExists, []error{volume.ErrExists, catalog.ErrExists}},
 	{codes.OutOfRange, []error{volume.ErrTimeOutOfRange}},
-	{codes.Aborted, []error{volume.ErrPreconditionFailed, catalog.ErrSuperseded}},
+	{codes.Aborted, []error{volume.ErrPreconditionFailed, catalog.ErrSuperseded, catalog.ErrGroupAborted}},
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention, volume.ErrDestroysInstant}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
@@ -41,7 +41,7 @@ var errorCodes = []struct {
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
-	{codes.Unimplemented, []error{volume.ErrPlansUnsupported, volume.ErrExpiryUnsupported}},
+	{codes.Unimplemented, []error{volume.ErrPlansUnsupported, volume.ErrExpiryUnsupported, volume.ErrGroupsUnsupported}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
 }
 

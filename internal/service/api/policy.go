@@ -68,10 +68,11 @@ var policy = map[string]methodRule{
 	varvev1.RestorePlanService_BeginRestorePlan_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
 	varvev1.RestorePlanService_EndRestorePlan_FullMethodName:   {roles: provisioners, isAudited: true},
 
-	varvev1.SnapshotService_ListSnapshots_FullMethodName:    {roles: observers},
-	varvev1.SnapshotService_CreateSnapshot_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
-	varvev1.SnapshotService_DeleteSnapshot_FullMethodName:   {roles: provisioners, isAudited: true, ordersAttempts: true},
-	varvev1.SnapshotService_UndeleteSnapshot_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_ListSnapshots_FullMethodName:       {roles: observers},
+	varvev1.SnapshotService_CreateSnapshot_FullMethodName:      {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_CreateGroupSnapshot_FullMethodName: {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_DeleteSnapshot_FullMethodName:      {roles: provisioners, isAudited: true, ordersAttempts: true},
+	varvev1.SnapshotService_UndeleteSnapshot_FullMethodName:    {roles: operators, isAudited: true, ordersAttempts: true},
 
 	varvev1.MoveService_ListMoves_FullMethodName:     {roles: observers},
 	varvev1.MoveService_ListPeers_FullMethodName:     {roles: observers},

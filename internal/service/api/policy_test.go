@@ -30,7 +30,7 @@ import (
 const (
 	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews "
 	csiMethods      = readOnlyMethods +
-		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot DeleteSnapshot " +
+		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "
 	operatorMethods = csiMethods +
 		"UndeleteVolume MapOffset SetRetention SetWriteLimits SetHold SetClusterHold CollectGarbage Scrub SetMaintenance ListAuditRecords ListRevocations " +

@@ -11,6 +11,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/paging"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -37,6 +38,22 @@ func (s *snapshotService) CreateSnapshot(ctx context.Context, request *varvev1.C
 		return nil, err
 	}
 	return formatSnapshot(snapshot), nil
+}
+
+func (s *snapshotService) CreateGroupSnapshot(ctx context.Context, request *varvev1.CreateGroupSnapshotRequest) (*varvev1.CreateGroupSnapshotResponse, error) {
+	if request.Selector == "" {
+		return nil, status.Error(codes.InvalidArgument, "selector is empty")
+	}
+	selector, err := labels.ParseSelector(request.Selector)
+	if err != nil {
+		return nil, err
+	}
+	snapshots, err := s.Volumes.CreateGroupSnapshot(ctx, selector, request.Name, parseInstant(request.At))
+	response := &varvev1.CreateGroupSnapshotResponse{}
+	for _, snapshot := range snapshots {
+		response.Snapshots = append(response.Snapshots, formatSnapshot(snapshot))
+	}
+	return response, err
 }
 
 func (s *snapshotService) ListSnapshots(ctx context.Context, request *varvev1.ListSnapshotsRequest) (*varvev1.ListSnapshotsResponse, error) {

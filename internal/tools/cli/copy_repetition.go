@@ -71,7 +71,7 @@ func (c existingCopy) checkContent(ctx context.Context, cluster *client.Client, 
 }
 
 // checkGroupCurrent is checkCopiesCurrent for the snapshots called name, unless a volume
-// that existed at their instant has none. The command then finishes an interrupted one.
+// that existed at their instant has none. The command then adds the missing ones.
 func checkGroupCurrent(ctx context.Context, cluster *client.Client, volumes []*varvev1.Volume, name string, at units.Instant) error {
 	snapshots, err := listGroupSnapshots(ctx, cluster, volumes, name)
 	if len(snapshots) == 0 {

@@ -28,8 +28,8 @@ func newSnapshotCreateCommand(app *application) *cobra.Command {
 		Use:   "create VOLUME NAME",
 		Short: "Name an instant and keep it beyond the retention",
 		Long: `Name an instant and keep it beyond the retention. With --selector instead of VOLUME, all
-selected volumes get a snapshot of one instant, and the JSON output is an array. After an
-interruption, run the same command again: it finishes at the same instant.
+selected volumes get a snapshot of one instant, and the JSON output is an array. After a
+failure or an interruption, all of them have it or none.
 
 ` + timeHelp,
 		Example: "  varve snapshot create orders before-upgrade\n  varve snapshot create orders noon --at \"2026-01-01 12:00:00\"\n" +
@@ -44,7 +44,7 @@ interruption, run the same command again: it finishes at the same instant.
 	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
 	var at units.Instant
 	addInstantFlag(command, &at, "at", "instant to keep (default: the present)")
-	app.setClientAction(command, defaultTimeout, func(ctx context.Context, cluster *client.Client, arguments []string) error {
+	app.setClientAction(command, "10m", func(ctx context.Context, cluster *client.Client, arguments []string) error {
 		if selector != "" {
 			return app.createGroupSnapshot(ctx, cluster, selector, arguments[0], at)
 		}

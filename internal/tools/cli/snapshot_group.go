@@ -6,13 +6,14 @@ import (
 	"io"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/service/client"
-	"github.com/varve-storage/varve/internal/sys/scheduling"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 const snapshotConcurrency = 32
@@ -32,45 +33,20 @@ func (app *application) createGroupSnapshot(ctx context.Context, cluster *client
 	if err != nil {
 		return err
 	}
-	var requests []*varvev1.CreateSnapshotRequest
-	for _, volume := range volumes {
-		if instant.GetTime() != nil && volume.CreatedTime.AsTime().After(instant.GetTime().AsTime()) {
-			fmt.Fprintf(app.stderr, "Skipping volume %s, which was created after the instant\n", volume.Name)
-			continue
-		}
-		requests = append(requests, &varvev1.CreateSnapshotRequest{Volume: volume.Name, Name: name, At: instant})
+	response, err := cluster.CreateGroupSnapshot(ctx, &varvev1.CreateGroupSnapshotRequest{Selector: selector, Name: name, At: instant})
+	if status.Code(err) == codes.Unimplemented {
+		return volume.ErrGroupsUnsupported // A node of an earlier release only says that it lacks the method.
 	}
-	if len(requests) == 0 {
-		return fmt.Errorf("no selected volume existed at %s; choose a later instant", formatTime(instant.GetTime()))
-	}
-	snapshots, err := createSnapshots(ctx, cluster, requests)
 	if err != nil {
 		return err
 	}
-	return app.printResult(convertMessages(snapshots), func(w io.Writer) { printSnapshots(w, snapshots...) })
-}
-
-// createSnapshots runs the first request alone. Its snapshot fixes the present for the others, and records it for a repeated command.
-func createSnapshots(ctx context.Context, cluster *client.Client, requests []*varvev1.CreateSnapshotRequest) (_ []*varvev1.Snapshot, err error) {
-	snapshots := make([]*varvev1.Snapshot, len(requests))
-	if snapshots[0], err = cluster.CreateSnapshot(ctx, requests[0]); err != nil {
-		return nil, err
-	}
-	var group errgroup.Group
-	slots := make(scheduling.ExpiringSlots, snapshotConcurrency)
-	for index := 1; index < len(requests); index++ {
-		if requests[index].At == nil {
-			requests[index].At = newTimeInstant(snapshots[0].Time)
+	snapshots := response.Snapshots
+	for _, volume := range volumes {
+		if !slices.ContainsFunc(snapshots, func(snapshot *varvev1.Snapshot) bool { return snapshot.Volume == volume.Name }) {
+			fmt.Fprintf(app.stderr, "Skipping volume %s, which was created after the instant\n", volume.Name)
 		}
-		slots.StartOperation(&group, func() (err error) {
-			snapshots[index], err = cluster.CreateSnapshot(ctx, requests[index])
-			return err
-		})
 	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("%w; only some volumes have the snapshot: to finish, repeat the command with --at %s", err, formatTime(snapshots[0].Time))
-	}
-	return snapshots, nil
+	return app.printResult(convertMessages(snapshots), func(w io.Writer) { printSnapshots(w, snapshots...) })
 }
 
 // resolveGroupInstant returns nil for the present, unless some of volumes already have the snapshot.

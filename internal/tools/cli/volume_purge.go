@@ -54,6 +54,8 @@ func describeRelease(volumeName string, retainer *varvev1.Retainer) string {
 		return "run `varve cluster release-backups`, and back up again"
 	case volume.RetainerClone:
 		return "delete and purge it, with its snapshots"
+	case volume.RetainerPossibleClone:
+		return "its descent is not recorded, so it may be unrelated; check its content before you delete and purge it"
 	case volume.RetainerMove:
 		return "wait until `varve volume moves` no longer lists it; the source cluster has the data too"
 	case volume.RetainerSnapshot:

@@ -1,12 +1,11 @@
 package volume_test
 
 import (
-	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
@@ -71,23 +70,39 @@ func TestPurgeListsTheClonesOfPurgedClones(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePurgeOmitsACloneWhoseSourceAnEarlierReleasePurged(t *testing.T) {
+func TestPurgeListsTheClonesOfUnknownDescent(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
-	f.createVolume("source", volumeBytes)
-	require.NoError(t, getError(f.manager.Clone(f.ctx, volume.CloneRequest{Source: "source", Name: "first"})))
-	require.NoError(t, getError(f.manager.Clone(f.ctx, volume.CloneRequest{Source: "first", Name: "second"})))
-	// An earlier release stores no Ancestors, and its purge transfers none.
-	require.NoError(t, getError(f.Catalog.UpdateVolume(f.ctx, f.getRecord("second"), func(record *catalog.Volume) error {
-		record.OriginTime, record.Ancestors = 0, nil
-		return nil
-	})))
-	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, f.getRecord("first")))
-
-	require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "source"}))
-	retainers, err := f.manager.Purge(f.ctx, "source")
-	require.NoError(t, err)
-	if len(retainers) == 0 {
-		err = errors.New(`the purge of "source" omits the clone "second"`)
+	cloneVolume := func(source, name string) {
+		require.NoError(t, getError(f.manager.Clone(f.ctx, volume.CloneRequest{Source: source, Name: name})))
 	}
-	testenv.ExpectFailure(t, err)
+	// An earlier release stores no Ancestors, and its purge transfers none.
+	cloneWithEarlierRelease := func(source, name string) {
+		cloneVolume(source, name)
+		require.NoError(t, getError(f.Catalog.UpdateVolume(f.ctx, f.getRecord(name), func(record *catalog.Volume) error {
+			record.OriginTime, record.Ancestors, record.HasAllAncestors = 0, nil, false
+			return nil
+		})))
+	}
+	purgeVolume := func(name string) []volume.Retainer {
+		require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: name}))
+		retainers, err := f.manager.Purge(f.ctx, name)
+		require.NoError(t, err)
+		return retainers
+	}
+	for _, name := range []string{"source", "other", "template"} {
+		f.createVolume(name, volumeBytes)
+	}
+	cloneWithEarlierRelease("other", "clone-of-other")
+	cloneVolume("template", "clone-of-template")
+	require.Len(t, purgeVolume("template"), 1)
+	cloneVolume("source", "first")
+	cloneWithEarlierRelease("first", "second")
+	require.NoError(t, f.Catalog.RemoveVolume(f.ctx, f.getRecord("first")))
+	cloneVolume("second", "third")
+
+	expected := []volume.Retainer{{Kind: volume.RetainerPossibleClone, Name: "second"}, {Kind: volume.RetainerPossibleClone, Name: "third"}}
+	require.Equal(t, expected, purgeVolume("source"))
+	f.Clock.Advance(48 * time.Hour)
+	f.createVolume("later", volumeBytes)
+	require.Empty(t, purgeVolume("later"))
 }

@@ -83,6 +83,7 @@ func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info,
 			Origin: fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot), Has512ByteSectors: source.volume.Has512ByteSectors,
 			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At), WriteRate: space.InheritRate(source.volume.WriteRate),
 			OriginTime: source.time, Ancestors: source.volume.ListCloneAncestors(), RequestHash: catalog.GetAttempt(ctx).HashRequest(),
+			HasAllAncestors: source.volume.IsAncestryComplete(),
 		}
 		event := timeindex.Event{Kind: timeindex.EventClone, Detail: fmt.Sprintf("of %s at %s", source.volume.Name, source.time)}
 		info, err = l.createVolume(ctx, volume, view, event, catalog.RequirePin(source.pin.ID), l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))

@@ -124,6 +124,9 @@ func (l *Lifecycle) removeUnusedRecord(ctx context.Context, volume catalog.Volum
 	if err := l.views.removeViews(ctx, volume.ID, 0); err != nil {
 		return err
 	}
+	if err := l.registry.decideSnapshots(ctx, volume.ID); err != nil {
+		return err
+	}
 	snapshots, err := l.config.Catalog.ListSnapshots(ctx, volume.ID)
 	if err != nil || len(snapshots) > 0 {
 		return err

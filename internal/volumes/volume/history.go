@@ -46,7 +46,7 @@ func (h *HistoryReader) ReadHistory(ctx context.Context, request HistoryRequest)
 		if history.History, err = index.ReadHistory(ctx, history.From, history.To, history.Bucket); err != nil {
 			return err
 		}
-		snapshots, err := h.config.Catalog.ListSnapshots(ctx, state.volume.ID)
+		snapshots, err := h.pins.registry.listSnapshots(ctx, state.volume.ID)
 		for _, snapshot := range snapshots {
 			if snapshot.DeletedAt == 0 && history.From <= snapshot.Time && snapshot.Time < history.To {
 				history.Events = append(history.Events, timeindex.Event{Time: snapshot.Time, Kind: timeindex.EventSnapshot, Detail: snapshot.Name})

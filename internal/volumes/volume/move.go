@@ -50,7 +50,7 @@ func (w *Writers) drainTail(ctx context.Context, target writerID) error {
 }
 
 // GetRecordForMove returns the record of a volume with the hold, the retention gaps and the ambiguous instants
-// that apply to all volumes of this cluster, so that they still apply in another.
+// that apply to all volumes of this cluster, so that they still apply in another. A leaving volume has no staged snapshot afterwards.
 func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (catalog.Volume, error) {
 	// An ambiguity moves from this state to the volume record, so the state is read first.
 	state, err := r.retention.ReadState(ctx)
@@ -58,6 +58,9 @@ func (r *Registry) GetRecordForMove(ctx context.Context, volumeID id.Volume) (ca
 		return catalog.Volume{}, err
 	}
 	volume, err := r.config.Catalog.GetVolume(ctx, volumeID)
+	if err == nil && volume.Leaving != 0 {
+		err = r.decideSnapshots(ctx, volumeID)
+	}
 	volume.Hold, volume.RetentionGaps = volume.Hold || state.Hold, state.ListVolumeGaps(volume)
 	for _, ambiguous := range state.ListVolumeAmbiguities(volume) {
 		volume.AddAmbiguousTimes(ambiguous)

@@ -83,9 +83,13 @@ func (r *Registry) updateVolume(ctx context.Context, name string, mutate func(*c
 }
 
 func (r *Registry) getSnapshot(ctx context.Context, volume catalog.Volume, name string) (catalog.Snapshot, error) {
-	snapshot, err := r.config.Catalog.GetSnapshot(ctx, volume.ID, name)
-	if errors.Is(err, catalog.ErrNotFound) {
-		return snapshot, fmt.Errorf("snapshot %q of volume %q %w; see `varve snapshot list`", name, volume.Name, ErrNotFound)
+	var snapshot catalog.Snapshot
+	existing, err := r.readResolvedSnapshots(ctx, func() (_ []catalog.Snapshot, err error) {
+		snapshot, err = r.config.Catalog.GetSnapshot(ctx, volume.ID, name)
+		return []catalog.Snapshot{snapshot}, err
+	})
+	if errors.Is(err, catalog.ErrNotFound) || err == nil && len(existing) == 0 {
+		return catalog.Snapshot{}, fmt.Errorf("snapshot %q of volume %q %w; see `varve snapshot list`", name, volume.Name, ErrNotFound)
 	}
 	if snapshot.DeletedAt != 0 {
 		return snapshot, fmt.Errorf("snapshot %q of volume %q %w: it is deleted; recover it with `varve snapshot undelete %s %s`",

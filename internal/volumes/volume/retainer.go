@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -19,7 +20,12 @@ const (
 	RetainerClone    RetainerKind = "clone"
 	RetainerMove     RetainerKind = "move"
 	RetainerSnapshot RetainerKind = "snapshot"
+	// RetainerPossibleClone is a clone whose records neither show nor exclude that it descends from the volume.
+	RetainerPossibleClone RetainerKind = "possible-clone"
 )
+
+// maxCreationTimeError is how much a clone's CreatedAt may precede that of its source, because of steps of cluster time.
+const maxCreationTimeError = 24 * time.Hour
 
 // Retainer is an object that keeps data of a volume beyond its purge.
 type Retainer struct {
@@ -41,6 +47,11 @@ func (l *Lifecycle) listRetainers(ctx context.Context, volume catalog.Volume) ([
 	}
 	volume = volumes[0]
 	retainers, moves, volumeIDs := listClones(volume, volumes[1:]), slices.Clone(volume.Imports), volume.ListIDs()
+	for _, other := range volumes[1:] { // A move may have left a copy here before the volume returned.
+		if other.ID != volume.ID && other.ListIDs()[0] == volumeIDs[0] {
+			retainers = append(retainers, Retainer{RetainerClone, other.Name})
+		}
+	}
 	for _, snapshot := range roots.Snapshots {
 		if snapshot.Volume == volume.ID {
 			retainers, moves = append(retainers, Retainer{RetainerSnapshot, snapshot.Name}), append(moves, snapshot.Imports...)
@@ -78,10 +89,16 @@ func (l *Lifecycle) addFormerIDs(ctx context.Context, volumes []catalog.Volume) 
 	return err
 }
 
-// listClones returns the clones of source, and their clones. That includes deleted ones, and purged ones that have snapshots.
+// listClones returns the clones of source, their clones, and the possible ones. That includes deleted ones, and purged ones that have snapshots.
 func listClones(source catalog.Volume, volumes []catalog.Volume) (clones []Retainer) {
 	// A record of an earlier release names only its own source, so the search also follows each clone.
 	isListed := map[id.Volume]bool{source.ID: true}
+	recordsByID := map[id.Volume]catalog.Volume{}
+	for _, volume := range append(slices.Clip(volumes), source) {
+		for _, volumeID := range volume.ListIDs() {
+			recordsByID[volumeID] = volume
+		}
+	}
 	volumes = slices.DeleteFunc(slices.Clone(volumes), func(volume catalog.Volume) bool { return volume.Origin == "" })
 	for pending := []catalog.Volume{source}; len(pending) > 0; pending = pending[1:] {
 		for _, volume := range volumes {
@@ -91,7 +108,27 @@ func listClones(source catalog.Volume, volumes []catalog.Volume) (clones []Retai
 			}
 		}
 	}
+	for _, volume := range volumes {
+		if !isListed[volume.ID] && source.CreatedAt.Sub(volume.CreatedAt) < maxCreationTimeError && !hasKnownDescent(volume, recordsByID) {
+			clones = append(clones, Retainer{RetainerPossibleClone, volume.Name})
+		}
+	}
 	return clones
+}
+
+// hasKnownDescent reports whether the records lead from volume to a volume that is no clone.
+func hasKnownDescent(volume catalog.Volume, recordsByID map[id.Volume]catalog.Volume) bool {
+	for range len(recordsByID) {
+		if volume.IsAncestryComplete() {
+			return true
+		}
+		ancestors := volume.ListAncestors()
+		if len(ancestors) == 0 || recordsByID[ancestors[0]].ID == 0 {
+			break
+		}
+		volume = recordsByID[ancestors[0]]
+	}
+	return false
 }
 
 // transferAncestors gives the ancestors of source, whose record is about to be removed, to the clones that lack them.

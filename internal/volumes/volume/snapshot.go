@@ -30,18 +30,24 @@ type Snapshots struct {
 // CreateSnapshot names an instant and keeps it beyond the retention. A snapshot has its
 // own root and record, so their number does not affect the volume. If the snapshot exists
 // and at is its instant, CreateSnapshot returns the existing one. For the present, checkCopyCurrent decides.
-func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
+func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string, at Instant, options ...catalog.Option) (Snapshot, error) {
+	return s.createSnapshot(ctx, "", volumeName, name, at, options...)
+}
+
+// createSnapshot only stages the snapshot if groupID is set.
+func (s *Snapshots) createSnapshot(ctx context.Context, groupID, volumeName, name string, at Instant, options ...catalog.Option) (result Snapshot, err error) {
 	if err := wrapInvalidArgument(id.ValidateName(name)); err != nil {
 		return Snapshot{}, err
 	}
 	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
 		snapshot.RequestedAge, snapshot.RequestHash = s.config.getStoredAge(at), catalog.GetAttempt(ctx).HashRequest()
+		snapshot.Group = groupID
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {
 			snapshot.Root = root
 			requireMutable := catalog.RequireVolume(source.volume, func(volume catalog.Volume) error { return checkMutable(volume, Precondition{}) })
-			return s.config.Catalog.CreateSnapshot(ctx, snapshot, append([]catalog.Option{requireFloor, requireMutable, catalog.RequirePin(source.pin.ID)}, options...)...)
+			return s.storeSnapshot(ctx, snapshot, append([]catalog.Option{requireFloor, requireMutable, catalog.RequirePin(source.pin.ID)}, options...)...)
 		})
 		if errors.Is(err, catalog.ErrExists) {
 			snapshot, err = s.registry.getSnapshot(ctx, source.volume, name)
@@ -72,6 +78,26 @@ func (s *Snapshots) CreateSnapshot(ctx context.Context, volumeName, name string,
 	return result, err
 }
 
+// storeSnapshot returns catalog.ErrExists only for a snapshot that is not staged. It aborts an undecided group that has the name.
+func (s *Snapshots) storeSnapshot(ctx context.Context, snapshot catalog.Snapshot, options ...catalog.Option) error {
+	for {
+		existsErr := s.config.Catalog.CreateSnapshot(ctx, snapshot, options...)
+		if !errors.Is(existsErr, catalog.ErrExists) {
+			return existsErr
+		}
+		existing, err := s.config.Catalog.GetSnapshot(ctx, snapshot.Volume, snapshot.Name)
+		switch {
+		case errors.Is(err, catalog.ErrNotFound):
+		case err != nil || !existing.IsStaged():
+			return cmp.Or(err, existsErr)
+		default:
+			if err := s.registry.decideSnapshot(ctx, existing); err != nil {
+				return err
+			}
+		}
+	}
+}
+
 func (s *Snapshots) hasInstantExpired(ctx context.Context, volumeName string, instant clock.Timestamp) bool {
 	volume, err := s.registry.getVolume(ctx, volumeName)
 	return err == nil && (instant < volume.EarliestTime || !volume.FindExpiredTimes(instant).IsZero())
@@ -98,7 +124,7 @@ func (s *Snapshots) ListSnapshots(ctx context.Context, volumeName string) ([]Sna
 	for _, volume := range volumes {
 		names[volume.ID] = volume.Name
 	}
-	records, err := s.config.Catalog.ListSnapshots(ctx, selected.ID)
+	records, err := s.registry.listSnapshots(ctx, selected.ID)
 	var snapshots []Snapshot
 	for _, record := range records {
 		if name, isListed := names[record.Volume]; isListed {

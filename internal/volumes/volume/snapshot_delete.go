@@ -99,12 +99,16 @@ func (s *Snapshots) UndeleteSnapshot(ctx context.Context, volumeName, name strin
 	return newSnapshot(volumeName, snapshot), err
 }
 
-// getSnapshotVolume validates snapshotName and returns the named volume.
+// getSnapshotVolume validates snapshotName, applies decideSnapshot to it, and returns the named volume.
 func (s *Snapshots) getSnapshotVolume(ctx context.Context, volumeName, snapshotName string) (catalog.Volume, error) {
 	if err := wrapInvalidArgument(id.ValidateName(snapshotName)); err != nil {
 		return catalog.Volume{}, err
 	}
-	return s.registry.getVolume(ctx, volumeName)
+	volume, err := s.registry.getVolume(ctx, volumeName)
+	if err != nil {
+		return volume, err
+	}
+	return volume, s.registry.decideSnapshotByName(ctx, volume.ID, snapshotName)
 }
 
 func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, name string, options ...catalog.Option) error {
@@ -119,9 +123,13 @@ func (s *Snapshots) removeSnapshot(ctx context.Context, volume catalog.Volume, n
 	return s.lifecycle.removeUnusedRecord(ctx, volume)
 }
 
-// expireSnapshots destroys the soft-deleted snapshots of volumes whose retention has elapsed since the deletion.
+// expireSnapshots destroys the soft-deleted snapshots of volumes whose retention has elapsed since the deletion,
+// and the staged ones of aborted groups.
 func (s *Snapshots) expireSnapshots(ctx context.Context, volumes []catalog.Volume, state retention.State) error {
-	snapshots, err := s.config.Catalog.ListSnapshots(ctx, 0)
+	if err := s.registry.finishAbandonedGroups(ctx); err != nil {
+		return err
+	}
+	snapshots, err := s.registry.listSnapshots(ctx, 0)
 	if err != nil {
 		return err
 	}

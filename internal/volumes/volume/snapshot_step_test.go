@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
@@ -34,12 +33,13 @@ func TestSnapshotAfterACorrectedStepDoesNotCountAsItsInstant(t *testing.T) {
 	}
 }
 
-func TestKnownIssueGroupSnapshotFailsAfterACorrectedClockStep(t *testing.T) {
+func TestGroupSnapshotAfterACorrectedStepCoversNoVolume(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	f.createDisk("wal")
-	_, violation := f.manager.CreateSnapshot(f.ctx, "wal", "nightly", f.snapshotAfterCorrectedStep()) // The command sends these two requests.
-	if violation != nil {
-		require.ErrorIs(t, violation, volume.ErrTimeOutOfRange)
-	}
-	testenv.ExpectFailure(t, violation)
+	f.snapshotAfterCorrectedStep()
+	f.createDisk("added")
+	_, err := f.snapshotAllVolumes(f.ctx)
+	require.ErrorIs(t, err, volume.ErrTimeOutOfRange)
+	require.Zero(t, f.countGroupSnapshots())
+	f.requireNoStagedSnapshot()
 }
