@@ -48,8 +48,10 @@ type claimFixture struct {
 	t *testing.T
 }
 
-func startClaimFixture(t *testing.T) claimFixture {
-	f := claimFixture{ControlPlane: controlplane.Start(t), t: t}
+func startClaimFixture(t *testing.T) claimFixture { return newClaimFixture(t, controlplane.Start(t)) }
+
+func newClaimFixture(t *testing.T, plane *controlplane.ControlPlane) claimFixture {
+	f := claimFixture{ControlPlane: plane, t: t}
 	f.InstallChart("--set=images.varve=unused,credentials.node.existingSecret=unused,credentials.csi.existingSecret=unused")
 	f.RunKubectl("create", "namespace", "shop")
 	f.RunKubectl("create", "namespace", "other")
@@ -194,7 +196,7 @@ func TestAdoptionOfMovedVolume(t *testing.T) {
 	requireCreateFailure(t, source, codes.NotFound, request)
 	requireCreateFailure(t, destination, codes.NotFound, request)
 
-	clusters.Run(t, "volume", "move", mount.id, relabeled.id, "--to", "b", "--warm", "0s")
+	clusters.Run(t, "volume", "move", mount.id, relabeled.id, "--to", "b", "--to-namespace", "shop", "--warm", "0s")
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("other", "orders", adopt))
 	requireCreateFailure(t, destination, codes.NotFound, f.applyClaim("shop", "invoices", adopt))
 	deletedClaimRequest := f.applyClaim("shop", "orders", adopt)
@@ -214,7 +216,7 @@ func TestAdoptionOfMovedVolume(t *testing.T) {
 	source.stopProcess(syscall.SIGKILL)
 	f.bindClaim("shop", "orders", adopted.id)
 	require.Equal(t, "Succeeded", f.rollBackClaim("shop", "orders", instant))
-	clusters.SelectCluster("b").Run(t, "volume", "label", relabeled.id, "namespace=other")
+	clusters.SelectCluster("b").Run(t, "volume", "label", relabeled.id, "csi.varve.io/adopt-in=b/other")
 	f.bindClaim("other", "reports", destination.provisionVolume(t, f.applyClaim("other", "reports", adopt)).id)
 	require.Contains(t, f.rollBackClaim("other", "reports", instant), "when it was bound")
 }

@@ -21,9 +21,13 @@ import (
 	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
+	"github.com/varve-storage/varve/test/kubernetes/controlplane"
 )
 
-func TestMain(m *testing.M) { testbed.RunTests(m) }
+func TestMain(m *testing.M) {
+	_, _ = controlplane.DownloadSnapshotModule() // The tests that need the module report a failure.
+	testbed.RunTests(m)
+}
 
 func startCluster(t testing.TB, upArguments ...string) *harness.Cluster {
 	t.Helper()

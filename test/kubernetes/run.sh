@@ -4,26 +4,11 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 export CGO_ENABLED=0
-cache_directory=${XDG_CACHE_HOME:-$HOME/.cache}/varve-kubernetes
-PATH=$(./install-programs.sh):$PATH
+PATH=$(./install-programs.sh):$(./install-sidecars.sh):$PATH
 work_directory=$(mktemp --directory)
 trap 'rm -rf "$work_directory"' EXIT
 guest_directory=$work_directory/guest
 mkdir -p "$guest_directory/images"
-
-# Usage: build_sidecar PACKAGE VERSION. Adds the program to PATH.
-build_sidecar() {
-  local name=${1##*/}
-  local output_directory=$cache_directory/$name-$2
-  if [[ ! -x $output_directory/$name ]]; then
-    # The sidecars' modules have replace directives, which `go install PACKAGE@VERSION` refuses.
-    mkdir "$work_directory/$name"
-    go -C "$work_directory/$name" mod init sidecar
-    go -C "$work_directory/$name" get -tool "github.com/kubernetes-csi/$1@$2"
-    GOBIN=$output_directory go -C "$work_directory/$name" install -ldflags='-s -w' tool
-  fi
-  PATH=$output_directory:$PATH
-}
 
 # Usage: build_image NAME ENTRYPOINT_JSON PROGRAM... Writes localhost/NAME:test in the format of `docker save`.
 build_image() {
@@ -46,12 +31,6 @@ build_image() {
   rm -r "$directory"
 }
 
-build_sidecar external-provisioner/v6/cmd/csi-provisioner v6.4.1
-build_sidecar external-resizer/v2/cmd/csi-resizer v2.3.1
-build_sidecar external-snapshotter/v8/cmd/csi-snapshotter v8.7.1
-build_sidecar external-snapshotter/v8/cmd/snapshot-controller v8.7.1
-# The path of this module has no major version, so Go cannot select its v2 tags.
-build_sidecar node-driver-registrar/cmd/csi-node-driver-registrar v1.3.1-0.20261123145223-94d9281501c9
 go build -ldflags='-s -w' -o "$work_directory/varve" ../../cmd/varve
 
 build_image varve '["varve"]' "$work_directory/varve" sh modprobe mount umount mkfs.ext4 e2fsck resize2fs mkfs.xfs xfs_growfs

@@ -491,9 +491,11 @@ type PrepareMoveRequest struct {
 	// The result of GetLastAborts for names. A volume that was aborted since then starts no move.
 	LastAborts *LastAborts `protobuf:"bytes,5,opt,name=last_aborts,json=lastAborts,proto3" json:"last_aborts,omitempty"`
 	// With last_aborts, the time for which the command has run. An abort in that time, but for its first second, ends it too.
-	CommandAge    *durationpb.Duration `protobuf:"bytes,6,opt,name=command_age,json=commandAge,proto3" json:"command_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommandAge *durationpb.Duration `protobuf:"bytes,6,opt,name=command_age,json=commandAge,proto3" json:"command_age,omitempty"`
+	// The Kubernetes namespace whose claims adopt the volumes at the peer. If empty, none can until an operator labels them.
+	DestinationNamespace string `protobuf:"bytes,7,opt,name=destination_namespace,json=destinationNamespace,proto3" json:"destination_namespace,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PrepareMoveRequest) Reset() {
@@ -566,6 +568,13 @@ func (x *PrepareMoveRequest) GetCommandAge() *durationpb.Duration {
 		return x.CommandAge
 	}
 	return nil
+}
+
+func (x *PrepareMoveRequest) GetDestinationNamespace() string {
+	if x != nil {
+		return x.DestinationNamespace
+	}
+	return ""
 }
 
 type GetLastAbortsRequest struct {
@@ -756,8 +765,10 @@ type ListMovesRequest struct {
 	Volume string `protobuf:"bytes,4,opt,name=volume,proto3" json:"volume,omitempty"`
 	// If not zero, limits the closed moves to this many, which ended last. Release 0.1.0 ignores it.
 	MaxClosedCount uint32 `protobuf:"varint,5,opt,name=max_closed_count,json=maxClosedCount,proto3" json:"max_closed_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Omits the progress and destination_volume, so that the call reaches no peer.
+	OmitProgress  bool `protobuf:"varint,6,opt,name=omit_progress,json=omitProgress,proto3" json:"omit_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMovesRequest) Reset() {
@@ -823,6 +834,13 @@ func (x *ListMovesRequest) GetMaxClosedCount() uint32 {
 		return x.MaxClosedCount
 	}
 	return 0
+}
+
+func (x *ListMovesRequest) GetOmitProgress() bool {
+	if x != nil {
+		return x.OmitProgress
+	}
+	return false
 }
 
 type MoveList struct {
@@ -907,8 +925,12 @@ type Move struct {
 	EndedTime    *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=ended_time,json=endedTime,proto3" json:"ended_time,omitempty"`
 	// The volume as the destination has it. Unset before the import.
 	DestinationVolume *Volume `protobuf:"bytes,17,opt,name=destination_volume,json=destinationVolume,proto3" json:"destination_volume,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// NAMESPACE/NAME of the Kubernetes claim that waits for the volume at the destination.
+	Claim string `protobuf:"bytes,18,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The namespace that may adopt the volume.
+	DestinationNamespace string `protobuf:"bytes,19,opt,name=destination_namespace,json=destinationNamespace,proto3" json:"destination_namespace,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -1060,6 +1082,20 @@ func (x *Move) GetDestinationVolume() *Volume {
 	return nil
 }
 
+func (x *Move) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *Move) GetDestinationNamespace() string {
+	if x != nil {
+		return x.DestinationNamespace
+	}
+	return ""
+}
+
 var File_varve_v1_move_proto protoreflect.FileDescriptor
 
 const file_varve_v1_move_proto_rawDesc = "" +
@@ -1091,7 +1127,7 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\x12RemovePeerResponse\"\x12\n" +
 	"\x10ListPeersRequest\"9\n" +
 	"\x11ListPeersResponse\x12$\n" +
-	"\x05peers\x18\x01 \x03(\v2\x0e.varve.v1.PeerR\x05peers\"\x93\x02\n" +
+	"\x05peers\x18\x01 \x03(\v2\x0e.varve.v1.PeerR\x05peers\"\xc8\x02\n" +
 	"\x12PrepareMoveRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x126\n" +
@@ -1100,7 +1136,8 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\vlast_aborts\x18\x05 \x01(\v2\x14.varve.v1.LastAbortsR\n" +
 	"lastAborts\x12:\n" +
 	"\vcommand_age\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"commandAge\",\n" +
+	"commandAge\x123\n" +
+	"\x15destination_namespace\x18\a \x01(\tR\x14destinationNamespace\",\n" +
 	"\x14GetLastAbortsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\x81\x01\n" +
 	"\n" +
@@ -1112,17 +1149,18 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\x11CommitMoveRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"&\n" +
 	"\x10AbortMoveRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xac\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd1\x01\n" +
 	"\x10ListMovesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12%\n" +
 	"\x0einclude_closed\x18\x02 \x01(\bR\rincludeClosed\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x16\n" +
 	"\x06volume\x18\x04 \x01(\tR\x06volume\x12(\n" +
-	"\x10max_closed_count\x18\x05 \x01(\rR\x0emaxClosedCount\"X\n" +
+	"\x10max_closed_count\x18\x05 \x01(\rR\x0emaxClosedCount\x12#\n" +
+	"\romit_progress\x18\x06 \x01(\bR\fomitProgress\"X\n" +
 	"\bMoveList\x12$\n" +
 	"\x05moves\x18\x01 \x03(\v2\x0e.varve.v1.MoveR\x05moves\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9d\x05\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xe8\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06volume\x18\x02 \x01(\tR\x06volume\x12\x1c\n" +
@@ -1142,7 +1180,9 @@ const file_varve_v1_move_proto_rawDesc = "" +
 	"\rimported_time\x18\x0f \x01(\v2\x1a.google.protobuf.TimestampR\fimportedTime\x129\n" +
 	"\n" +
 	"ended_time\x18\x10 \x01(\v2\x1a.google.protobuf.TimestampR\tendedTime\x12?\n" +
-	"\x12destination_volume\x18\x11 \x01(\v2\x10.varve.v1.VolumeR\x11destinationVolume2\xd6\x04\n" +
+	"\x12destination_volume\x18\x11 \x01(\v2\x10.varve.v1.VolumeR\x11destinationVolume\x12\x14\n" +
+	"\x05claim\x18\x12 \x01(\tR\x05claim\x123\n" +
+	"\x15destination_namespace\x18\x13 \x01(\tR\x14destinationNamespace2\xd6\x04\n" +
 	"\vMoveService\x123\n" +
 	"\aSetPeer\x12\x18.varve.v1.SetPeerRequest\x1a\x0e.varve.v1.Peer\x12D\n" +
 	"\tCheckPeer\x12\x1a.varve.v1.CheckPeerRequest\x1a\x1b.varve.v1.CheckPeerResponse\x12G\n" +

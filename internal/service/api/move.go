@@ -91,7 +91,7 @@ func (s *moveService) PrepareMove(ctx context.Context, request *varvev1.PrepareM
 		}
 	}
 	moves, err := s.Moves.Prepare(ctx, migration.PrepareRequest{
-		Names: request.Names, Peer: request.Peer, WarmTime: request.WarmTime.AsDuration(), SkipSpaceCheck: request.SkipSpaceCheck,
+		Names: request.Names, Peer: request.Peer, Namespace: request.DestinationNamespace, WarmTime: request.WarmTime.AsDuration(), SkipSpaceCheck: request.SkipSpaceCheck,
 		AbortTimes: parseAbortTimes(request.LastAborts), CommandAge: request.CommandAge.AsDuration(),
 	})
 	return s.formatMoves(ctx, moves, err)
@@ -116,6 +116,13 @@ func (s *moveService) AbortMove(ctx context.Context, request *varvev1.AbortMoveR
 func (s *moveService) ListMoves(ctx context.Context, request *varvev1.ListMovesRequest) (*varvev1.MoveList, error) {
 	getKey := func(move registry.Move) string { return move.StartedAt.String() + move.ID.String() }
 	page, nextToken, err := s.pager.GetPage(request.PageToken, pageSize, getKey, func() ([]registry.Move, error) { return s.selectMoves(ctx, request) })
+	if err == nil && request.OmitProgress {
+		response := &varvev1.MoveList{NextPageToken: nextToken}
+		for _, move := range page {
+			response.Moves = append(response.Moves, formatMove(migration.Status{Move: move}))
+		}
+		return response, nil
+	}
 	response, err := s.formatMoves(ctx, page, err)
 	if err == nil {
 		response.NextPageToken = nextToken
@@ -172,6 +179,7 @@ func formatMove(status migration.Status) *varvev1.Move {
 		Id: move.ID.String(), Volume: move.Name, Direction: string(move.Direction), Peer: move.Peer, State: string(move.State),
 		Phase: progress.Phase, Warm: progress.IsWarm, CompletedFraction: fraction, Problem: cmp.Or(move.Reason, progress.Failure),
 		PulledBytes: progress.PulledBytes, BytesPerSecond: uint64(progress.BytesPerSecond), EstimatedBytes: move.StoredBytes,
+		Claim: move.Claim.String(), DestinationNamespace: move.Claim.GrantedNamespace,
 		StartedTime: FormatTimestamp(move.StartedAt), ImportedTime: FormatTimestamp(move.ImportedAt), EndedTime: FormatTimestamp(move.EndedAt),
 	}
 	if remaining > 0 {

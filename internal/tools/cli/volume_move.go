@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/service/client"
@@ -43,10 +44,12 @@ the destination can attach them; the other blocks follow by hash. After an inter
 it again or use --abort. With several volumes or --selector, the JSON output is an array.`,
 		Example: `  varve volume move orders --to west
   varve volume move orders orders-wal --to west --warm 1m --wait
+  varve volume move --selector namespace=shop --to west --to-namespace shop
   varve volume move orders --abort`,
 		Args: acceptNamesOrSelector(&selector),
 	}
 	command.Flags().StringVar(&request.Peer, "to", "", "destination `CLUSTER`")
+	command.Flags().StringVar(&request.DestinationNamespace, "to-namespace", "", "Kubernetes `NAMESPACE` whose claims adopt the volumes in the destination")
 	addDurationFlag(command, &warmTime, "warm", "20s", "longest time to copy hot blocks before the cut-over")
 	command.Flags().StringVarP(&selector, "selector", "l", "", selectorUsage)
 	command.Flags().BoolVar(&wait, "wait", false, "also wait until the source is no longer needed")
@@ -212,6 +215,10 @@ func (app *application) moveVolumes(ctx context.Context, cluster *client.Client,
 	for _, move := range moves {
 		if move.DestinationVolume == nil {
 			return nil, fmt.Errorf("volume %q moved to cluster %q, which does not report it now; see `varve --cluster %s volume moves --all`", move.Volume, move.Peer, move.Peer)
+		}
+		if claimlabels.NeedsGrant(move.DestinationVolume.Labels, move.Peer) {
+			fmt.Fprintf(app.stderr, "No claim can adopt volume %s, because the move had no --to-namespace. To allow it: %s\n",
+				move.Volume, claimlabels.FormatGrantCommand(move.Volume, move.Peer, "NAMESPACE"))
 		}
 		volumes = append(volumes, move.DestinationVolume)
 	}

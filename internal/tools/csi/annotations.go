@@ -36,13 +36,27 @@ const (
 	rollbackDeadlineAnnotation = "varve.io/rollback-deadline"
 )
 
+// movedAnnotation names the cluster to which the volume of a claim or PersistentVolume has moved.
+const movedAnnotation = "varve.io/moved-to"
+
+// adoptionPolicy is the meaning of adoptAnnotation.
+type adoptionPolicy int
+
+const (
+	adoptIfMoved adoptionPolicy = iota
+	adoptAlways
+	adoptNever
+)
+
 var uidSuffixPattern = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 
 // claimOptions are the properties of a claim that affect provisioning.
 type claimOptions struct {
 	// sourceTime is nil for the present.
-	sourceTime   *varvev1.Instant
-	adoptsVolume bool
+	sourceTime *varvev1.Instant
+	adoption   adoptionPolicy
+	// claimObject is nil under another orchestrator.
+	claimObject *kubernetes.Claim
 	// tenant is the claim as a value of tenantLabel.
 	tenant string
 	// sourceNamespace and sourceClaim are those of the claim's dataSourceRef, where it has them.
@@ -70,7 +84,7 @@ func (d *driver) readClaimOptions(ctx context.Context, parameters volumeParamete
 	if err != nil {
 		return claimOptions{}, status.Error(codes.InvalidArgument, err.Error())
 	}
-	options.tenant = formatTenant(kubernetes.GetClaimID(claim))
+	options.claimObject, options.tenant = claim, formatTenant(kubernetes.GetClaimID(claim))
 	if reference := claim.Spec.DataSourceRef; reference != nil {
 		options.sourceNamespace, options.sourceClaim = *cmp.Or(reference.Namespace, &claim.Namespace), reference.Name
 	}
@@ -87,12 +101,13 @@ func parseClaimOptions(annotations map[string]string, source *spec.VolumeContent
 		}
 	}
 	if text, isSet := annotations[adoptAnnotation]; isSet {
-		if options.adoptsVolume, err = strconv.ParseBool(text); err != nil {
+		adoptsVolume, err := strconv.ParseBool(text)
+		if err != nil {
 			return options, fmt.Errorf(`annotation %s is %.100q, expected "true" or "false"`, adoptAnnotation, text)
 		}
-	}
-	if options.adoptsVolume && source != nil {
-		return options, fmt.Errorf("annotation %s excludes a dataSource", adoptAnnotation)
+		if options.adoption = adoptNever; adoptsVolume {
+			options.adoption = adoptAlways
+		}
 	}
 	return options, nil
 }

@@ -20,6 +20,7 @@ const pageTokenPrefix = "after:"
 type controllerService struct {
 	spec.UnimplementedControllerServer
 	*driver
+	arrivals arrivalLister
 }
 
 func (s *controllerService) ControllerGetCapabilities(context.Context, *spec.ControllerGetCapabilitiesRequest) (*spec.ControllerGetCapabilitiesResponse, error) {

@@ -9,7 +9,8 @@
 //     that is read from the device takes part in that decision.
 //   - A volume is taken from another node only if the cluster finds that node down.
 //   - No annotation names a volume, so a claim reaches only what Kubernetes has authorized
-//     or what is labeled with its own namespace and name.
+//     or what an operator has moved or labeled for its namespace and name.
+//   - A claim gets no new volume while one has arrived for it or is on its way, unless an annotation asks for that.
 //   - An annotation reaches no instant before its claim was bound to the volume.
 package csi
 
@@ -19,9 +20,11 @@ import (
 	"net"
 	"path"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -67,6 +70,8 @@ type driver struct {
 	Config
 	// busyKeys has an entry for each volume or name with a call in progress.
 	busyKeys sync.Map
+	// destinations has the cluster to which each volume has moved, by name. Only a controller in Kubernetes sets it.
+	destinations atomic.Pointer[map[string]string]
 }
 
 // Serve runs the driver on listener until ctx ends.
@@ -86,10 +91,11 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		tasks.Go(func() { service.releaseUnusedVolumes(ctx) })
 	}
 	if d.ServesController {
-		spec.RegisterControllerServer(server, &controllerService{driver: d})
+		spec.RegisterControllerServer(server, &controllerService{driver: d, arrivals: arrivalLister{turn: semaphore.NewWeighted(1)}})
 		if d.Kubernetes != nil {
 			tasks.Go(func() { d.runRollbacks(ctx) })
 			tasks.Go(func() { d.trackBindings(ctx) })
+			tasks.Go(func() { d.trackDepartures(ctx) })
 			tasks.Go(func() { d.deleteDeadPods(ctx) })
 		}
 	}

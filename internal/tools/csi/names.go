@@ -13,23 +13,24 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/id"
 )
 
 // Labels of a volume. They move with it to another cluster.
 const (
-	namespaceLabel = "namespace"
-	claimLabel     = "claim"
+	namespaceLabel = claimlabels.NamespaceLabel
+	claimLabel     = claimlabels.NameLabel
 	// requestLabel identifies the CreateVolume call that created or adopted the volume,
 	// and clusterLabel the cluster in which it did.
 	requestLabel = DriverName + "/request"
-	clusterLabel = DriverName + "/cluster"
+	clusterLabel = claimlabels.ClusterLabel
 	sourceLabel  = DriverName + "/source"
 	// adoptedIDLabel has the ID of the volume at its last adoption. A move changes the ID.
 	adoptedIDLabel = DriverName + "/adopted-id"
 	// tenantLabel has the namespace and UID of the claim that is bound to the volume. That claim's
 	// annotations reach the history from tenantSinceLabel on, which is in Unix nanoseconds.
-	tenantLabel      = DriverName + "/tenant"
+	tenantLabel      = claimlabels.TenantLabel
 	tenantSinceLabel = DriverName + "/tenant-since"
 )
 
@@ -113,7 +114,7 @@ func (d *driver) getVolume(ctx context.Context, volumeID string) (*varvev1.Volum
 	if volume.GetDeletedTime() != nil {
 		return nil, status.Errorf(codes.NotFound, "volume %q is deleted; `varve volume undelete` recovers it", volumeID)
 	}
-	return volume, err
+	return volume, d.explainMissingVolume(volumeID, err)
 }
 
 func ignoreNotFound(err error) error {

@@ -83,6 +83,7 @@ func (s *controllerService) parseCreateRequest(request *spec.CreateVolumeRequest
 // provisionVolume returns the volume of an earlier call with the same name, or a new one. Only the
 // latter needs the claim: the provisioner also repeats a call to find the volume of a deleted claim.
 func (s *controllerService) provisionVolume(ctx context.Context, request provisionRequest) (*varvev1.Volume, error) {
+	isAdopted := false
 	volume, err := getOrCreate(request.name, func() ([]*varvev1.Volume, error) {
 		volumes, err := s.Cluster.ListAllVolumes(ctx, &varvev1.ListVolumesRequest{NamePrefix: request.name, IncludeDeleted: true})
 		slices.SortFunc(volumes, func(a, b *varvev1.Volume) int { return a.CreatedTime.AsTime().Compare(b.CreatedTime.AsTime()) })
@@ -94,16 +95,19 @@ func (s *controllerService) provisionVolume(ctx context.Context, request provisi
 		if request.tenant != "" {
 			request.labels[tenantLabel], request.labels[tenantSinceLabel] = request.tenant, wholeHistory
 		}
-		switch {
-		case request.adoptsVolume:
-			return s.adoptVolume(ctx, request)
+		switch moved, err := s.findVolumeToAdopt(ctx, request); {
+		case err != nil:
+			return nil, err
+		case moved != nil:
+			isAdopted = true
+			return s.adoptVolume(ctx, request, moved)
 		case request.source != nil:
 			return s.createClone(ctx, name, request)
 		default:
 			return s.createEmptyVolume(ctx, name, request)
 		}
 	})
-	if err != nil || request.adoptsVolume {
+	if err != nil || isAdopted {
 		return volume, err
 	}
 	return volume, checkCompatible(volume, request)

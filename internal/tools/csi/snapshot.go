@@ -29,6 +29,9 @@ func (s *controllerService) CreateSnapshot(ctx context.Context, request *spec.Cr
 		return s.Cluster.ListMatchingSnapshots(ctx, &varvev1.ListSnapshotsRequest{NamePrefix: stem, IncludeDeleted: true})
 	}, func(name string) (*varvev1.Snapshot, error) {
 		volume, err := s.getVolume(ctx, request.SourceVolumeId)
+		if err == nil {
+			err = s.checkSnapshotIsNew(ctx, request.Name)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +88,11 @@ func (d *driver) getSnapshot(ctx context.Context, snapshotID string) (*varvev1.S
 			return snapshot, nil
 		}
 	}
-	return nil, cmp.Or(err, status.Errorf(codes.NotFound, "snapshot %.600q does not exist", snapshotID))
+	return nil, cmp.Or(err, d.explainMissingVolume(volumeName, newMissingSnapshotError(snapshotID)))
+}
+
+func newMissingSnapshotError(snapshotID string) error {
+	return status.Errorf(codes.NotFound, "snapshot %.600q does not exist", snapshotID)
 }
 
 func formatSnapshot(snapshot *varvev1.Snapshot) *spec.Snapshot {

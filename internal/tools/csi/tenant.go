@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/tools/csi/kubernetes"
 )
@@ -17,8 +18,7 @@ import (
 const (
 	// wholeHistory is the value of tenantSinceLabel for the claim that a volume was created for.
 	wholeHistory = "0"
-	// noTenant is the value of tenantLabel after the claim was deleted.
-	noTenant = "none"
+	noTenant     = claimlabels.NoTenant
 
 	bindingTimeout = 30 * time.Second
 	// foreignListLifetime lets one listing serve a periodic visit of all bindings.
@@ -87,6 +87,7 @@ func (d *driver) recordBinding(ctx context.Context, binding kubernetes.Binding) 
 	}
 	tenant, since := getTenant(volume, binding.Claim)
 	update := map[string]string{tenantLabel: formatTenant(binding.Claim), tenantSinceLabel: since}
+	var removedKeys []string
 	switch isTenant := tenant == update[tenantLabel]; {
 	case binding.IsReleased && !isTenant:
 		return volume, nil // Another PersistentVolume may have the same handle.
@@ -100,11 +101,15 @@ func (d *driver) recordBinding(ctx context.Context, binding kubernetes.Binding) 
 		if !isAdoptable || !wasBoundInNamespace(volume, binding.Claim.Namespace) {
 			update[tenantSinceLabel], err = d.readTenantSince(ctx)
 		}
+		// A grant for another namespace here outlasts the binding of a claim from before the volume left.
+		if granted := claimlabels.GetReference(volume.Labels, d.ClusterName).GrantedNamespace; granted == "" || granted == binding.Claim.Namespace {
+			removedKeys = []string{claimlabels.GrantLabel}
+		}
 	}
 	if err != nil || volume.Labels[tenantLabel] == update[tenantLabel] {
 		return volume, err
 	}
-	return d.Cluster.UpdateLabels(ctx, &varvev1.UpdateLabelsRequest{Name: volume.Name, Set: update})
+	return d.Cluster.UpdateLabels(ctx, &varvev1.UpdateLabelsRequest{Name: volume.Name, Set: update, Remove: removedKeys})
 }
 
 // readTenantSince returns the present as a value of tenantSinceLabel.

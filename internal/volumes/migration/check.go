@@ -64,6 +64,9 @@ func (s *Service) handleCheck(ctx context.Context, peer string, request checkReq
 			return response, err
 		}
 	}
+	if err := s.checkKubernetesClaims(ctx, request.Claims); err != nil {
+		return response, err
+	}
 	if request.StoredBytes > 0 && len(request.Names) > 0 {
 		availableBytes := s.MeasurePool(ctx).AvailableBytes
 		err = s.Registry.ReserveSpace(ctx, peer, request.Names[len(request.Names)-1], request.StoredBytes, s.readTime(), func(reservedBytes uint64) error {

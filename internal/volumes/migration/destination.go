@@ -184,6 +184,7 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest
 	}
 	defer index.Discard(update)
 	record := newDetachedCopy(manifest.Volume, move.Volume, move.Name)
+	record.Labels = move.Claim.AddGrant(record.Labels, s.Cluster)
 	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
 	record.Root, record.Imports, record.ImportedTime = update.Root, imports, record.PublishedTime
 	if _, isAhead := datapath.MarkAmbiguousTimes(&record, s.Clock.ReadInterval(), now); isAhead {

@@ -39,6 +39,8 @@ const (
 type PrepareRequest struct {
 	Names []string
 	Peer  string
+	// Namespace, unless it is empty, is the Kubernetes namespace that may adopt the volumes at Peer.
+	Namespace string
 	// WarmTime is the longest time until the caller commits.
 	WarmTime       time.Duration
 	SkipSpaceCheck bool
@@ -199,11 +201,15 @@ func findLastOutgoingMove(moves []registry.Move, name string) (last registry.Mov
 
 // checkCandidates also limits the estimates, which ignore deduplication, to the size of the pool.
 func (s *Service) checkCandidates(ctx context.Context, request PrepareRequest, candidates []candidate) error {
+	if err := assignKubernetesClaims(request, candidates); err != nil {
+		return err
+	}
 	var check checkRequest
 	poolBytes := s.MeasurePool(ctx).StoredBytes
 	for index := range candidates {
 		if move := &candidates[index].move; move.State == "" {
 			check.Version = max(check.Version, getRequiredVersion(candidates[index].volume))
+			check.Claims = append(check.Claims, move.Claim)
 			move.StoredBytes = min(move.StoredBytes, poolBytes)
 			check.Names, check.StoredBytes = append(check.Names, move.Name), min(check.StoredBytes+move.StoredBytes, poolBytes)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -58,6 +59,7 @@ type checkRequest struct {
 	Version     int
 	Names       []string
 	StoredBytes uint64
+	Claims      []claimlabels.Reference
 }
 
 // checkResponse holds the destination's cluster time at the start and at the end of the check.

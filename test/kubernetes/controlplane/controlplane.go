@@ -49,30 +49,38 @@ type ControlPlane struct {
 	KubeconfigPath string
 
 	t         testing.TB
+	address   string
 	directory string
 }
 
 // Start runs etcd and kube-apiserver. It uses fixed addresses, so the test binary must have
 // a network namespace of its own (testbed.RunTests) and run one control plane at a time.
-func Start(t testing.TB) *ControlPlane {
+func Start(t testing.TB) *ControlPlane { return startAt(t, ServiceAddress, "127.0.0.1") }
+
+// StartSecond is Start for a cluster that runs beside that one, and has no pods.
+func StartSecond(t testing.TB) *ControlPlane { return startAt(t, "10.96.1.1", "127.0.0.2") }
+
+func startAt(t testing.TB, address, etcdAddress string) *ControlPlane {
 	t.Helper()
 	testenv.SkipIfShort(t)
 	testbed.RequireNamespaces(t)
 	for _, program := range []string{"etcd", "kube-apiserver", "kubectl", "helm"} {
 		testenv.RequireProgram(t, program)
 	}
-	harness.RunProgram(t, "ip", "address", "replace", ServiceAddress, "dev", "lo")
-	c := &ControlPlane{t: t, directory: t.TempDir()}
+	harness.RunProgram(t, "ip", "address", "replace", address, "dev", "lo")
+	c := &ControlPlane{t: t, address: address, directory: t.TempDir()}
 	token := rand.Text()
 	c.KubeconfigPath = c.writeKubeconfig("administrator", token)
 	key, err := keyutil.MakeEllipticPrivateKeyPEM()
 	require.NoError(t, err)
 	keyPath := c.writeFile("service-account.key", string(key))
 
-	harness.StartDaemon(t, "etcd", "--data-dir", filepath.Join(c.directory, "etcd"))
+	etcdURL := "http://" + etcdAddress + ":2379"
+	harness.StartDaemon(t, "etcd", "--data-dir", filepath.Join(c.directory, "etcd"),
+		"--listen-client-urls", etcdURL, "--advertise-client-urls", etcdURL, "--listen-peer-urls=http://"+etcdAddress+":2380")
 	harness.StartDaemon(t, "kube-apiserver",
-		"--etcd-servers=http://127.0.0.1:2379", "--cert-dir", c.directory,
-		"--advertise-address", ServiceAddress, "--secure-port=443", "--service-cluster-ip-range=10.96.0.0/24",
+		"--etcd-servers", etcdURL, "--bind-address", address, "--cert-dir", c.directory,
+		"--advertise-address", address, "--secure-port=443", "--service-cluster-ip-range=10.96.0.0/24",
 		"--token-auth-file", c.writeFile("tokens", token+",administrator,administrator,system:masters"),
 		"--authorization-mode=RBAC", "--allow-privileged", "--kubelet-preferred-address-types=InternalIP",
 		"--service-account-issuer=test", "--service-account-key-file", keyPath, "--service-account-signing-key-file", keyPath)
@@ -183,7 +191,7 @@ func (c *ControlPlane) getCertificatePath() string {
 }
 
 func (c *ControlPlane) writeKubeconfig(name, token string) string {
-	return c.writeFile(name+".kubeconfig", fmt.Sprintf(kubeconfigFormat, ServiceAddress, c.getCertificatePath(), token))
+	return c.writeFile(name+".kubeconfig", fmt.Sprintf(kubeconfigFormat, c.address, c.getCertificatePath(), token))
 }
 
 func (c *ControlPlane) writeFile(name, content string) string {

@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -58,19 +59,39 @@ func (c *Client) GetBinding(ctx context.Context, claim *Claim, driverName string
 	return binding, nil
 }
 
+// ListPersistentVolumes returns those of driverName.
+func (c *Client) ListPersistentVolumes(ctx context.Context, driverName string) ([]corev1.PersistentVolume, error) {
+	var volumes corev1.PersistentVolumeList
+	err := c.core.Get().Resource(volumeResource).Do(ctx).Into(&volumes)
+	return slices.DeleteFunc(volumes.Items, func(volume corev1.PersistentVolume) bool {
+		return volume.Spec.CSI == nil || volume.Spec.CSI.Driver != driverName
+	}), err
+}
+
 // ListUsedHandles returns the handles in the PersistentVolumes of driverName, apart from
 // the released and retained ones. Kubernetes neither mounts nor deletes the volumes of those.
 func (c *Client) ListUsedHandles(ctx context.Context, driverName string) (map[string]bool, error) {
-	var volumes corev1.PersistentVolumeList
-	err := c.core.Get().Resource(volumeResource).Do(ctx).Into(&volumes)
+	volumes, err := c.ListPersistentVolumes(ctx, driverName)
 	isUsed := map[string]bool{}
-	for _, volume := range volumes.Items {
-		isRetained := volume.Status.Phase == corev1.VolumeReleased && volume.Spec.PersistentVolumeReclaimPolicy == corev1.PersistentVolumeReclaimRetain
-		if source := volume.Spec.CSI; source != nil && source.Driver == driverName && !isRetained {
-			isUsed[source.VolumeHandle] = true
+	for _, volume := range volumes {
+		if volume.Status.Phase != corev1.VolumeReleased || volume.Spec.PersistentVolumeReclaimPolicy != corev1.PersistentVolumeReclaimRetain {
+			isUsed[volume.Spec.CSI.VolumeHandle] = true
 		}
 	}
 	return isUsed, err
+}
+
+// AnnotateVolumeAndClaim applies patch to the claim of volume, if it has one, and then to volume.
+func (c *Client) AnnotateVolumeAndClaim(ctx context.Context, volume corev1.PersistentVolume, patch AnnotationPatch) error {
+	if reference := volume.Spec.ClaimRef; reference != nil && reference.UID != "" {
+		claim := &Claim{}
+		claim.Namespace, claim.Name, claim.UID = reference.Namespace, reference.Name, reference.UID
+		if err := c.AnnotateClaim(ctx, claim, func(*Claim) AnnotationPatch { return patch }); err != nil && !apierrors.IsNotFound(err) {
+			return err
+		}
+	}
+	request := c.core.Patch(types.MergePatchType).Resource(volumeResource).Name(volume.Name)
+	return sendPatch(ctx, request, map[string]any{"metadata": map[string]any{"annotations": patch}})
 }
 
 // WatchBindings calls visit for every binding of driverName: at the start, after each change, and

@@ -7,6 +7,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/client-go/rest"
 
 	"github.com/varve-storage/varve/internal/base/retry"
 )
@@ -56,9 +57,14 @@ func (c *Client) AnnotateClaim(ctx context.Context, claim *Claim, getPatch func(
 }
 
 func (c *Client) patchMetadata(ctx context.Context, claim *Claim, metadata map[string]any) error {
-	body, err := json.Marshal(map[string]any{"metadata": metadata})
+	request := c.core.Patch(types.MergePatchType).Namespace(claim.Namespace).Resource(claimResource).Name(claim.Name)
+	return sendPatch(ctx, request, map[string]any{"metadata": metadata})
+}
+
+func sendPatch(ctx context.Context, request *rest.Request, patch map[string]any) error {
+	body, err := json.Marshal(patch)
 	if err != nil {
 		return err
 	}
-	return c.core.Patch(types.MergePatchType).Namespace(claim.Namespace).Resource(claimResource).Name(claim.Name).Body(body).Do(ctx).Error()
+	return request.Body(body).Do(ctx).Error()
 }

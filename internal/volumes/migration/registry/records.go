@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/claimlabels"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
@@ -155,6 +156,8 @@ type Proposal struct {
 	WarmRoot, HeatRoot block.Hash
 	// BlockCount and StoredBytes estimate the volume with its history.
 	BlockCount, StoredBytes uint64
+	// Claim is the Kubernetes claim that waits for the volume at the destination.
+	Claim claimlabels.Reference `cbor:",omitzero"`
 }
 
 // Progress is what the destination has pulled. It changes every second, so no node watches it.
