@@ -30,6 +30,8 @@ metadata: {namespace: kube-node-lease, name: %[1]s}
 spec: {renewTime: "%[2]d-01-01T00:00:00.000000Z"}
 `
 
+const daemonChartFlags = "--set=credentials.node.existingSecret=unused,credentials.csi.existingSecret=unused,node.minReadySeconds=0"
+
 const bindingFormat = `{"apiVersion": "v1", "kind": "Binding", "metadata": {"namespace": %q, "name": %q}, "target": {"name": %q}}`
 
 // daemonFixture has the real DaemonSet controller. The test acts as the scheduler and the kubelets.
@@ -37,32 +39,75 @@ type daemonFixture struct {
 	*controlplane.ControlPlane
 	t           *testing.T
 	deadMachine string
+	// cordonedMachine receives no guard.
+	cordonedMachine string
+	// stopNode and startNode, if set, are called for each pod of a node.
+	stopNode, startNode func(machine string)
+}
+
+func startDaemonFixture(t *testing.T, machineCount int, chartFlags ...string) *daemonFixture {
+	f := &daemonFixture{ControlPlane: controlplane.Start(t), t: t}
+	f.StartControllerManager("--controllers=daemonset-controller,serviceaccount-controller,taint-eviction-controller,disruption-controller")
+	f.InstallChart(append(chartFlags, daemonChartFlags, "--set=images.varve=old")...)
+	for index := range machineCount {
+		f.ApplyManifest(machineFormat, fmt.Sprint("a-", index), time.Now().Year()+2)
+	}
+	f.runKubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
+	f.waitForReadyPods(map[string]int{"old": machineCount})
+	return f
+}
+
+func (f *daemonFixture) startController(cluster *harness.Cluster) {
+	socketDirectory, err := os.MkdirTemp("/tmp", "varve-csi-") // TMPDIR can be too long for a socket path.
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, os.RemoveAll(socketDirectory)) })
+	harness.StartDaemon(f.t, harness.GetBinary(f.t), slices.Concat(f.getArguments("deployment/varve-csi-controller", "containers[0]", ""), []string{
+		"--config", cluster.ConfigPath, "--endpoint", "unix://" + filepath.Join(socketDirectory, "csi.sock"), "--kubeconfig", f.CreateKubeconfig("varve-csi-controller"),
+	})...)
 }
 
 func (f *daemonFixture) runKubectl(arguments ...string) string {
 	return f.RunKubectl(append(arguments, "--namespace", controlplane.Namespace)...)
 }
 
-// advancePods performs one step for each pod, and returns the number of ready pods by image.
+// advancePods performs one step for each pod of a node or guard, and returns the number of ready node pods by image.
 func (f *daemonFixture) advancePods() map[string]int {
 	var pods corev1.PodList
-	require.NoError(f.t, json.Unmarshal([]byte(f.runKubectl("get", "pods", "--selector=app.kubernetes.io/component=node", "--output=json")), &pods))
+	require.NoError(f.t, json.Unmarshal([]byte(f.runKubectl("get", "pods", "--selector=app.kubernetes.io/component in (node,node-guard)", "--output=json")), &pods))
 	readyCounts := map[string]int{}
 	for _, pod := range pods.Items {
+		isNode := pod.Spec.Containers[0].Name == "node"
 		switch machine := pod.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchFields[0].Values[0]; {
-		case machine == f.deadMachine:
+		case machine == f.deadMachine, !isNode && machine == f.cordonedMachine && pod.Spec.NodeName == "":
 		case pod.Spec.NodeName == "":
 			f.CreateObject(bindingFormat, pod.Namespace, pod.Name, machine)
 		case pod.DeletionTimestamp != nil:
+			if isNode && f.stopNode != nil {
+				f.stopNode(machine)
+			}
 			f.runKubectl("delete", "pod", pod.Name, "--force")
 		case pod.Status.Phase == corev1.PodPending:
+			if isNode && f.startNode != nil {
+				f.startNode(machine)
+			}
 			f.runKubectl("patch", "pod", pod.Name, "--subresource=status", "--patch",
 				`{"status": {"phase": "Running", "startTime": "2026-01-01T00:00:00Z", "conditions": [{"type": "Ready", "status": "True"}]}}`)
-		default:
+		case isNode:
 			readyCounts[pod.Spec.Containers[0].Image]++
 		}
 	}
 	return readyCounts
+}
+
+// failMachine does what the node lifecycle controller does once a kubelet is silent.
+func (f *daemonFixture) failMachine(machine string) {
+	f.deadMachine = machine
+	f.ApplyManifest(machineFormat, machine, 2020)
+	f.runKubectl("taint", "node", machine, "node.kubernetes.io/unreachable:NoSchedule", "node.kubernetes.io/unreachable:NoExecute")
+	for pod := range strings.FieldsSeq(f.runKubectl("get", "pods", "--field-selector=spec.nodeName="+machine, "--output=name")) {
+		_, _ = f.TryKubectl("patch", pod, "--namespace", controlplane.Namespace, "--subresource=status", "--patch", // The controller may have deleted it.
+			`{"status": {"conditions": [{"type": "Ready", "status": "False"}]}}`)
+	}
 }
 
 func (f *daemonFixture) waitForReadyPods(expected map[string]int) {
@@ -77,15 +122,8 @@ func (f *daemonFixture) getArguments(object, container, machine string) (argumen
 }
 
 func TestDaemonSetsOnFailingMachines(t *testing.T) {
-	f, cluster := &daemonFixture{ControlPlane: controlplane.Start(t), t: t}, harness.StartCluster(t)
-	f.StartControllerManager("--controllers=daemonset-controller,serviceaccount-controller,taint-eviction-controller")
-	const flags = "--set=credentials.node.existingSecret=unused,credentials.csi.existingSecret=unused,node.minReadySeconds=0"
-	f.InstallChart(flags, "--set=images.varve=old")
-	for _, machine := range []string{"a-0", "a-1", "a-2"} {
-		f.ApplyManifest(machineFormat, machine, time.Now().Year()+2)
-	}
-	f.runKubectl("taint", "nodes", "--all", "node.kubernetes.io/not-ready-")
-	f.waitForReadyPods(map[string]int{"old": 3})
+	const flags = "--set=guard.enabled=false"
+	f, cluster := startDaemonFixture(t, 3, flags), harness.StartCluster(t)
 
 	t.Log("the zone comes from the label, and from the saved file without the API server")
 	saveZone := append(f.getArguments("daemonset/varve-node", "initContainers[1]", "a-1"), "--out", filepath.Join(t.TempDir(), "zone"), "--kubeconfig")
@@ -105,22 +143,13 @@ func TestDaemonSetsOnFailingMachines(t *testing.T) {
 	require.Equal(t, map[string]int{"old": 3}, f.advancePods())
 	require.Equal(t, chartPods, listPods())
 
-	t.Log("an upgrade passes a dead machine")
-	f.deadMachine = "a-0"
-	cluster.KillNodes(t, f.deadMachine)
+	t.Log("a rolling update without the guard passes a dead machine")
+	cluster.KillNodes(t, "a-0")
 	harness.WaitUntil(t, "the node is down", func() bool { return strings.Contains(cluster.Run(t, "cluster", "status"), "a-0 is down") })
-	f.ApplyManifest(machineFormat, f.deadMachine, 2020)
-	f.runKubectl("taint", "node", f.deadMachine, "node.kubernetes.io/unreachable:NoSchedule", "node.kubernetes.io/unreachable:NoExecute")
-	deadPod := f.runKubectl("get", "pods", "--field-selector=spec.nodeName="+f.deadMachine, "--output=name")
-	f.runKubectl("patch", deadPod, "--subresource=status", "--patch", `{"status": {"conditions": [{"type": "Ready", "status": "False"}]}}`)
-	_, err := f.TryHelm("upgrade", flags, "--set=images.varve=new")
+	f.failMachine("a-0")
+	_, err := f.TryHelm("upgrade", flags, daemonChartFlags, "--set=images.varve=new")
 	require.NoError(t, err)
-	socketDirectory, err := os.MkdirTemp("/tmp", "varve-csi-") // TMPDIR can be too long for a socket path.
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, os.RemoveAll(socketDirectory)) })
-	harness.StartDaemon(t, harness.GetBinary(t), slices.Concat(f.getArguments("deployment/varve-csi-controller", "containers[0]", ""), []string{
-		"--config", cluster.ConfigPath, "--endpoint", "unix://" + filepath.Join(socketDirectory, "csi.sock"), "--kubeconfig", f.CreateKubeconfig("varve-csi-controller"),
-	})...)
+	f.startController(cluster)
 	f.waitForReadyPods(map[string]int{"new": 2})
 	f.runKubectl("rollout", "status", "daemonset/varve-node", "--timeout=1m")
 }

@@ -33,7 +33,7 @@ build_image() {
 
 go build -ldflags='-s -w' -o "$work_directory/varve" ../../cmd/varve
 
-build_image varve '["varve"]' "$work_directory/varve" sh modprobe mount umount mkfs.ext4 e2fsck resize2fs mkfs.xfs xfs_growfs
+build_image varve '["varve"]' "$work_directory/varve" sh sleep modprobe mount umount mkfs.ext4 e2fsck resize2fs mkfs.xfs xfs_growfs
 build_image provisioner '["csi-provisioner"]' csi-provisioner
 build_image resizer '["csi-resizer"]' csi-resizer
 build_image snapshotter '["csi-snapshotter"]' csi-snapshotter

@@ -1071,6 +1071,130 @@ func (x *SetMaintenanceResponse) GetEndTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type CheckStopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Adds all nodes of this zone.
+	Zone          string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStopRequest) Reset() {
+	*x = CheckStopRequest{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopRequest) ProtoMessage() {}
+
+func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
+func (*CheckStopRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckStopRequest) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *CheckStopRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+type CheckStopResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	OkToStop bool                   `protobuf:"varint,1,opt,name=ok_to_stop,json=okToStop,proto3" json:"ok_to_stop,omitempty"`
+	// The nodes that were checked, sorted.
+	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Why ok_to_stop is false.
+	Reasons []string `protobuf:"bytes,3,rep,name=reasons,proto3" json:"reasons,omitempty"`
+	// Volumes attached to these nodes. Their I/O waits until the node returns or they are attached elsewhere.
+	AttachedVolumeCount uint64 `protobuf:"varint,4,opt,name=attached_volume_count,json=attachedVolumeCount,proto3" json:"attached_volume_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *CheckStopResponse) Reset() {
+	*x = CheckStopResponse{}
+	mi := &file_varve_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopResponse) ProtoMessage() {}
+
+func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
+func (*CheckStopResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CheckStopResponse) GetOkToStop() bool {
+	if x != nil {
+		return x.OkToStop
+	}
+	return false
+}
+
+func (x *CheckStopResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *CheckStopResponse) GetReasons() []string {
+	if x != nil {
+		return x.Reasons
+	}
+	return nil
+}
+
+func (x *CheckStopResponse) GetAttachedVolumeCount() uint64 {
+	if x != nil {
+		return x.AttachedVolumeCount
+	}
+	return 0
+}
+
 var File_varve_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_varve_v1_cluster_proto_rawDesc = "" +
@@ -1165,7 +1289,16 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\bduration\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bduration\"e\n" +
 	"\x16SetMaintenanceResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x125\n" +
-	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime2\xb0\x03\n" +
+	"\bend_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"<\n" +
+	"\x10CheckStopRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\"\x95\x01\n" +
+	"\x11CheckStopResponse\x12\x1c\n" +
+	"\n" +
+	"ok_to_stop\x18\x01 \x01(\bR\bokToStop\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
+	"\areasons\x18\x03 \x03(\tR\areasons\x122\n" +
+	"\x15attached_volume_count\x18\x04 \x01(\x04R\x13attachedVolumeCount2\xf6\x03\n" +
 	"\x0eClusterService\x125\n" +
 	"\x04Ping\x12\x15.varve.v1.PingRequest\x1a\x16.varve.v1.PingResponse\x12@\n" +
 	"\tGetStatus\x12\x1a.varve.v1.GetStatusRequest\x1a\x17.varve.v1.ClusterStatus\x12S\n" +
@@ -1173,7 +1306,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x05Scrub\x12\x16.varve.v1.ScrubRequest\x1a\x17.varve.v1.ScrubResponse\x12A\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.Empty\x12S\n" +
-	"\x0eSetMaintenance\x12\x1f.varve.v1.SetMaintenanceRequest\x1a .varve.v1.SetMaintenanceResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
+	"\x0eSetMaintenance\x12\x1f.varve.v1.SetMaintenanceRequest\x1a .varve.v1.SetMaintenanceResponse\x12D\n" +
+	"\tCheckStop\x12\x1a.varve.v1.CheckStopRequest\x1a\x1b.varve.v1.CheckStopResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
 	file_varve_v1_cluster_proto_rawDescOnce sync.Once
@@ -1187,7 +1321,7 @@ func file_varve_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_varve_v1_cluster_proto_rawDescData
 }
 
-var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_varve_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_varve_v1_cluster_proto_goTypes = []any{
 	(*PingRequest)(nil),            // 0: varve.v1.PingRequest
 	(*PingResponse)(nil),           // 1: varve.v1.PingResponse
@@ -1202,33 +1336,37 @@ var file_varve_v1_cluster_proto_goTypes = []any{
 	(*RemoveNodeRequest)(nil),      // 10: varve.v1.RemoveNodeRequest
 	(*SetMaintenanceRequest)(nil),  // 11: varve.v1.SetMaintenanceRequest
 	(*SetMaintenanceResponse)(nil), // 12: varve.v1.SetMaintenanceResponse
-	(*timestamppb.Timestamp)(nil),  // 13: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
-	(*emptypb.Empty)(nil),          // 15: google.protobuf.Empty
+	(*CheckStopRequest)(nil),       // 13: varve.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),      // 14: varve.v1.CheckStopResponse
+	(*timestamppb.Timestamp)(nil),  // 15: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 16: google.protobuf.Duration
+	(*emptypb.Empty)(nil),          // 17: google.protobuf.Empty
 }
 var file_varve_v1_cluster_proto_depIdxs = []int32{
-	13, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
+	15, // 0: varve.v1.PingResponse.time:type_name -> google.protobuf.Timestamp
 	4,  // 1: varve.v1.ClusterStatus.nodes:type_name -> varve.v1.NodeStatus
 	5,  // 2: varve.v1.ClusterStatus.waiting_recoveries:type_name -> varve.v1.RecoveryWait
-	13, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
-	13, // 4: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
-	13, // 5: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
-	14, // 6: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
-	13, // 7: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
+	15, // 3: varve.v1.ClusterStatus.last_collection_time:type_name -> google.protobuf.Timestamp
+	15, // 4: varve.v1.NodeStatus.maintenance_end_time:type_name -> google.protobuf.Timestamp
+	15, // 5: varve.v1.NodeStatus.credential_expiry_time:type_name -> google.protobuf.Timestamp
+	16, // 6: varve.v1.SetMaintenanceRequest.duration:type_name -> google.protobuf.Duration
+	15, // 7: varve.v1.SetMaintenanceResponse.end_time:type_name -> google.protobuf.Timestamp
 	0,  // 8: varve.v1.ClusterService.Ping:input_type -> varve.v1.PingRequest
 	2,  // 9: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
 	6,  // 10: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
 	8,  // 11: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
 	10, // 12: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
 	11, // 13: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
-	1,  // 14: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 15: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 16: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 17: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	15, // 18: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	12, // 19: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
+	13, // 14: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
+	1,  // 15: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 16: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 17: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 18: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	17, // 19: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	12, // 20: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	14, // 21: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1245,7 +1383,7 @@ func file_varve_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_cluster_proto_rawDesc), len(file_varve_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

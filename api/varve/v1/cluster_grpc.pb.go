@@ -26,6 +26,7 @@ const (
 	ClusterService_Scrub_FullMethodName          = "/varve.v1.ClusterService/Scrub"
 	ClusterService_RemoveNode_FullMethodName     = "/varve.v1.ClusterService/RemoveNode"
 	ClusterService_SetMaintenance_FullMethodName = "/varve.v1.ClusterService/SetMaintenance"
+	ClusterService_CheckStop_FullMethodName      = "/varve.v1.ClusterService/CheckStop"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -46,6 +47,8 @@ type ClusterServiceClient interface {
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
 	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error)
+	// CheckStop asks every node whether the given ones can be stopped together now. It reserves nothing, and needs no catalog quorum.
+	CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -116,6 +119,16 @@ func (c *clusterServiceClient) SetMaintenance(ctx context.Context, in *SetMainte
 	return out, nil
 }
 
+func (c *clusterServiceClient) CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckStopResponse)
+	err := c.cc.Invoke(ctx, ClusterService_CheckStop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -134,6 +147,8 @@ type ClusterServiceServer interface {
 	RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
 	SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error)
+	// CheckStop asks every node whether the given ones can be stopped together now. It reserves nothing, and needs no catalog quorum.
+	CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -161,6 +176,9 @@ func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNode
 }
 func (UnimplementedClusterServiceServer) SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
+}
+func (UnimplementedClusterServiceServer) CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckStop not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -291,6 +309,24 @@ func _ClusterService_SetMaintenance_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_CheckStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckStopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).CheckStop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_CheckStop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).CheckStop(ctx, req.(*CheckStopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -321,6 +357,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetMaintenance",
 			Handler:    _ClusterService_SetMaintenance_Handler,
+		},
+		{
+			MethodName: "CheckStop",
+			Handler:    _ClusterService_CheckStop_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

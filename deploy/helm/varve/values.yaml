@@ -42,10 +42,14 @@ node:
   zoneLabel: topology.kubernetes.io/zone
   # Further arguments of `varve node run`, such as --capacity=2Ti.
   extraArguments: []
-  # How long a restarted node has to catch up before a rolling update continues.
+  # How long an updated node must have run before an update continues.
   minReadySeconds: 30
   resources:
     requests: {cpu: 250m, memory: 1Gi}
+
+# Drains and updates of the nodes wait until the next stop is safe. Without this, replacing machines can lose data.
+guard:
+  enabled: true
 
 # Keeps loop devices connected while a node restarts. Disable it only if every kernel has the nbd module.
 deviceHolder:

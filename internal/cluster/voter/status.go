@@ -35,6 +35,9 @@ type Status struct {
 	// Problems is empty if an available catalog keeps its quorum after the loss of any two machines.
 	Problems []string
 	Warnings []string
+
+	// redundancy is set if Available is.
+	redundancy redundancy
 }
 
 // GetStatus polls the voters. It needs no quorum, and waits a second for a silent voter.
@@ -49,7 +52,8 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	status.Warnings = append(status.Warnings, listZoneWarnings(result.newest, s.getNodes())...)
 	slices.Sort(status.Warnings)
 	if status.Available = result.hasQuorum(); status.Available {
-		status.Problems = result.listRedundancyProblems()
+		status.redundancy = result.getRedundancy()
+		status.Problems = slices.Clone(status.redundancy.problems)
 		if leader, _ := result.findLeader(); leader.DivergedNode != "" {
 			status.Problems = append(status.Problems, fmt.Sprintf("the catalog has started from older disks, and lacks commits that node %s has, so volumes may have older content; "+
 				"stop all nodes, save its replica with `varve cluster salvage`, and restore that", leader.DivergedNode))

@@ -41,6 +41,12 @@ type ClusterStatus struct {
 	// DrainWaits has, for each draining node that the table still lists, what its drain waits for, and any remedy.
 	DrainWaits map[id.Node]string
 
+	// table is nil before the first one.
+	table *placement.Table
+	// absenceProblems has those of Problems that only say that the node is absent.
+	absenceProblems map[id.Node]string
+	// absentOwnerProblem is the one of Problems that counts the degraded partitions, if all they lack is an absent owner.
+	absentOwnerProblem string
 	// isRepaired means that each block that still has a copy has three.
 	isRepaired bool
 	// areTargetsRepaired is isRepaired without regard to the former holders that are down.
@@ -169,7 +175,7 @@ func (s *Service) handleReport(ctx context.Context, _ id.Node, _ struct{}) (node
 }
 
 func combineReports(current *view, reports []*nodeReport, damage damageRecord) ClusterStatus {
-	status := ClusterStatus{TableVersion: current.table.Version, hasRecountOnAllNodes: true}
+	status := ClusterStatus{TableVersion: current.table.Version, table: current.table, absenceProblems: map[id.Node]string{}, hasRecountOnAllNodes: true}
 	isRecountPending, downFormerCount := false, 0
 	pending, degraded, contentBytes := map[id.Partition]bool{}, map[id.Partition]bool{}, map[id.Partition]uint64{}
 	outdatedCount, hasLostDisk := 0, map[id.Node]bool{}
@@ -202,6 +208,7 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 			contentBytes[partition] = max(contentBytes[partition], size)
 		}
 	}
+	hasUnrepairedPartition := len(degraded) > 0
 	for partition := range id.Partition(current.table.GetPartitionCount()) {
 		status.UniqueBytes += contentBytes[partition]
 		for _, owner := range current.table.GetOwners(partition) {
@@ -215,7 +222,10 @@ func combineReports(current *view, reports []*nodeReport, damage damageRecord) C
 		status.addProblem("%d nodes have not yet applied the latest restart, failure or placement change", outdatedCount)
 	}
 	if len(degraded) > 0 {
-		status.addProblem("%d of %d partitions may have fewer than three copies", len(degraded), current.table.GetPartitionCount())
+		problem := status.addProblem("%d of %d partitions may have fewer than three copies", len(degraded), current.table.GetPartitionCount())
+		if !hasUnrepairedPartition {
+			status.absentOwnerProblem = problem
+		}
 	}
 	status.isRepaired, status.diskLosses = len(status.Problems) == 0, slices.Collect(maps.Keys(hasLostDisk))
 	status.areTargetsRepaired = len(status.Problems) == downFormerCount
@@ -257,18 +267,20 @@ func countCertainLosses(current *view, reports []*nodeReport) int {
 	return len(hasCertainLoss)
 }
 
-func (c *ClusterStatus) addProblem(format string, arguments ...any) {
-	c.Problems = append(c.Problems, fmt.Sprintf(format, arguments...))
+func (c *ClusterStatus) addProblem(format string, arguments ...any) (problem string) {
+	problem = fmt.Sprintf(format, arguments...)
+	c.Problems = append(c.Problems, problem)
+	return problem
 }
 
 func (c *ClusterStatus) addNodeFindings(node holder, report *nodeReport) {
 	switch {
 	case node.isDestroyed:
-		c.addProblem("the copies of destroyed node %s are not replaced yet", node.name)
+		c.absenceProblems[node.name] = c.addProblem("the copies of destroyed node %s are not replaced yet", node.name)
 	case report == nil:
-		c.addProblem("node %s holds blocks and does not answer", node.name)
+		c.absenceProblems[node.name] = c.addProblem("node %s holds blocks and does not answer", node.name)
 	case !report.IsStoreAvailable:
-		c.addProblem("the copies on node %s are unavailable until its block store recovers", node.name)
+		c.absenceProblems[node.name] = c.addProblem("the copies on node %s are unavailable until its block store recovers", node.name)
 	case report.UnreadableCount > 0:
 		c.addProblem("%d copies on node %s give I/O errors and are not replaced yet", report.UnreadableCount, node.name)
 	case report.IsUnverified:

@@ -34,6 +34,7 @@ var (
 var policy = map[string]methodRule{
 	varvev1.ClusterService_Ping_FullMethodName:           {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_GetStatus_FullMethodName:      {roles: observers, worksWhileStarting: true},
+	varvev1.ClusterService_CheckStop_FullMethodName:      {roles: observers, worksWhileStarting: true},
 	varvev1.ClusterService_CollectGarbage_FullMethodName: {roles: operators, isAudited: true},
 	varvev1.ClusterService_Scrub_FullMethodName:          {roles: operators, isAudited: true},
 	varvev1.ClusterService_SetMaintenance_FullMethodName: {roles: operators, isAudited: true, ordersAttempts: true},

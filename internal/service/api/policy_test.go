@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	readOnlyMethods = "Ping GetStatus GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews "
+	readOnlyMethods = "Ping GetStatus CheckStop GetVolume ListVolumes GetHistory DiffVolume ListSnapshots ListMoves ListPeers ListRestorePlans ListFindings ListViews "
 	csiMethods      = readOnlyMethods +
 		"CreateVolume AttachVolume DetachVolume CloneVolume ResizeVolume DeleteVolume UpdateLabels CreateSnapshot CreateGroupSnapshot DeleteSnapshot " +
 		"BeginFormat FinishFormat RestoreVolume BeginRestorePlan EndRestorePlan "

@@ -116,6 +116,8 @@ type process struct {
 	isStarted   atomic.Bool
 	auditLog    *audit.Log
 	pathProblem atomic.Pointer[string]
+	// joinProblem is set while a node that started without blocks has yet to see a healthy cluster.
+	joinProblem atomic.Pointer[string]
 	// isDraining outlasts the node's membership record.
 	isDraining atomic.Bool
 
@@ -274,6 +276,7 @@ func (p *process) startComponents(ctx context.Context) error {
 	p.startVolumes()
 	p.startMoves()
 	p.startTask("garbage collector", p.collector.Run)
+	p.startJoinGate()
 	p.isStarted.Store(true)
 	p.logger.Info("node is ready")
 	return nil

@@ -227,15 +227,20 @@ func (o *observation) addVolumeStatus(status *varvev1.ClusterStatus) {
 		return
 	}
 	status.VolumeCount, status.LogicalBytes = uint64(o.volumes.VolumeCount), o.volumes.LogicalBytes
-	for _, problem := range o.volumes.Problems {
-		addFinding(&status.Problems, "volume %s: %s (%s)", problem.Volume, problem.Description, strings.Join(api.FormatNodes(problem.Nodes), ", "))
-	}
+	status.Problems = append(status.Problems, formatVolumeProblems(o.volumes.Problems)...)
 	for _, unfinished := range o.volumes.UnfinishedRestores {
 		addFinding(&status.Warnings, "a %v", unfinished)
 	}
 	if o.volumes.ClusterHold {
 		addFinding(&status.Warnings, "the cluster is on hold, so no history expires; end that with `varve cluster hold --release`")
 	}
+}
+
+func formatVolumeProblems(problems []volume.Problem) (findings []string) {
+	for _, problem := range problems {
+		addFinding(&findings, "volume %s: %s (%s)", problem.Volume, problem.Description, strings.Join(api.FormatNodes(problem.Nodes), ", "))
+	}
+	return findings
 }
 
 func addFinding(findings *[]string, format string, arguments ...any) {

@@ -48,6 +48,7 @@ In a pod, or with --kubeconfig, the driver also acts on the annotations of claim
 	flags.StringVar(&options.kubeconfigPath, "kubeconfig", "", "kubeconfig `FILE`, for a driver that serves Kubernetes from outside a pod")
 	flags.StringVar(&options.DaemonPods.Namespace, "daemon-namespace", "", "`NAMESPACE` of --daemon-selector")
 	flags.StringVar(&options.DaemonPods.LabelSelector, "daemon-selector", "", "`LABELS` of Varve's pods to delete from dead machines, where they block a rolling update")
+	flags.StringVar(&options.GuardedDaemonSet, "guard-daemonset", "", "`NAME` of the nodes' DaemonSet in --daemon-namespace, whose updates and drains wait until a stop is safe")
 	command.MarkFlagsRequiredTogether("daemon-namespace", "daemon-selector")
 	addParsedFlag(command, parsedFlag[csi.Filesystem]{target: &options.DefaultFilesystem, parse: csi.ParseFilesystem, typeName: "TYPE"},
 		"default-fs-type", "ext4", "file system of a volume that requests none: ext4 or xfs")
@@ -65,6 +66,8 @@ func (o csiOptions) checkFlags() error {
 		return fmt.Errorf("--endpoint is %q, expected unix:///PATH", o.endpoint)
 	case o.TakeoverDelay <= 0:
 		return errors.New("--takeover-delay must be positive")
+	case o.GuardedDaemonSet != "" && o.DaemonPods.Namespace == "":
+		return errors.New("--guard-daemonset requires --daemon-namespace")
 	case o.Node != "":
 		return id.ValidateName(string(o.Node))
 	case !o.ServesController:

@@ -5,7 +5,15 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/tools/csi/kubernetes"
+	"github.com/varve-storage/varve/internal/tools/csi/stopguard"
 )
+
+// guardStops controls the evictions and updates of d.GuardedDaemonSet until ctx ends.
+func (d *driver) guardStops(ctx context.Context) {
+	if d.GuardedDaemonSet != "" {
+		stopguard.Run(ctx, d.Cluster, d.Kubernetes.OpenDaemon(d.DaemonPods.Namespace, d.GuardedDaemonSet), d.Logger)
+	}
+}
 
 // deleteDeadPods deletes the pods in d.DaemonPods whose machine is dead, until ctx ends. A DaemonSet counts
 // such a pod against maxUnavailable, which stops its rolling update. It creates none on a machine that is not ready.

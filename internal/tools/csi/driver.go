@@ -56,6 +56,8 @@ type Config struct {
 	Kubernetes *kubernetes.Client
 	// DaemonPods selects the pods that the controller deletes from dead machines. It needs both fields.
 	DaemonPods kubernetes.Scope
+	// GuardedDaemonSet, if set, runs the nodes in the namespace of DaemonPods. See package stopguard.
+	GuardedDaemonSet string
 	// DefaultFilesystem applies to a volume capability that names none.
 	DefaultFilesystem Filesystem
 	// TakeoverDelay is how long a writer's node must be down before its volume is taken.
@@ -97,6 +99,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			tasks.Go(func() { d.trackBindings(ctx) })
 			tasks.Go(func() { d.trackDepartures(ctx) })
 			tasks.Go(func() { d.deleteDeadPods(ctx) })
+			tasks.Go(func() { d.guardStops(ctx) })
 		}
 	}
 	context.AfterFunc(ctx, server.GracefulStop)

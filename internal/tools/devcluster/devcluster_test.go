@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 	}
 	address := os.Args[slices.Index(os.Args, "--metrics-address")+1]
 	fmt.Println(http.ListenAndServe(address, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == readinessPath && slices.Contains(os.Args, "--never-ready") {
+		if r.URL.RequestURI() == readinessPath && slices.Contains(os.Args, "--never-ready") {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 	})))

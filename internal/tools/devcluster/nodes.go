@@ -21,8 +21,8 @@ import (
 
 // Paths on a node's metrics address.
 const (
-	livenessPath  = "/healthz" // It answers without the other nodes.
-	readinessPath = "/readyz"  // It answers once the node serves I/O.
+	livenessPath  = "/healthz"                // It answers without the other nodes.
+	readinessPath = "/readyz?exclude=cluster" // It answers once the node serves I/O.
 )
 
 const rejoinTimeout = 5 * time.Second

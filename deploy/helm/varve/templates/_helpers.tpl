@@ -42,3 +42,8 @@ resources: {{ toJson .Values.driver.resources }}
 {{- define "varve.hasSnapshots" -}}
 {{- if .Capabilities.APIVersions.Has "snapshot.storage.k8s.io/v1" }}true{{ end }}
 {{- end }}
+
+{{/* The values of an earlier release, kept by --reuse-values, have no guard. */}}
+{{- define "varve.hasGuard" -}}
+{{- if dig "guard" "enabled" true .Values.AsMap }}true{{ end }}
+{{- end }}

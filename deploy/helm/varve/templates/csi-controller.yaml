@@ -36,6 +36,9 @@ spec:
             - --restart-timeout={{ .Values.driver.restartTimeout }}
             - --daemon-namespace={{ .Release.Namespace }}
             - --daemon-selector=app.kubernetes.io/name=varve,app.kubernetes.io/instance={{ .Release.Name }},app.kubernetes.io/component in (node,csi-node)
+            {{- if include "varve.hasGuard" . }}
+            - --guard-daemonset={{ .Release.Name }}-node
+            {{- end }}
             - --log-level={{ .Values.logLevel }}
           {{- include "varve.unprivilegedContainer" . | nindent 10 }}
           volumeMounts:

@@ -5,8 +5,12 @@ spec:
   selector:
     matchLabels: {{- include "varve.selectorLabels" (list . "node") | nindent 6 }}
   minReadySeconds: {{ .Values.node.minReadySeconds }}
-  updateStrategy:
-    rollingUpdate: {maxUnavailable: 1}
+  {{- if include "varve.hasGuard" . }}
+  # The CSI controller deletes outdated pods when that is safe.
+  updateStrategy: {type: OnDelete}
+  {{- else }}
+  updateStrategy: {type: RollingUpdate, rollingUpdate: {maxUnavailable: 1}}
+  {{- end }}
   template:
     metadata:
       labels: {{- include "varve.selectorLabels" (list . "node") | nindent 8 }}

@@ -1,6 +1,6 @@
 // Package kubernetes is the CSI driver's client of the Kubernetes API.
 //
-// It registers two API groups instead of importing the generated client set, because every
+// It registers four API groups instead of importing the generated client set, because every
 // node process is the same binary and would carry the code of all groups.
 package kubernetes
 
@@ -9,8 +9,10 @@ import (
 	"errors"
 	"time"
 
+	appsv1 "k8s.io/api/apps/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -31,7 +33,7 @@ const (
 
 // Client calls one API server. It is safe for concurrent use.
 type Client struct {
-	core, coordination *rest.RESTClient
+	core, coordination, apps, policy *rest.RESTClient
 }
 
 // NewClient uses the file at kubeconfigPath or, if that is empty, the service account of the pod.
@@ -41,14 +43,16 @@ func NewClient(kubeconfigPath string) (*Client, error) {
 		config, err = clientcmd.BuildConfigFromFlags("", kubeconfigPath)
 	}
 	scheme := runtime.NewScheme()
-	if err := errors.Join(err, corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme)); err != nil {
+	if err := errors.Join(err, corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), policyv1.AddToScheme(scheme)); err != nil {
 		return nil, err
 	}
 	config.NegotiatedSerializer = serializer.NewCodecFactory(scheme).WithoutConversion()
 	config.QPS, config.Burst = requestsPerSecond, requestsPerSecond
 	core, coreErr := newGroupClient(*config, "/api", corev1.SchemeGroupVersion)
 	coordination, coordinationErr := newGroupClient(*config, "/apis", coordinationv1.SchemeGroupVersion)
-	return &Client{core: core, coordination: coordination}, errors.Join(coreErr, coordinationErr)
+	apps, appsErr := newGroupClient(*config, "/apis", appsv1.SchemeGroupVersion)
+	policy, policyErr := newGroupClient(*config, "/apis", policyv1.SchemeGroupVersion)
+	return &Client{core: core, coordination: coordination, apps: apps, policy: policy}, errors.Join(coreErr, coordinationErr, appsErr, policyErr)
 }
 
 func newGroupClient(config rest.Config, apiPath string, version schema.GroupVersion) (*rest.RESTClient, error) {

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -27,9 +26,7 @@ func (c *Client) GetNodeLabel(ctx context.Context, nodeName, key string) (string
 // ready: at the start, after each change and periodically, until ctx ends.
 func (c *Client) WatchUnreadyPods(ctx context.Context, scope Scope, visit func(*Pod)) {
 	watchResource(ctx, c, "pods", scope, &Pod{}, func(pod *Pod) {
-		isReady := pod.DeletionTimestamp == nil && slices.ContainsFunc(pod.Status.Conditions, func(condition corev1.PodCondition) bool {
-			return condition.Type == corev1.PodReady && condition.Status == corev1.ConditionTrue
-		})
+		_, isReady := GetReadyTime(pod)
 		isNew := pod.Status.StartTime == nil && time.Since(pod.CreationTimestamp.Time) < podStartTimeout
 		if pod.Spec.NodeName != "" && !isReady && !isNew {
 			visit(pod)

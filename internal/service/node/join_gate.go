@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/retry"
+)
+
+// joinCheckDelayPerNode times the node count separates the statuses of a new node, each of which queries every node.
+const joinCheckDelayPerNode = 50 * time.Millisecond
+
+// startJoinGate keeps /readyz failing on a node that started without blocks, until it has seen the cluster healthy or empty once.
+// Automation that replaces machines waits for the new one before it ends the next. Nothing in the cluster reads /readyz.
+func (p *process) startJoinGate() {
+	if p.options.MetricsAddress == "" || !p.repair.Load().StartedEmpty() {
+		return
+	}
+	p.joinProblem.Store(new("its status is unknown"))
+	p.startTask("join gate", func(ctx context.Context) error {
+		for delay := joinCheckDelayPerNode; ; {
+			if err := retry.Sleep(ctx, delay); err != nil {
+				return err
+			}
+			observed := (&clusterService{process: p}).observeCluster(ctx)
+			status := observed.computeStatus()
+			if status.Healthy || status.CatalogAvailable && len(observed.volumes.UsageByName) == 0 {
+				p.joinProblem.Store(nil)
+				return nil
+			}
+			p.joinProblem.Store(&status.Problems[0])
+			delay = time.Duration(len(observed.nodes)) * joinCheckDelayPerNode
+		}
+	})
+}
+
+// serveReadiness skips the join gate if the query has exclude=cluster.
+func (p *process) serveReadiness(w http.ResponseWriter, request *http.Request) {
+	switch isStarted, problem := p.isStarted.Load(), p.joinProblem.Load(); {
+	case !isStarted:
+		http.Error(w, "the node is starting or stopping", http.StatusServiceUnavailable)
+	case problem != nil && request.URL.Query().Get("exclude") != "cluster":
+		http.Error(w, "this new node serves requests, but the cluster is not healthy yet: "+*problem, http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ok")
+	}
+}
