@@ -3,7 +3,7 @@
  *
  * The writer sends one fragment to each of five members, any three of which decode the
  * record, and may send full copies at any time. Two restarts lose a member's data.
- * Sets of members are bit masks. log.pml covers prefixes, segments and leases.
+ * Sets of members are bit masks. log.pml covers prefixes, segments and reads.
  *
  * Properties:
  *   1. A closed segment includes the record if it is acknowledged.

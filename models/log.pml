@@ -1,7 +1,7 @@
 /*
  * Seal and recovery of one volume's write log.
  *
- * A writer appends records, holds a read lease and may switch to a second
+ * A writer appends records, confirms a read and may switch to a second
  * segment. Recoveries run at any time, with or without raising the epoch.
  * Members restart, and QUORUM - 1 of the restarts lose records.
  * Sets of members are bit masks. A reply is added to a mask when the member
@@ -10,11 +10,11 @@
  * Properties:
  *   1. A log that is closed or taken over includes every acknowledged record.
  *   2. Each record of a closed segment is stored on a member of that segment.
- *   3. The writer has no lease once its successor serves.
+ *   3. A read that arrives while the writer's successor serves is never confirmed.
  *   4. The end of a closed segment never changes.
  *
  * Not modeled: the catalog's replication, publishing, multi-record requests,
- * destroyed members, corruption and clock drift.
+ * destroyed members, corruption and the check of stamps.
  */
 
 #ifndef MEMBERS
@@ -35,8 +35,8 @@
 #ifndef RESTARTS
 #define RESTARTS 1
 #endif
-#ifndef LEASES
-#define LEASES 0	/* With 1, the writer requests leases instead of appending. */
+#ifndef READS
+#define READS 0	/* With 1, the writer confirms reads instead of appending. */
 #endif
 
 #ifdef ACKNOWLEDGE_BELOW_QUORUM
@@ -73,7 +73,8 @@ byte queued[2 * RECORDS], synced[2 * RECORDS];
 byte current;	/* The segment that it appends to. */
 byte durable;	/* The number of acknowledged records. */
 byte switch_point, replies[RECORDS], grants;
-bool has_lease;
+bool is_read_stale;	/* The waiting read arrived while the successor served. */
+bool has_stale_answer;
 
 bool is_successor_serving;
 
@@ -87,7 +88,7 @@ inline check_properties() {
 			assert(state[s] != CLOSED || r < first[s] || r >= end[s] || synced[SLOT(s, r)])
 		}
 	}
-	assert(!(has_lease && is_successor_serving))
+	assert(!has_stale_answer)
 }
 
 inline select_member(member) {
@@ -106,7 +107,7 @@ active proctype Appends() {
 end_loop:
 	do
 	:: atomic {
-		!LEASES -> select_member(member);
+		!READS -> select_member(member);
 		select (slot : 0 .. SLOT(current, RECORDS - 1));
 #ifdef ATOMIC_SYNC	/* Reduces the state space of the larger instances. */
 		member = member & writable[slot / RECORDS];
@@ -131,16 +132,22 @@ end_loop:
 		durable++;
 		check_properties()
 	}
-	:: atomic {	/* A member grants the lease. */
-		LEASES -> select_member(member);
-#ifdef LEASE_FROM_OLD_SEGMENT
+	:: d_step {	/* A read arrives. Only later requests count for it. */
+		READS -> is_read_stale = is_successor_serving;
+#ifndef COUNT_EARLIER_REPLIES
+		grants = 0
+#endif
+	}
+	:: atomic {	/* A member confirms the writer. */
+		READS -> select_member(member);
+#ifdef CONFIRM_WITH_OLD_SEGMENT
 		grants = grants | (member & writable[0]);
 #else
 		grants = grants | (member & writable[current]);
 #endif
 		member = 0
 	}
-	:: d_step { COUNT(grants) >= QUORUM -> has_lease = true; grants = 0; check_properties() }
+	:: d_step { COUNT(grants) >= QUORUM -> has_stale_answer = is_read_stale; check_properties() }
 	:: d_step {	/* List a second segment, also to resume after a recovery under this epoch. */
 		SEGMENTS == 2 && state[1] == UNLISTED && !is_epoch_raised ->
 		writable[1] = ALL_MEMBERS; restarted[1] = 0;
@@ -306,13 +313,6 @@ end_commit:
 end_serve:
 	atomic {
 		is_takeover ->
-		/* The lease wait outlasts every lease that was requested before it began. */
-#ifndef SKIP_LEASE_WAIT
-		has_lease = false;
-#endif
-#ifndef LEASE_FROM_REPLY_TIME
-		grants = 0;
-#endif
 		is_successor_serving = true;
 		d_step { check_properties() }
 	}

@@ -23,9 +23,9 @@ func TestLogModel(t *testing.T) {
 			mutations: []string{"COUNT_COPIES_ACROSS_SEGMENTS", "PREFIX_FROM_NEWEST_SEGMENT"},
 		},
 		{
-			name:      "leases",
-			defines:   []string{"SEGMENTS=2", "LEASES=1", "RESTARTS=0"},
-			mutations: []string{"SKIP_LEASE_WAIT", "LEASE_FROM_REPLY_TIME", "LEASE_FROM_OLD_SEGMENT"},
+			name:      "reads",
+			defines:   []string{"SEGMENTS=2", "READS=1", "RESTARTS=0"},
+			mutations: []string{"COUNT_EARLIER_REPLIES", "CONFIRM_WITH_OLD_SEGMENT"},
 		},
 	})
 }

@@ -52,11 +52,11 @@ var defectCases = []defectCase{
 		},
 	},
 	{
-		defect: defect.SkipLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
+		defect: defect.SkipConfirmation, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
 		injectFault: isolateLastWriter,
 	},
 	{
-		defect: defect.SkipReadLease, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
+		defect: defect.SkipReadConfirmation, promise: verify.PromiseSingleWriter, writerCount: 2, actions: []string{"failover"},
 		injectFault: isolateLastWriter,
 	},
 	{

@@ -44,7 +44,7 @@ var quickDefectCases = []defectCase{
 var slowDefectCases = []defectCase{
 	{defect.SkipIdentityCheck, "history", "wrong-resolution"},
 	{defect.SkipSeal, "failover", "partition,slow-catalog"},
-	{defect.SkipLease, "failover", "partition"},
+	{defect.SkipConfirmation, "failover", "partition"},
 	{defect.SkipFloorCheck, "collection", "slow-catalog,slow-network"},
 	{defect.SkipFloorRaise, "collection", "slow-catalog,slow-network"},
 	{defect.ReadRootsBeforeFloor, "collection", "slow-catalog"},

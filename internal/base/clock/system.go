@@ -13,7 +13,7 @@ import (
 type System struct{}
 
 // ReadMonotonic reads CLOCK_BOOTTIME. Go's own monotonic clock stops during a
-// suspend, which would extend a read lease.
+// suspend, which would make stamps stale.
 func (System) ReadMonotonic() Monotonic {
 	var reading unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &reading); err != nil {

@@ -28,6 +28,8 @@ type Step struct {
 	// Window holds the readings that may have been stale. The voters stepped within it.
 	Window Interval
 	Size   time.Duration
+	// IsLocal means that the voters saw no step: this machine's monotonic clock stood still or jumped.
+	IsLocal bool `cbor:"-"`
 }
 
 // GetEnd returns the first reading after the step.
@@ -42,6 +44,13 @@ type StepList []Step
 // AddStep returns l and a step with the next number.
 func (l StepList) AddStep(window Interval, size time.Duration) StepList {
 	return append(slices.Clip(l[max(0, len(l)-MaxStepCount+1):]), Step{Number: l.GetLastNumber() + 1, Window: window, Size: size})
+}
+
+// AddLocalStep is AddStep for a step with IsLocal.
+func (l StepList) AddLocalStep(window Interval, size time.Duration) StepList {
+	l = l.AddStep(window, size)
+	l[len(l)-1].IsLocal = true
+	return l
 }
 
 // GetLastNumber returns zero for an empty list.

@@ -14,8 +14,8 @@ const (
 	SkipLogSync            Name = "skip-log-sync"
 	SkipAsyncLogSync       Name = "skip-async-log-sync"
 	SkipSeal               Name = "skip-seal"
-	SkipLease              Name = "skip-lease"
-	SkipReadLease          Name = "skip-read-lease"
+	SkipConfirmation       Name = "skip-confirmation"
+	SkipReadConfirmation   Name = "skip-read-confirmation"
 	RestoreOffByOne        Name = "restore-off-by-one"
 )
 

@@ -53,7 +53,7 @@ type Volume struct {
 	Attachment *Attachment `cbor:",omitempty"`
 	// DetachCount changes with every detach request that keeps Epoch. It is zero after a node of an earlier release has rewritten the record.
 	DetachCount uint64 `cbor:",omitempty"`
-	// LeaseOutstanding means that a writer may still hold a read lease.
+	// LeaseOutstanding means that a writer of cluster version 2 may still hold a read lease.
 	LeaseOutstanding bool `cbor:",omitempty"`
 	// Segments is the unpublished part of the write log, oldest first.
 	Segments []Segment `cbor:",omitempty"`

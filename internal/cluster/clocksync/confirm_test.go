@@ -100,3 +100,49 @@ func TestBoundsAdaptToASlew(t *testing.T) {
 		})
 	}
 }
+
+// pauseMachines makes the clocks of names stand still for duration, in no time.
+func (f *fixture) pauseMachines(duration time.Duration, names ...id.Node) {
+	for _, name := range names {
+		f.clocks[name].wallError.Add(-int64(duration))
+		f.clocks[name].monotonicError.Add(-int64(duration))
+	}
+}
+
+func TestStepIsLocalUnlessTheVotersHaveSeenIt(t *testing.T) {
+	const pause = 20 * time.Second
+	local := clock.Step{Size: pause, IsLocal: true}
+	for name, test := range map[string]struct {
+		injectFault func(*fixture)
+		expected    []clock.Step
+	}{
+		"pause":                 {func(f *fixture) { f.pauseMachines(pause, "node") }, []clock.Step{local}},
+		"pause with a voter":    {func(f *fixture) { f.pauseMachines(pause, "node", "v0") }, []clock.Step{local}},
+		"jump":                  {func(f *fixture) { f.pauseMachines(-pause, "node") }, []clock.Step{{Size: -pause, IsLocal: true}}},
+		"step":                  {func(f *fixture) { f.stepVoters(voterNames, pause) }, []clock.Step{{Size: pause}}},
+		"pause of three voters": {func(f *fixture) { f.pauseMachines(pause, voterNames[:3]...) }, []clock.Step{{Size: -pause}}},
+		"pause with two voters down": {func(f *fixture) {
+			f.network.Isolate("v0")
+			f.network.Isolate("v1")
+			f.pauseMachines(pause, "node")
+		}, []clock.Step{local}},
+		"step during a pause": {func(f *fixture) {
+			f.stepVoters(voterNames, time.Hour)
+			f.pauseMachines(pause, "node")
+		}, []clock.Step{local, {Size: time.Hour}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t)
+				time.Sleep(time.Minute)
+				test.injectFault(f)
+				time.Sleep(time.Minute)
+				var actual []clock.Step
+				for _, step := range f.tracker.ListSteps(0) {
+					actual = append(actual, clock.Step{Size: step.Size.Round(time.Second), IsLocal: step.IsLocal})
+				}
+				require.Equal(t, test.expected, actual)
+			})
+		})
+	}
+}

@@ -23,6 +23,9 @@ type estimate struct {
 	measuredAt clock.Monotonic
 	// excessDrift is the rate difference to assume beyond nominalDrift.
 	excessDrift float64
+	// bootTime is the voter's wall clock minus its monotonic clock, if hasBootTime.
+	bootTime    clock.Timestamp
+	hasBootTime bool
 }
 
 // measureStep returns how far measured is from expected, or zero if that is no step. Slow probes

@@ -18,11 +18,18 @@ var (
 	estimateMethod = transport.Method{Code: 0x0002, Lane: transport.LaneRead, Name: "clock.estimate"}
 )
 
+// probeRequest asks for the monotonic clock too. A voter of cluster version 2 ignores it.
+var probeRequest = []byte{1}
+
 // RegisterServer makes endpoint answer probes with its wall clock. Every node
 // registers, because any node can become a voter.
 func RegisterServer(endpoint *transport.Endpoint, local clock.Local) {
-	endpoint.HandleInline(probeMethod, func(_ id.Node, _ []byte, responder transport.Responder) {
-		responder.Reply(binary.LittleEndian.AppendUint64(nil, uint64(local.ReadWall())))
+	endpoint.HandleInline(probeMethod, func(_ id.Node, request []byte, responder transport.Responder) {
+		reply := binary.LittleEndian.AppendUint64(make([]byte, 0, 2*timestampSize), uint64(local.ReadWall()))
+		if len(request) > 0 {
+			reply = binary.LittleEndian.AppendUint64(reply, uint64(local.ReadMonotonic()))
+		}
+		responder.Reply(reply)
 	})
 }
 
@@ -39,7 +46,7 @@ func (t *Tracker) handleEstimate(_ id.Node, _ []byte, responder transport.Respon
 // between the send and the receive, which bounds the offset on both sides.
 func (t *Tracker) probeVoter(ctx context.Context, voter id.Node, method transport.Method) (estimate, error) {
 	sentAt := t.config.Local.ReadMonotonic()
-	reply, err := t.config.Endpoint.Call(ctx, voter, method)
+	reply, err := t.config.Endpoint.Call(ctx, voter, method, probeRequest)
 	receivedAt := t.config.Local.ReadMonotonic()
 	if err != nil {
 		return estimate{}, err
@@ -49,12 +56,14 @@ func (t *Tracker) probeVoter(ctx context.Context, voter id.Node, method transpor
 	if roundTrip := receivedAt.Sub(sentAt); roundTrip > roundTimeout {
 		return estimate{}, fmt.Errorf("clock probe of %s took %s, limit %s", voter, roundTrip, roundTimeout)
 	}
-	if len(reply) != timestampSize {
-		return estimate{}, fmt.Errorf("clock reply from %s has %d bytes, expected %d", voter, len(reply), timestampSize)
+	if len(reply) != timestampSize && len(reply) != 2*timestampSize {
+		return estimate{}, fmt.Errorf("clock reply from %s has %d bytes, expected %d or %d", voter, len(reply), timestampSize, 2*timestampSize)
 	}
 	wall := clock.Timestamp(binary.LittleEndian.Uint64(reply))
-	return estimate{
-		interval:   clock.Interval{Earliest: wall, Latest: wall.Add(receivedAt.Sub(sentAt))},
-		measuredAt: receivedAt,
-	}, nil
+	sample := estimate{interval: clock.Interval{Earliest: wall, Latest: wall.Add(receivedAt.Sub(sentAt))}, measuredAt: receivedAt}
+	if len(reply) > timestampSize {
+		sample.bootTime = wall - clock.Timestamp(binary.LittleEndian.Uint64(reply[timestampSize:]))
+		sample.hasBootTime = true
+	}
+	return sample, nil
 }

@@ -5,6 +5,7 @@
 //     node keeps its last offset, and the error bound grows with the possible drift.
 //   - After the first synchronization, the node's own wall clock has no influence
 //     except as one of the voters.
+//   - A step is local if the voters' monotonic clocks show that only this machine's clock has deviated.
 //   - A listed step's window starts no later than the last round that excluded the step.
 package clocksync
 
@@ -62,6 +63,7 @@ type Tracker struct {
 	// certainAt is the start of the last round whose median no unreachable voter could have moved.
 	certainAt clock.Monotonic
 	drift     driftMeter
+	witnesses stepWitnesses
 }
 
 // trackedMedian changes as a whole, so that no reading misses a listed step.
@@ -74,7 +76,7 @@ type trackedMedian struct {
 // NewTracker returns a tracker that is not yet synchronized.
 func NewTracker(config Config) *Tracker {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	t := &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1)}
+	t := &Tracker{config: config, synchronized: make(chan struct{}), roundLock: semaphore.NewWeighted(1), witnesses: stepWitnesses{}}
 	config.Endpoint.HandleInline(estimateMethod, t.handleEstimate)
 	return t
 }
@@ -144,9 +146,11 @@ func (t *Tracker) measureMedian(ctx context.Context) {
 		expected := t.readVotersClusterTime(ctx, estimates)
 		median, _ = computeMedian(estimates, voterCount, expected, t.config.Local.ReadMonotonic())
 	}
-	if isNewOffset := t.storeMedian(median); isNewOffset || isCertain {
+	isNewOffset := t.storeMedian(median)
+	if isNewOffset || isCertain {
 		t.certainAt = start
 	}
+	t.witnesses.addRound(t.voters, isNewOffset)
 	t.confirmedAt.Store(&start)
 }
 
@@ -216,15 +220,28 @@ func (t *Tracker) storeMedian(median estimate) (isNewOffset bool) {
 	expected := previous.extrapolateTo(median.measuredAt)
 	step, steps := measureStep(expected, median.interval), previous.steps
 	if step != 0 {
-		steps = steps.AddStep(clock.Interval{Earliest: previous.extrapolateTo(t.certainAt).Earliest, Latest: expected.Latest}, step)
+		steps = t.addSteps(steps, previous.extrapolateTo(t.certainAt).Earliest, expected, median.interval)
 	}
 	t.median.Store(&trackedMedian{estimate: median, steps: steps})
-	if step != 0 {
-		t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", step)
-	}
 	if t.drift.excess > 0 && !wasDrifting {
 		t.config.Logger.Warn("this machine's clock and cluster time run at different rates, which delays writes; check the time daemons",
 			"parts_per_million", int(t.drift.lastRate*1e6))
 	}
 	return step != 0
+}
+
+// addSteps explains the difference between expected and measured by a local step, one of cluster time, or both.
+func (t *Tracker) addSteps(steps clock.StepList, windowStart clock.Timestamp, expected, measured clock.Interval) clock.StepList {
+	window, size := clock.Interval{Earliest: windowStart, Latest: expected.Latest}, measureStep(expected, measured)
+	if lag, margin := t.witnesses.measureLocalLag(t.config.Endpoint.GetSelf(), t.voters); lag != 0 {
+		remainder := measureStep(clock.Interval{Earliest: expected.Earliest.Add(lag - margin), Latest: expected.Latest.Add(lag + margin)}, measured)
+		t.config.Logger.Warn("this machine's clock stood still or jumped; a paused virtual machine causes that", "lag", size-remainder)
+		steps = steps.AddLocalStep(window, size-remainder)
+		window.Latest, size = window.Latest.Add(max(size-remainder, 0)), remainder
+	}
+	if size == 0 {
+		return steps
+	}
+	t.config.Logger.Warn("cluster time was stepped; check the voters' clocks", "step", size)
+	return steps.AddStep(window, size)
 }

@@ -19,7 +19,7 @@ import (
 // simulatedClock follows the time of the synctest bubble, with an error in its wall clock.
 type simulatedClock struct {
 	clocktest.Virtual
-	wallError atomic.Int64
+	wallError, monotonicError atomic.Int64
 	// slew, if set, returns a further error at a true time.
 	slew atomic.Pointer[func(time.Time) time.Duration]
 }
@@ -30,6 +30,10 @@ func (c *simulatedClock) ReadWall() clock.Timestamp {
 		now = now.Add((*slew)(now))
 	}
 	return clock.FromTime(now).Add(time.Duration(c.wallError.Load()))
+}
+
+func (c *simulatedClock) ReadMonotonic() clock.Monotonic {
+	return c.Virtual.ReadMonotonic().Add(time.Duration(c.monotonicError.Load()))
 }
 
 var voterNames = []id.Node{"v0", "v1", "v2", "v3", "v4"}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
@@ -16,7 +15,7 @@ import (
 type memberSet uint8
 
 // activeSegment is a Writer's view of the segment that it appends to. Writer.mutex
-// guards it, except for id, first and members, in which only isSealed changes.
+// guards it, except for id, first, confirmRequest and members, in which only isSealed changes.
 type activeSegment struct {
 	id        id.Segment
 	first     id.Sequence
@@ -25,8 +24,9 @@ type activeSegment struct {
 	members []*member
 	// hasTimedOut is a reason for a replacement that ends when the member answers.
 	needsReplacement, hasTimedOut bool
-	// nextLeaseRequest is the earliest time for another round of lease requests.
-	nextLeaseRequest clock.Monotonic
+	// confirmers have answered the last confirmation round first, so the next one asks them.
+	confirmers     memberSet
+	confirmRequest []byte
 }
 
 type member struct {
@@ -42,7 +42,8 @@ type member struct {
 func (m *member) getBit() memberSet { return 1 << m.index }
 
 func (c *Client) newActiveSegment(segment catalog.Segment, first id.Sequence, snapshot *membership.Snapshot) *activeSegment {
-	active := &activeSegment{id: segment.ID, first: first, startTime: time.Now()}
+	active := &activeSegment{id: segment.ID, first: first, startTime: time.Now(), confirmers: 1<<quorumSize - 1}
+	active.confirmRequest = appendPosition(nil, position{segment: segment.ID})
 	for index, listed := range segment.Members {
 		added := &member{Member: listed, index: index}
 		added.selectedAs, _ = snapshot.GetNode(listed.Node)

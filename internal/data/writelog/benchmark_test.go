@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -76,7 +77,8 @@ func (c *benchmarkCluster) startNode(entry membership.Node, isBuffered bool) {
 		node.endpoint.Close()
 		assert.NoError(c.b, store.Close())
 	})
-	writelog.NewServer(writelog.ServerConfig{Endpoint: node.endpoint, Store: store, Boot: entry.Boot, Catalog: c.catalog})
+	client := writelog.NewClient(writelog.ClientConfig{Endpoint: node.endpoint, Catalog: c.catalog, Members: c.members, Clock: new(clocktest.Shifted)})
+	writelog.NewServer(writelog.ServerConfig{Endpoint: node.endpoint, Store: store, Boot: entry.Boot, Catalog: c.catalog, Client: client})
 	listener := node.port.Mux.Listen(pki.ServiceData, pki.RoleNode)
 	go func() { _ = node.endpoint.Serve(listener) }()
 	c.nodes[entry.Name] = node
@@ -94,7 +96,7 @@ func (c *benchmarkCluster) measureWrites(
 	starts, latencies := make([]time.Time, b.N), make([]time.Duration, 0, b.N)
 	publishes, lastPublish := make(chan id.Sequence, 1024), time.Now()
 	writer, err := writelog.NewClient(writelog.ClientConfig{
-		Endpoint: c.nodes["node0"].endpoint, Catalog: c.catalog, Members: c.members, Policy: policy,
+		Endpoint: c.nodes["node0"].endpoint, Catalog: c.catalog, Members: c.members, Policy: policy, Clock: new(clocktest.Shifted),
 	}).OpenWriter(b.Context(), volume, writelog.Callbacks{
 		OnDurable: func(through id.Sequence) {
 			now := time.Now()

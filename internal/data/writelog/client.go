@@ -38,13 +38,13 @@ func (p SendPolicy) Validate() error {
 	return nil
 }
 
-// ClientConfig configures a Client. Endpoint, Catalog and Members are required.
+// ClientConfig configures a Client. Endpoint, Catalog, Members and Clock are required.
 type ClientConfig struct {
 	Endpoint *transport.Endpoint
 	Catalog  *catalog.Catalog
 	Members  membership.View
-	// Clock defaults to clock.System.
-	Clock      clock.Local
+	// Clock is the one that stamps the requests.
+	Clock      clock.Tracker
 	Policy     SendPolicy
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -55,23 +55,26 @@ type Client struct {
 	endpoint *transport.Endpoint
 	catalog  *catalog.Catalog
 	members  membership.View
-	clock    clock.Local
+	clock    clock.Tracker
 	policy   SendPolicy
 	logger   *slog.Logger
 	metrics  clientMetrics
 	waits    waitRegistry
+	ownLogs  ownLogs
 
 	pipeline       pipeline
+	confirmations  confirmationQueue
 	trackers       [batchKindCount]*peerlatency.Tracker
 	fourthCopyGain fourthCopyGain
 }
 
 type clientMetrics struct {
-	commitSeconds  prometheus.Histogram
-	appends        prometheus.Counter
-	hedgedSends    prometheus.Counter
-	openedSegments prometheus.Counter
-	recoveries     prometheus.Counter
+	commitSeconds                   prometheus.Histogram
+	appends                         prometheus.Counter
+	hedgedSends                     prometheus.Counter
+	openedSegments                  prometheus.Counter
+	recoveries                      prometheus.Counter
+	confirmationRounds, clockChecks prometheus.Counter
 }
 
 // NewClient returns the client of one node.
@@ -81,7 +84,8 @@ func NewClient(config ClientConfig) *Client {
 		endpoint: config.Endpoint,
 		catalog:  config.Catalog,
 		members:  config.Members,
-		clock:    cmp.Or[clock.Local](config.Clock, clock.System{}),
+		clock:    config.Clock,
+		ownLogs:  ownLogs{running: map[id.Volume]*Writer{}, stopped: map[id.Volume]uncheckedStamps{}},
 		policy:   config.Policy,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics: clientMetrics{
@@ -98,11 +102,18 @@ func NewClient(config ClientConfig) *Client {
 			openedSegments: factory.NewCounter(prometheus.CounterOpts{
 				Name: "varve_writelog_opened_segments_total", Help: "Segments that this node's writers opened.",
 			}),
+			confirmationRounds: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_confirmation_rounds_total", Help: "Rounds in which members were asked to confirm a writer for its reads.",
+			}),
+			clockChecks: factory.NewCounter(prometheus.CounterOpts{
+				Name: "varve_writelog_clock_checks_total", Help: "Checks of this node's clock after a late append or a member's different time.",
+			}),
 			recoveries: factory.NewCounter(prometheus.CounterOpts{
 				Name: "varve_writelog_recoveries_total", Help: "Logs that this node sealed and closed.",
 			}),
 		},
 	}
+	c.confirmations.startRoundsFunc = c.confirmations.startRounds
 	for kind, policy := range hedgePolicies {
 		c.trackers[kind] = peerlatency.NewTracker(policy)
 	}

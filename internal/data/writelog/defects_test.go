@@ -10,7 +10,7 @@ import (
 
 func TestRandomFaultsDetectSeededDefects(t *testing.T) {
 	const maxSeedCount = 1000
-	for _, name := range []defect.Name{defect.AcknowledgeAtTwoCopies, defect.SkipLogSync, defect.SkipSeal, defect.SkipLease} {
+	for _, name := range []defect.Name{defect.AcknowledgeAtTwoCopies, defect.SkipLogSync, defect.SkipSeal, defect.SkipConfirmation} {
 		t.Run(string(name), func(t *testing.T) {
 			defect.Enable(t, name)
 			for seed := range uint64(maxSeedCount) {

@@ -85,7 +85,7 @@ func (w *Writer) planRetriesLocked(calls []appendCall, failed *transmission, now
 		if missingCount <= 0 {
 			break
 		}
-		calls = append(calls, failed.planCall(spare.member, now))
+		calls = append(calls, w.planCallLocked(failed, spare.member, now))
 		w.client.metrics.hedgedSends.Inc()
 		if spare.condition != peerlatency.Stalled {
 			missingCount--
@@ -127,7 +127,7 @@ func (w *Writer) planHedgesLocked(calls []appendCall, late *transmission, now ti
 		if !isPaid {
 			break
 		}
-		calls = append(calls, late.planCall(spare.member, now))
+		calls = append(calls, w.planCallLocked(late, spare.member, now))
 		w.client.metrics.hedgedSends.Inc()
 	}
 	return calls

@@ -2,6 +2,7 @@ package writelog_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/writelog"
@@ -20,11 +20,6 @@ import (
 
 // All durations in these tests are in the virtual time of a synctest bubble.
 const testTimeout = 2 * time.Minute
-
-// virtualClock reads the time of the enclosing synctest bubble.
-type virtualClock struct{ clock.System }
-
-func (virtualClock) ReadMonotonic() clock.Monotonic { return clock.Monotonic(time.Now().UnixNano()) }
 
 // fixture is a cluster with one volume.
 type fixture struct {
@@ -38,7 +33,6 @@ func runWithConfig(t *testing.T, config writelogtest.Config, test func(*testing.
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		config.Clock = virtualClock{}
 		cluster := writelogtest.NewCluster(t, config)
 		volume, err := cluster.Catalog.CreateVolume(ctx, catalog.Volume{Name: "data", SizeBytes: 1 << 30})
 		require.NoError(t, err)
@@ -133,10 +127,11 @@ func (f *fixture) readPayloads(node id.Node, volume catalog.Volume) []string {
 // testWriter records the callbacks of a Writer.
 type testWriter struct {
 	*writelog.Writer
-	fixture      *fixture
-	durable      atomic.Uint64
-	destageCount atomic.Int64
-	fenceErr     atomic.Pointer[error]
+	fixture                  *fixture
+	durable                  atomic.Uint64
+	destageCount, checkCount atomic.Int64
+	isCheckFailing           atomic.Bool
+	fenceErr                 atomic.Pointer[error]
 }
 
 func (f *fixture) openWriter(node id.Node) *testWriter {
@@ -147,6 +142,13 @@ func (f *fixture) openWriter(node id.Node) *testWriter {
 		OnDurable:       func(through id.Sequence) { assert.Less(f.t, w.durable.Swap(uint64(through)), uint64(through)) },
 		OnFenced:        func(err error) { assert.Nil(f.t, w.fenceErr.Swap(&err)) },
 		OnDestageNeeded: func() { w.destageCount.Add(1) },
+		RecordStaleStamps: func(context.Context) error {
+			if w.isCheckFailing.Load() {
+				return errors.New("the catalog is unreachable")
+			}
+			w.checkCount.Add(1)
+			return nil
+		},
 	})
 	require.NoError(f.t, err)
 	f.t.Cleanup(w.Abort)

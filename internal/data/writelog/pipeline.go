@@ -13,7 +13,7 @@ const (
 	// commitMemory is how long after a commit the bulk batches of its node stay limited.
 	commitMemory = time.Second
 	// A bulk batch waits while its node has this many bulk bytes in flight: if the node
-	// has no recent commit, if a commit is queued behind the batch, and otherwise.
+	// has no recent commit, if a commit is queued behind the batch or such a batch has overtaken it, and otherwise.
 	unsharedBulkWindow = 8 << 20
 	urgentBulkWindow   = 2 << 20
 	sharedBulkWindow   = 256 << 10
@@ -35,7 +35,9 @@ type pipeline struct {
 	inFlight                        pipelineShare
 	// bulkBatchCount orders the turns of the waiting Writers.
 	bulkBatchCount uint64
-	waiting        []*Writer
+	// overtakeCount counts the bulk batches that only urgentBulkWindow has admitted.
+	overtakeCount uint64
+	waiting       []*Writer
 }
 
 // pipelineShare is what a batch holds until it has a quorum, is late, or is abandoned.
@@ -46,6 +48,9 @@ type pipelineTurn struct {
 	isWaiting bool
 	// lastBulkBatch is the value of pipeline.bulkBatchCount after the Writer's last bulk batch.
 	lastBulkBatch uint64
+	// While isDelayed, the Writer's next bulk batch has waited since pipeline.overtakeCount had the value overtakeCount.
+	isDelayed     bool
+	overtakeCount uint64
 }
 
 // round is one pass over the Writers. Only its first batch that could still grow needs room in the pipeline.
@@ -79,17 +84,27 @@ func (p *pipeline) admitBatch(w *Writer, next *batch, current *round, now time.T
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	bulkWindow := unsharedBulkWindow
-	if w.queue.lastCommit >= next.first {
+	bulkWindow, isUrgent := unsharedBulkWindow, w.queue.lastCommit >= next.first
+	switch {
+	case isUrgent:
 		bulkWindow, p.lastCommitTime = urgentBulkWindow, now
-	} else if now.Sub(p.lastCommitTime) < commitMemory {
+	case now.Sub(p.lastCommitTime) >= commitMemory:
+	case w.turn.isDelayed && w.turn.overtakeCount < p.overtakeCount: // Urgent batches could keep the smaller window full forever.
+		bulkWindow = urgentBulkWindow
+	default:
 		bulkWindow = sharedBulkWindow
 	}
 	if share.bulkBytes > 0 && p.inFlight.bulkBytes >= bulkWindow || share.roundCount > 0 && p.inFlight.roundCount >= maxRoundCount && p.isLoadedLocked() {
 		if !w.turn.isWaiting {
 			w.turn.isWaiting, p.waiting = true, append(p.waiting, w)
 		}
+		if share.bulkBytes > 0 && !w.turn.isDelayed {
+			w.turn.isDelayed, w.turn.overtakeCount = true, p.overtakeCount
+		}
 		return pipelineShare{}, false
+	}
+	if w.turn.isDelayed = false; isUrgent && share.bulkBytes > 0 && p.inFlight.bulkBytes >= sharedBulkWindow {
+		p.overtakeCount++
 	}
 	p.inFlight.addShare(share)
 	current.isAdmitted = current.isAdmitted || share.roundCount > 0

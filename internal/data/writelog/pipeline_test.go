@@ -247,3 +247,25 @@ func TestFourthCopyIsSentOnlyAtLightLoadWithJitter(t *testing.T) {
 		})
 	}
 }
+
+func TestBulkBatchesBeforeCommitsDoNotStarveAnotherVolume(t *testing.T) {
+	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
+		const roundTrip, depth = 4 * time.Millisecond, 48
+		writers, smallPayload := f.openWriters(7), strings.Repeat("s", 16<<10)
+		f.setRoundTrip(roundTrip)
+		large, lastSequences, largeTime := writers[6], make([]id.Sequence, len(writers)), time.Now()
+		for range 400 {
+			for index, writer := range writers[:6] {
+				for lastSequences[index] < writer.getDurable()+depth {
+					lastSequences[index] = writer.Append([]byte(smallPayload))
+				}
+				writer.Dispatch()
+			}
+			if large.getDurable() == lastSequences[6] {
+				lastSequences[6], largeTime = large.startRequest(bulkPayload[:128<<10]), time.Now()
+			}
+			time.Sleep(roundTrip / 40)
+			require.Less(t, time.Since(largeTime), 4*roundTrip)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package writelog
 import (
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/store/logstore"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
@@ -42,6 +43,8 @@ type batch struct {
 	isContinued bool
 	// class is ClassBulk if all of the batch's requests have it.
 	class scheduling.Class
+	// clockStep is the last step of the clock that preceded the stamp of the first request.
+	clockStep clock.StepNumber
 	// isFinal means that no request may be added. A batch is final once it has been sent.
 	isFinal bool
 	// transmission is the batch's state in the active segment, if it has been sent there.
@@ -60,8 +63,12 @@ func (b *batch) getKind() batchKind {
 }
 
 // encodeRequest returns the parts of an append request, without copying the payloads.
-func (b *batch) encodeRequest(durable position) [][]byte {
-	header := make([]byte, 0, appendHeaderSize)
+// With a deadline, it is one of timedAppendMethods.
+func (b *batch) encodeRequest(durable position, deadline clock.Timestamp) [][]byte {
+	header := make([]byte, 0, timestampSize+appendHeaderSize)
+	if deadline != 0 {
+		header = byteOrder.AppendUint64(header, uint64(deadline))
+	}
 	header = appendBatchHeader(header, durable, logstore.Batch{First: b.first, Count: uint32(len(b.payloads)), Continued: b.isContinued})
 	parts := append(make([][]byte, 0, 2+len(b.payloads)), header, b.descriptors)
 	return append(parts, b.payloads...)
@@ -74,7 +81,9 @@ type batchQueue struct {
 	lastCommit id.Sequence
 	// depthScore rises with each request that finds a long queue, and falls with any other.
 	depthScore int
-	batches    []*batch
+	// clockStep is that of the latest request.
+	clockStep clock.StepNumber
+	batches   []*batch
 	// The first sentCount batches have been sent to the active segment. The first
 	// committedCount have a quorum, but belong to a request that is not yet durable.
 	committedCount, sentCount int
@@ -127,7 +136,7 @@ func (q *batchQueue) addBatch() *batch {
 	if count := len(q.batches); count > 0 {
 		q.batches[count-1].isFinal = true
 	}
-	added := &batch{first: q.next, class: scheduling.ClassBulk}
+	added := &batch{first: q.next, class: scheduling.ClassBulk, clockStep: q.clockStep}
 	q.batches = append(q.batches, added)
 	return added
 }

@@ -23,7 +23,7 @@ const (
 
 // Recover seals and closes the open segments of volume, and returns its record with
 // no open segment. The log then contains every acknowledged request, and its writer
-// can no longer commit to those segments or renew a lease from them.
+// can no longer commit to those segments or confirm a read with them.
 //
 // Recover does not change the epoch. It returns ErrFenced if another node has, and
 // ErrDataLost if three members have lost their storage. While too few members
@@ -68,7 +68,7 @@ func (c *Client) recoverRevision(ctx context.Context, volume catalog.Volume, wai
 	var segments []*sealedSegment
 	for _, segment := range listOpenSegments(volume) {
 		segments = append(segments, &sealedSegment{
-			Segment: segment, acceptsLoss: recordLoss != nil,
+			Segment: segment, volume: volume.ID, acceptsLoss: recordLoss != nil,
 			replies: map[id.Node]logstore.SealState{}, integrities: map[catalog.Member]logstore.Integrity{},
 		})
 	}
@@ -172,7 +172,7 @@ func (c *Client) repeatOutdatedSeals(ctx context.Context, incomplete []sealReply
 }
 
 func (c *Client) sealMember(ctx context.Context, segment *sealedSegment, member catalog.Member, replies chan<- sealReply) {
-	request := sealRequest{Segment: segment.ID, Boot: member.Boot, IsSalvage: segment.acceptsLoss}
+	request := sealRequest{Segment: segment.ID, Boot: member.Boot, Volume: segment.volume, IsSalvage: segment.acceptsLoss}
 	reply := sealReply{segment: segment, member: member}
 	err := retry.UntilSuccess(ctx, func() (err error) {
 		reply.process = c.getRegisteredMember(member.Node)

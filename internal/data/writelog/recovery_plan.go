@@ -14,6 +14,7 @@ import (
 // sealedSegment is an open segment with the seal replies received so far.
 type sealedSegment struct {
 	catalog.Segment
+	volume  id.Volume
 	replies map[id.Node]logstore.SealState
 	// integrities is by member, because a node can have two entries after renameMisdirectedMembers.
 	integrities map[catalog.Member]logstore.Integrity
@@ -44,7 +45,6 @@ func (s *sealedSegment) addReply(member catalog.Member, state logstore.SealState
 // replies already include every record that a quorum has synced or can still sync.
 func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id.Node, error) {
 	var awaited, lost []id.Node
-	completeCount := 0
 	for _, member := range s.Members {
 		integrity, hasReplied := s.integrities[member]
 		switch {
@@ -52,17 +52,26 @@ func (s *sealedSegment) listAwaitedMembers(isDestroyed func(id.Node) bool) ([]id
 			awaited = append(awaited, member.Node)
 		case !hasReplied || integrity == logstore.IntegrityLost:
 			lost = append(lost, member.Node)
-		case integrity == logstore.IntegrityComplete:
-			completeCount++
 		}
 	}
-	if completeCount > len(s.Members)-quorumSize {
+	if s.hasCompleteProof() {
 		return nil, nil
 	}
 	if len(lost) >= quorumSize && !s.acceptsLoss {
 		return nil, fmt.Errorf("%w: members %v of segment %s have lost their storage; first repair the disk of any that had read errors at its start", ErrDataLost, lost, s.ID)
 	}
 	return awaited, nil
+}
+
+// hasCompleteProof reports whether every quorum includes a member with a complete reply.
+func (s *sealedSegment) hasCompleteProof() bool {
+	completeCount := 0
+	for _, member := range s.Members {
+		if s.integrities[member] == logstore.IntegrityComplete {
+			completeCount++
+		}
+	}
+	return completeCount > max(0, len(s.Members)-quorumSize)
 }
 
 func (s *sealedSegment) listUnansweredMembers() []id.Node {
@@ -148,8 +157,12 @@ func assignRanges(segments []*sealedSegment, published id.Sequence) error {
 func findPrefixEnd(segments []*sealedSegment, start id.Sequence) id.Sequence {
 	var runs []logstore.Run
 	for _, segment := range segments {
+		hasCompleteProof := segment.hasCompleteProof()
 		for _, reply := range segment.replies {
-			runs = append(runs, reply.Runs...)
+			// The writer's own member may have records whose stamps no other machine has checked.
+			if !hasCompleteProof || reply.Integrity == logstore.IntegrityComplete {
+				runs = append(runs, reply.Runs...)
+			}
 		}
 	}
 	slices.SortFunc(runs, func(a, b logstore.Run) int { return cmp.Compare(a.First, b.First) })

@@ -36,13 +36,12 @@ func TestDeposedWriterIsRefusedByMembersThatForgotTheSeal(t *testing.T) {
 				f.GetNode("node0").CatalogStore.SetUnavailable(true)
 				require.Equal(t, []string{"a"}, f.takeOver("node1"))
 				f.publishThrough(1)
-				time.Sleep(writelog.LeaseWait)
 				for _, node := range f.Names[1:] {
 					forgetSeal(f, node)
 				}
 				writer.startRequest("refused")
 				time.AfterFunc(time.Minute, func() { f.GetNode("node0").CatalogStore.SetUnavailable(false) })
-				require.ErrorIs(t, writer.AcquireLease(f.ctx), writelog.ErrFenced)
+				require.ErrorIs(t, writer.confirmRead(testTimeout), writelog.ErrFenced)
 				writer.waitUntilFenced()
 				require.EqualValues(t, 1, writer.getDurable())
 			})
@@ -67,7 +66,7 @@ func TestDisconnectedWriterResumesAfterRecoveryUnderItsEpoch(t *testing.T) {
 
 		f.Network.Heal()
 		writer.waitUntilDurable(sequence)
-		require.NoError(t, writer.AcquireLease(f.ctx))
+		require.NoError(t, writer.confirmRead(testTimeout))
 		require.Equal(t, []string{"local"}, f.takeOver("node2"))
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/rpc/transport"
@@ -148,7 +147,7 @@ func (c *Client) prepareSegment(
 	boots, err := callHedged(ctx, candidates, policy, func(ctx context.Context, node id.Node) (id.Boot, error) {
 		return transport.CallTyped[openRequest, id.Boot](ctx, c.endpoint, node, openMethod, request)
 	})
-	segment := catalog.Segment{ID: request.Segment, Verified: snapshot.GetClusterVersion() >= version.Cluster2}
+	segment := catalog.Segment{ID: request.Segment, Verified: true}
 	for _, node := range candidates {
 		if boot, isOpen := boots[node]; isOpen {
 			segment.Members = append(segment.Members, catalog.Member{Node: node, Boot: boot})

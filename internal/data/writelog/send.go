@@ -6,25 +6,27 @@ import (
 	"slices"
 	"time"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/rpc/peerlatency"
 	"github.com/varve-storage/varve/internal/store/logstore"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
 // transmission is the replication of one batch to one segment. Writer.mutex guards
-// all fields but segment, kind and parts, which are immutable.
+// all fields but segment, kind and class, which are immutable.
 type transmission struct {
 	segment *activeSegment
 	kind    batchKind
 	class   scheduling.Class
-	parts   [][]byte
-	share   pipelineShare
+	batch   *batch
+	// request was encoded at encodeTime.
+	request    appendRequest
+	encodeTime time.Time
+	ticket     Ticket
+	share      pipelineShare
 	// isFromDeepQueue is the result of batchQueue.isDeep at startTime.
-	isFromDeepQueue bool
-	// leaseStart is startTime on the clock of leases.
-	leaseStart            clock.Monotonic
+	isFromDeepQueue       bool
 	startTime, quorumTime time.Time
 	// retryTime is the earliest time at which a member that has failed gets the batch again.
 	retryTime time.Time
@@ -51,13 +53,17 @@ func (t *transmission) takeShare() (share pipelineShare) {
 type appendCall struct {
 	transmission *transmission
 	member       *member
+	request      appendRequest
 }
 
-func (t *transmission) planCall(target *member, now time.Time) appendCall {
+func (w *Writer) planCallLocked(t *transmission, target *member, now time.Time) appendCall {
+	if !t.encodeTime.Equal(now) {
+		t.request, t.encodeTime = w.encodeRequestLocked(t.batch), now
+	}
 	t.sent |= target.getBit()
 	t.pending |= target.getBit()
 	t.requests[target.index] = target.peers[t.kind].StartRequest(now)
-	return appendCall{t, target}
+	return appendCall{t, target, t.request}
 }
 
 // Dispatch sends the queued requests without blocking. Those that do not fit
@@ -79,8 +85,8 @@ func (w *Writer) sendBatches(current *round) {
 			break
 		}
 		w.queue.markSent(&transmission{
-			segment: w.segment, kind: next.getKind(), class: next.class, parts: next.encodeRequest(position{w.segment.id, w.queue.durable}),
-			share: share, leaseStart: w.client.clock.ReadMonotonic(), startTime: now, isFromDeepQueue: w.queue.isDeep(),
+			segment: w.segment, kind: next.getKind(), class: next.class, batch: next,
+			share: share, ticket: w.confirmer.takeTicket(), startTime: now, isFromDeepQueue: w.queue.isDeep(),
 		})
 		calls = w.planFirstCallsLocked(calls, next.transmission)
 	}
@@ -101,14 +107,14 @@ func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission)
 			started.preferred |= target.getBit()
 		}
 		if index < quorumSize || index < sendCount && target.condition == peerlatency.Responsive {
-			calls = append(calls, started.planCall(target.member, now))
+			calls = append(calls, w.planCallLocked(started, target.member, now))
 		}
 	}
 	needsProbe := func(spare rankedMember) bool {
 		return started.sent&spare.getBit() == 0 && !spare.isSealed && spare.peers[smallBatch].MeasureIdleTime(now) >= probeInterval
 	}
 	if index := slices.IndexFunc(ranked, needsProbe); index >= 0 && started.kind == smallBatch && w.client.policy.SmallSendCount == 0 {
-		calls = append(calls, started.planCall(ranked[index].member, now))
+		calls = append(calls, w.planCallLocked(started, ranked[index].member, now))
 	}
 	w.checkMemberTimeoutsLocked(now)
 	w.scheduleHedgeLocked(now, w.client.trackers[smallBatch].GetHedgeDelay())
@@ -117,14 +123,21 @@ func (w *Writer) planFirstCallsLocked(calls []appendCall, started *transmission)
 
 func (w *Writer) sendCalls(calls []appendCall) {
 	for _, call := range calls {
-		method := appendMethods[call.transmission.kind].WithClass(call.transmission.class)
-		err := w.client.endpoint.Send(call.member.Node, method, func(reply []byte, err error) {
+		method := timedAppendMethods[call.transmission.kind]
+		if call.request.sentAt == 0 {
+			method = appendMethods[call.transmission.kind]
+		}
+		err := w.client.endpoint.Send(call.member.Node, method.WithClass(call.transmission.class), func(encoded []byte, err error) {
+			reply := decodeAppendReply(encoded)
+			if err == nil && call.request.sentAt != 0 {
+				err = w.client.checkMemberTime(reply.time, call.request.sentAt)
+			}
 			if err != nil {
 				w.handleFailure(call, err)
 			} else {
-				w.handleAcknowledgement(call, len(reply) > 0)
+				w.handleAcknowledgement(call, reply.isShortOfSpace)
 			}
-		}, call.transmission.parts...)
+		}, call.request.parts...)
 		if err != nil {
 			w.handleFailure(call, err)
 		}
@@ -151,7 +164,7 @@ func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
 		w.mutex.Unlock()
 		return
 	}
-	w.extendLeaseLocked(current.leaseStart)
+	confirmed := w.confirmThroughLocked(current.ticket)
 	w.queue.advanceDurable()
 	if len(w.queue.listInFlight()) == 0 {
 		w.cancelHedgeLocked()
@@ -163,6 +176,7 @@ func (w *Writer) handleAcknowledgement(call appendCall, isShortOfSpace bool) {
 		w.Dispatch()
 	}
 	w.reportDurable()
+	notifyWaiters(confirmed, nil)
 }
 
 // countCopyLocked records an acknowledgement and reports whether it completed a quorum.
@@ -187,10 +201,13 @@ func (w *Writer) handleFailure(call appendCall, err error) {
 	var calls []appendCall
 	now, failed, isSealed := time.Now(), call.transmission, errors.Is(err, logstore.ErrSealed)
 	w.mutex.Lock()
-	if isSealed { // The member may still serve the other volumes.
-		failed.requests[call.member.index].RecordCancellation()
-	} else {
-		failed.requests[call.member.index].RecordFailure(now)
+	switch request := &failed.requests[call.member.index]; {
+	case isSealed: // The member may still serve the other volumes.
+		request.RecordCancellation()
+	case errors.Is(err, errClockMismatch):
+		request.RecordReply(now)
+	default:
+		request.RecordFailure(now)
 	}
 	isRelevant := w.finishCallLocked(call)
 	switch {
@@ -201,7 +218,12 @@ func (w *Writer) handleFailure(call appendCall, err error) {
 		w.noteSpaceShortageLocked()
 	}
 	if isRelevant && !failed.hasQuorum() {
-		failed.retryTime = now.Add(retryInterval)
+		if errors.Is(err, errClockMismatch) {
+			notify.Send(w.wakeClockCheck)
+		}
+		if call.request.sentAt == 0 || failed.batch.getEnd() > w.checkedEnd { // Otherwise the next request has no deadline.
+			failed.retryTime = now.Add(retryInterval)
+		}
 		calls = w.planRetriesLocked(calls, failed, now)
 	}
 	w.mutex.Unlock()
@@ -215,6 +237,7 @@ func (w *Writer) abandonTransmissionsLocked() {
 		share.addShare(inFlight.transmission.takeShare())
 	}
 	w.cancelHedgeLocked()
+	w.abandonConfirmationRoundLocked()
 	if share != (pipelineShare{}) {
 		go w.client.pipeline.releaseShare(share)
 	}

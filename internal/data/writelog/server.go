@@ -3,6 +3,7 @@ package writelog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type ServerConfig struct {
 	// Boot must equal the boot ID that Store was opened with.
 	Boot    id.Boot
 	Catalog *catalog.Catalog
+	// Client is that of the same node.
+	Client *Client
 	// SweepInterval is the time between searches for abandoned segments. The default is 10 s.
 	SweepInterval time.Duration
 	// Scheduler, if set, is told of each append.
@@ -50,8 +53,11 @@ func NewServer(config ServerConfig) *Server {
 	config.SweepInterval = cmp.Or(config.SweepInterval, defaultSweepInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, store: config.Store, startCommitFunc: config.Store.StartCommit}
-	config.Endpoint.HandleInline(appendMethod, s.handleAppend)
-	s.registerPositionHandler(leaseMethod, s.handleLease)
+	config.Endpoint.HandleInline(appendMethod, func(_ id.Node, message []byte, responder transport.Responder) {
+		s.storeBatch(message, responder, false)
+	})
+	config.Endpoint.HandleInline(timedAppendMethods[smallBatch], s.handleTimedAppend)
+	s.registerPositionHandler(confirmMethod, s.handleConfirm)
 	s.registerPositionHandler(trimMethod, s.handleTrim)
 	s.registerPositionHandler(dropMethod, s.handleDrop)
 	transport.HandleTyped(config.Endpoint, openMethod, s.handleOpen)
@@ -62,7 +68,18 @@ func NewServer(config ServerConfig) *Server {
 	return s
 }
 
-func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Responder) {
+func (s *Server) handleTimedAppend(_ id.Node, message []byte, responder transport.Responder) {
+	switch {
+	case len(message) < timestampSize:
+		responder.Fail(fmt.Errorf("%w: length %d is below %d", errMalformed, len(message), timestampSize))
+	case s.config.Client.clock.ReadInterval().Earliest > decodeTimestamp(message):
+		responder.Fail(errClockMismatch)
+	default:
+		s.storeBatch(message[timestampSize:], responder, true)
+	}
+}
+
+func (s *Server) storeBatch(message []byte, responder transport.Responder, isTimed bool) {
 	durable, batch, err := decodeAppendRequest(message)
 	batch.IsBulk = responder.GetClass() == scheduling.ClassBulk
 	scheduling.NoteRequest(!batch.IsBulk && batch.First == durable.sequence+1 && len(message) <= poller.MaxSerialLength)
@@ -72,14 +89,15 @@ func (s *Server) handleAppend(_ id.Node, message []byte, responder transport.Res
 	}
 	s.config.Scheduler.NoteRequests(int(batch.Count))
 	mustStartCommit, err := s.store.Append(durable.segment, batch, durable.sequence, func(err error) {
-		switch {
-		case err != nil:
+		if err != nil {
 			responder.Fail(err)
-		case s.store.NeedsDestage():
-			responder.Reply(destageReply)
-		default:
-			responder.Reply()
+			return
 		}
+		reply := appendReply{isShortOfSpace: s.store.NeedsDestage()}
+		if isTimed {
+			reply.time = s.config.Client.clock.ReadInterval()
+		}
+		responder.Reply(reply.encode())
 	})
 	if err != nil {
 		responder.Fail(err)
@@ -102,7 +120,7 @@ func (s *Server) registerPositionHandler(method transport.Method, handle func(po
 	})
 }
 
-func (s *Server) handleLease(request position) error {
+func (s *Server) handleConfirm(request position) error {
 	if !s.store.IsWritable(request.segment) {
 		return logstore.ErrSealed
 	}
@@ -127,7 +145,16 @@ func (s *Server) handleSeal(ctx context.Context, _ id.Node, request sealRequest)
 	if err := s.store.CheckLoaded(); err != nil && request.IsSalvage {
 		return logstore.SealState{}, err
 	}
-	return s.store.Seal(ctx, request.Segment, request.Boot)
+	state, err := s.store.Seal(ctx, request.Segment, request.Boot)
+	if err != nil || state.Integrity != logstore.IntegrityComplete {
+		return state, err
+	}
+	// The recovery then takes a record from this member only if the others cannot prove it unacknowledged.
+	hasWrongStamps, err := s.config.Client.hasWrongStamps(ctx, request.Volume)
+	if hasWrongStamps {
+		state.Integrity = logstore.IntegrityUnknown
+	}
+	return state, err
 }
 
 func (s *Server) handleRead(_ context.Context, _ id.Node, request readRequest) ([]logstore.Batch, error) {

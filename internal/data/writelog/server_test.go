@@ -14,7 +14,7 @@ import (
 	"github.com/varve-storage/varve/internal/sys/fileio/fileiotest"
 )
 
-func TestBlockedSubmissionDoesNotDelayLeases(t *testing.T) {
+func TestBlockedSubmissionDoesNotDelayConfirmations(t *testing.T) {
 	for _, path := range []string{"socket", "loopback"} {
 		t.Run(path, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -41,7 +41,7 @@ func TestBlockedSubmissionDoesNotDelayLeases(t *testing.T) {
 			header := appendBatchHeader(nil, start, logstore.Batch{First: 1, Count: 1})
 			require.NoError(t, client.Send("server", appendMethod, func(_ []byte, err error) { appended <- err }, header, []byte("body")))
 			require.NoError(t, notify.Wait(ctx, stalled))
-			_, err = client.Call(ctx, "server", leaseMethod, appendPosition(nil, start))
+			_, err = client.Call(ctx, "server", confirmMethod, appendPosition(nil, start))
 			require.NoError(t, err)
 			require.Empty(t, appended)
 			resume()

@@ -225,7 +225,7 @@ func (s *simulation) takeOverAndVerify(p process) (volume catalog.Volume, isReco
 func (s *simulation) startWriter(p process) {
 	random := rand.New(rand.NewPCG(s.random.Uint64(), 2))
 	s.actors.Go(func() {
-		if volume, isRecovered := s.takeOverAndVerify(p); isRecovered && retry.Sleep(p.ctx, writelog.LeaseWait) == nil {
+		if volume, isRecovered := s.takeOverAndVerify(p); isRecovered {
 			s.history.noteServing(volume.Epoch)
 			s.checkResult(p, s.runWriter(p, volume, random))
 		}
@@ -253,9 +253,12 @@ func (s *simulation) runWriter(p process, volume catalog.Volume, random *rand.Ra
 	}
 	defer writer.Abort()
 	for ; err == nil; err = errors.Join(err, retry.Sleep(ctx, time.Duration(random.Int64N(int64(40*time.Millisecond))))) {
-		if newest := s.history.getServingEpoch(); writer.HasLease() && newest > volume.Epoch {
-			return fmt.Errorf("epoch %d has a lease while epoch %d is serving", volume.Epoch, newest)
-		}
+		newest := s.history.getServingEpoch()
+		writer.AfterConfirmation(ctx, writer.RequestConfirmation(), func(err error) {
+			if err == nil && newest > volume.Epoch {
+				s.history.reportViolation(fmt.Errorf("epoch %d has confirmed a read that arrived while epoch %d was serving", volume.Epoch, newest))
+			}
+		})
 		payloads := make([][]byte, 1+random.IntN(3))
 		maxSize := 100
 		if random.IntN(100) == 0 {

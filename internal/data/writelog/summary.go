@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/logstore"
@@ -19,7 +18,6 @@ const (
 	summaryChunkSize = 256 << 10
 )
 
-// summariesMethod needs cluster version 2.
 var summariesMethod = transport.Method{Code: 0x0120, Lane: transport.LaneRead, Name: "log.read-summaries"}
 
 // Summary describes a Record without its whole payload.
@@ -74,11 +72,8 @@ func visitSummaries(joined logstore.Batch, visit func(Summary) error) error {
 	return nil
 }
 
-// ReadSummaries is ReadRecords for summaries. From cluster version 2 on, it reads no disk and transfers no payload.
+// ReadSummaries is ReadRecords for summaries. It reads no disk and transfers no payload.
 func (c *Client) ReadSummaries(ctx context.Context, volume catalog.Volume, from id.Sequence, visit func(Summary) error) error {
-	if c.members.GetSnapshot().GetClusterVersion() < version.Cluster2 {
-		return c.ReadRecords(ctx, volume, from, func(record Record) error { return visit(record.summarize()) })
-	}
 	return c.newReader(summariesMethod).readBatches(ctx, volume, from, GetEnd(volume), func(joined logstore.Batch, next id.Sequence) error {
 		return visitSummaries(joined, func(summary Summary) error {
 			if summary.Sequence < next {

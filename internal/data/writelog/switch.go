@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
@@ -58,7 +59,9 @@ func (w *Writer) switchSegment(ctx context.Context, goal segmentGoal) error {
 	volume, err := w.updateSegments(ctx, func(volume *catalog.Volume) (err error) {
 		if findOpenSegment(volume, added.ID) == nil {
 			added.First, err = w.findFirstSequence(volume)
-			volume.Segments, volume.LeaseOutstanding = append(volume.Segments, added), true
+			volume.Segments = append(volume.Segments, added)
+			// A node of cluster version 2 completes an interrupted fence only if it finds this flag.
+			volume.LeaseOutstanding = snapshot.GetClusterVersion() < version.Cluster3
 		}
 		if err == nil && w.callbacks.CheckNewSegment != nil {
 			err = w.callbacks.CheckNewSegment(*volume)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/logstore"
@@ -11,25 +12,28 @@ import (
 
 // docs/formats/log.md describes these messages.
 var (
-	appendMethod = transport.Method{Code: 0x0101, Lane: transport.LaneLog, Name: "log.append"}
-	leaseMethod  = transport.Method{Code: 0x0102, Lane: transport.LaneLog, Name: "log.lease"}
-	trimMethod   = transport.Method{Code: 0x0103, Lane: transport.LaneLog, Name: "log.trim"}
-	dropMethod   = transport.Method{Code: 0x0104, Lane: transport.LaneLog, Name: "log.drop"}
-	openMethod   = transport.Method{Code: 0x0105, Lane: transport.LaneLog, Name: "log.open"}
-	sealMethod   = transport.Method{Code: 0x0106, Lane: transport.LaneLog, Name: "log.seal"}
-	readMethod   = transport.Method{Code: 0x0107, Lane: transport.LaneBulk, Name: "log.read"}
-	copyMethod   = transport.Method{Code: 0x0108, Lane: transport.LaneBulk, Name: "log.copy", ReservesMemory: true}
+	appendMethod  = transport.Method{Code: 0x0101, Lane: transport.LaneLog, Name: "log.append"}
+	confirmMethod = transport.Method{Code: 0x0102, Lane: transport.LaneLog, Name: "log.confirm"}
+	trimMethod    = transport.Method{Code: 0x0103, Lane: transport.LaneLog, Name: "log.trim"}
+	dropMethod    = transport.Method{Code: 0x0104, Lane: transport.LaneLog, Name: "log.drop"}
+	openMethod    = transport.Method{Code: 0x0105, Lane: transport.LaneLog, Name: "log.open"}
+	sealMethod    = transport.Method{Code: 0x0106, Lane: transport.LaneLog, Name: "log.seal"}
+	readMethod    = transport.Method{Code: 0x0107, Lane: transport.LaneBulk, Name: "log.read"}
+	copyMethod    = transport.Method{Code: 0x0108, Lane: transport.LaneBulk, Name: "log.copy", ReservesMemory: true}
 
 	// appendMethods gives bulk batches a connection of their own, so that no commit waits behind one.
 	appendMethods = [batchKindCount]transport.Method{
 		smallBatch: appendMethod,
 		bulkBatch:  {Code: appendMethod.Code, Lane: transport.LaneLogBulk, Name: appendMethod.Name},
 	}
+	// timedAppendMethods need cluster version 3.
+	timedAppendMethods = [batchKindCount]transport.Method{
+		smallBatch: {Code: 0x0121, Lane: transport.LaneLog, Name: "log.append-timed"},
+		bulkBatch:  {Code: 0x0121, Lane: transport.LaneLogBulk, Name: "log.append-timed"},
+	}
 
-	errMalformed = transport.NewError(0x0110, "malformed log message")
-
-	// destageReply is the reply to an append from a member whose store is half full.
-	destageReply = []byte{1}
+	errClockMismatch = transport.NewError(0x0112, "the append is late, or the clocks of its writer and member differ")
+	errMalformed     = transport.NewError(0x0110, "malformed log message")
 )
 
 type (
@@ -40,6 +44,8 @@ type (
 	sealRequest struct {
 		Segment id.Segment
 		Boot    id.Boot
+		// Volume is zero in a request of cluster version 2.
+		Volume id.Volume `cbor:",omitempty"`
 		// IsSalvage makes a member refuse while it may still find records in a damaged file.
 		IsSalvage bool `cbor:",omitempty"`
 	}
@@ -61,6 +67,7 @@ const (
 	positionSize     = 17
 	appendHeaderSize = positionSize + 13
 	descriptorSize   = 4
+	timestampSize    = 8
 	continuedBit     = 1 << 31
 )
 
@@ -110,6 +117,38 @@ func decodeAppendRequest(message []byte) (durable position, batch logstore.Batch
 		Continued: message[positionSize+12] != 0,
 		Body:      message[appendHeaderSize:],
 	}, nil
+}
+
+// appendReply is a member's reply after the sync.
+type appendReply struct {
+	// time is the member's cluster time. It is zero unless the request had a deadline.
+	time clock.Interval
+	// isShortOfSpace means that the member's store is half full.
+	isShortOfSpace bool
+}
+
+func (r appendReply) encode() (encoded []byte) {
+	if r.time != (clock.Interval{}) {
+		encoded = byteOrder.AppendUint64(make([]byte, 0, 2*timestampSize+1), uint64(r.time.Earliest))
+		encoded = byteOrder.AppendUint64(encoded, uint64(r.time.Latest))
+	}
+	if r.isShortOfSpace {
+		encoded = append(encoded, 1)
+	}
+	return encoded
+}
+
+func decodeAppendReply(encoded []byte) (reply appendReply) {
+	if len(encoded) >= 2*timestampSize {
+		reply.time = clock.Interval{Earliest: decodeTimestamp(encoded), Latest: decodeTimestamp(encoded[timestampSize:])}
+		encoded = encoded[2*timestampSize:]
+	}
+	reply.isShortOfSpace = len(encoded) > 0
+	return reply
+}
+
+func decodeTimestamp(encoded []byte) clock.Timestamp {
+	return clock.Timestamp(byteOrder.Uint64(encoded))
 }
 
 // A batch's body is one descriptor per record, followed by the payloads.

@@ -35,7 +35,7 @@ func TestBatchesPreserveRequests(t *testing.T) {
 			queue.addRequest(scheduling.ClassForeground, payloads)
 		}
 		for _, queued := range queue.batches {
-			durable, decoded, err := decodeAppendRequest(bytes.Join(queued.encodeRequest(position{7, 9}), nil))
+			durable, decoded, err := decodeAppendRequest(bytes.Join(queued.encodeRequest(position{7, 9}, 0), nil))
 			require.NoError(t, err)
 			require.Equal(t, position{7, 9}, durable)
 			require.LessOrEqual(t, len(decoded.Body), logstore.MaxBodySize)
@@ -54,7 +54,7 @@ func TestBatchesPreserveRequests(t *testing.T) {
 func FuzzDecodeAppendRequest(f *testing.F) {
 	queue := batchQueue{next: 1}
 	queue.addRequest(scheduling.ClassForeground, [][]byte{[]byte("first"), nil, []byte("third")})
-	f.Add(bytes.Join(queue.batches[0].encodeRequest(position{1, 2}), nil))
+	f.Add(bytes.Join(queue.batches[0].encodeRequest(position{1, 2}, 0), nil))
 	f.Add([]byte{wireVersion + 1, 16: 0})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, decoded, err := decodeAppendRequest(message)

@@ -7,9 +7,12 @@
 // Invariants:
 //   - A request is reported durable only after all its records, and all earlier
 //     ones, were synced by three members of a segment that the catalog lists.
-//   - A member accepts appends and grants leases only for a segment that the same
+//   - A member accepts appends and confirms a writer only for a segment that the same
 //     process opened before the catalog listed it. A member that has restarted, or
 //     has dropped the segment, therefore acts as sealed.
+//   - A read is confirmed only by requests that were sent after it arrived. No clock takes part.
+//   - From cluster version 3, a request is reported durable only after three members or the voters have agreed
+//     with the clock that stamped it. A recovery drops the others, unless it cannot prove them unacknowledged.
 //   - At most two segments of a volume are open, and one Writer created both, so
 //     they hold the same batch at any sequence that they share.
 //   - A closed segment ends on a request boundary, and its bounds never change.
@@ -31,11 +34,8 @@ import (
 const (
 	// MaxRecordSize is the largest payload of a record, in bytes.
 	MaxRecordSize = 256<<10 + 4<<10
-	// LeaseDuration is the validity of a read lease, from the time at which it was requested.
-	LeaseDuration = 500 * time.Millisecond
-	// LeaseWait is the time after Recover by which every earlier lease has expired,
-	// if the rates of the monotonic clocks differ by at most 10%.
-	LeaseWait = LeaseDuration + LeaseDuration/10
+	// LeaseWait is the time after Recover by which the read lease of a writer of cluster version 2 has expired.
+	LeaseWait = 550 * time.Millisecond
 
 	quorumSize     = 3
 	maxMemberCount = 5
@@ -90,6 +90,9 @@ func ListDegradedMembers(volume catalog.Volume, members *membership.Snapshot) []
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// HasOpenSegment reports whether a writer may still append to the log of volume and confirm reads.
+func HasOpenSegment(volume catalog.Volume) bool { return len(listOpenSegments(volume)) > 0 }
 
 func listOpenSegments(volume catalog.Volume) []catalog.Segment {
 	return slices.DeleteFunc(slices.Clone(volume.Segments), func(segment catalog.Segment) bool { return segment.Closed })

@@ -2,20 +2,17 @@ package writelog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/sys/poller"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
-
-var errNoProgress = errors.New("no progress before the timeout")
 
 // Callbacks receive the events of a Writer. They run with no lock
 // of the Writer held, never inside one of its methods, and must not block.
@@ -31,6 +28,9 @@ type Callbacks struct {
 	// CheckNewSegment, if set, receives the volume record in each transaction that adds a
 	// segment. After an error, the Writer tries that transaction again.
 	CheckNewSegment func(catalog.Volume) error
+	// RecordStaleStamps, if set, makes the volume refuse the instants that the appended requests
+	// misorder because of the listed steps of the clock. It may block, and is repeated after an error.
+	RecordStaleStamps func(context.Context) error
 }
 
 // Writer appends to the log of one volume under one epoch. It hedges, replaces
@@ -44,19 +44,21 @@ type Writer struct {
 	stopMaintenance context.CancelFunc
 	maintenanceDone chan struct{}
 	wakeMaintenance chan struct{}
+	wakeClockCheck  chan struct{}
 	// ownSegments lists, oldest first, this Writer's segments that may be open in the
 	// catalog. Only the maintenance goroutine uses it while that runs.
 	ownSegments []id.Segment
 
-	// leaseExpiry is a clock.Monotonic. It is written under mutex.
-	leaseExpiry atomic.Int64
-	turn        pipelineTurn
+	turn pipelineTurn
 
-	mutex   sync.Mutex
-	stopErr error
-	volume  catalog.Volume
-	segment *activeSegment
-	queue   batchQueue
+	mutex     sync.Mutex
+	stopErr   error
+	volume    catalog.Volume
+	segment   *activeSegment
+	queue     batchQueue
+	confirmer confirmer
+	// checkedEnd follows the last record whose stamp the voters have checked.
+	checkedEnd id.Sequence
 	// reported is the last sequence for which OnDurable has returned.
 	reported    id.Sequence
 	isReporting bool
@@ -69,13 +71,12 @@ type Writer struct {
 	hedgeDeadline time.Time
 	// timeoutCount is the number of successive segments that were replaced after a member timeout.
 	timeoutCount int
-	// progress, if not nil, is closed at the next change of the lease, reported or stopErr.
+	// progress, if not nil, is closed at the next change of reported or stopErr.
 	progress chan struct{}
 }
 
-// OpenWriter opens a segment at GetEnd(volume) and sets LeaseOutstanding in the catalog.
-// volume must have no open segment. If LeaseOutstanding is already set, the caller
-// must first let LeaseWait pass. ctx applies to this call only.
+// OpenWriter opens a segment at GetEnd(volume). volume must have no open segment.
+// If it has LeaseOutstanding, the caller must first let LeaseWait pass. ctx applies to this call only.
 func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callbacks Callbacks) (*Writer, error) {
 	end := GetEnd(volume)
 	w := &Writer{
@@ -85,6 +86,7 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 		epoch:           volume.Epoch,
 		maintenanceDone: make(chan struct{}),
 		wakeMaintenance: make(chan struct{}, 1),
+		wakeClockCheck:  make(chan struct{}, 1),
 		volume:          volume,
 		segment:         &activeSegment{},
 		queue:           batchQueue{durable: end - 1, next: end},
@@ -95,7 +97,9 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 		return nil, fmt.Errorf("open log of volume %s: %w", volume.Name, err)
 	}
 	ctx, w.stopMaintenance = context.WithCancel(context.Background())
+	c.ownLogs.addWriter(w)
 	go w.runMaintenance(ctx)
+	go w.runClockChecks(ctx)
 	return w, nil
 }
 
@@ -103,13 +107,15 @@ func (c *Client) OpenWriter(ctx context.Context, volume catalog.Volume, callback
 // sequence. It needs at least one payload, each of at most MaxRecordSize bytes. They
 // must never change afterwards: a late send can read them even after OnDurable.
 func (w *Writer) Append(payloads ...[]byte) id.Sequence {
-	return w.AppendInClass(scheduling.ClassForeground, payloads...)
+	return w.AppendStamped(scheduling.ClassForeground, w.client.clock.ListSteps(0).GetLastNumber(), payloads...)
 }
 
-// AppendInClass is Append. No node takes a request of ClassBulk for a commit, however short its payloads are.
-func (w *Writer) AppendInClass(class scheduling.Class, payloads ...[]byte) id.Sequence {
+// AppendStamped is Append for a request whose stamp was read from ClientConfig.Clock after clockStep.
+// No node takes a request of ClassBulk for a commit, however short its payloads are.
+func (w *Writer) AppendStamped(class scheduling.Class, clockStep clock.StepNumber, payloads ...[]byte) id.Sequence {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.queue.clockStep = clockStep
 	w.queue.addRequest(class, payloads)
 	return w.queue.next - 1
 }
@@ -135,11 +141,11 @@ func (w *Writer) NotePublished(volume catalog.Volume) {
 	w.client.FreeRecords(previous, volume)
 }
 
-// Close waits until all requests are reported durable, surrenders the lease and
+// Close waits until all requests are reported durable, and
 // closes the segments. The Writer is stopped even if Close fails.
 func (w *Writer) Close(ctx context.Context) error {
 	w.Dispatch()
-	err := w.waitForProgress(ctx, nil, func() bool { return w.reported == w.queue.next-1 })
+	err := w.waitForProgress(ctx, func() bool { return w.reported == w.queue.next-1 })
 	w.Abort()
 	if err != nil {
 		return err
@@ -176,15 +182,18 @@ func (w *Writer) stopWriter(cause error) bool {
 		return false
 	}
 	w.stopErr = cause
-	w.leaseExpiry.Store(0)
+	w.client.ownLogs.removeWriter(w)
+	if waiters := w.confirmer.takeWaiters(func(confirmationWaiter) bool { return true }); len(waiters) > 0 {
+		go notifyWaiters(waiters, cause)
+	}
 	w.abandonTransmissionsLocked()
 	w.stopMaintenance()
 	w.signalProgressLocked()
 	return true
 }
 
-// waitForProgress waits until isReachedLocked holds, the Writer stops, ctx ends or timeout fires.
-func (w *Writer) waitForProgress(ctx context.Context, timeout <-chan time.Time, isReachedLocked func() bool) error {
+// waitForProgress waits until isReachedLocked holds, the Writer stops or ctx ends.
+func (w *Writer) waitForProgress(ctx context.Context, isReachedLocked func() bool) error {
 	for {
 		w.mutex.Lock()
 		if err := w.stopErr; err != nil || isReachedLocked() {
@@ -198,8 +207,6 @@ func (w *Writer) waitForProgress(ctx context.Context, timeout <-chan time.Time, 
 		w.mutex.Unlock()
 		select {
 		case <-progress:
-		case <-timeout:
-			return errNoProgress
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

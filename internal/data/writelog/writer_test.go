@@ -1,7 +1,6 @@
 package writelog_test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,13 +23,12 @@ func TestRecordsSurviveCloseAndReopen(t *testing.T) {
 				large := strings.Repeat("x", writelog.MaxRecordSize)
 				writer := f.openWriter("node0")
 				require.Len(t, f.listMembers(), min(nodeCount, 5))
-				require.True(t, f.getVolume().LeaseOutstanding)
+				require.False(t, f.getVolume().LeaseOutstanding)
 				writer.writeEach("a")
 				require.EqualValues(t, 5, writer.startRequest(large, large, "", "b"))
 				require.NoError(t, writer.Close(f.ctx))
 				require.EqualValues(t, 5, writer.getDurable())
-				require.False(t, writer.HasLease())
-				require.False(t, f.getVolume().LeaseOutstanding)
+				require.ErrorIs(t, writer.confirmRead(time.Second), writelog.ErrClosed)
 
 				f.openWriter("node1").writeEach("c")
 				require.Equal(t, []string{"a", large, large, "", "b", "c"}, f.takeOver("node2"))
@@ -217,50 +215,6 @@ func TestMembersFreeSegmentsOfDeadWriter(t *testing.T) {
 		}
 		err := f.GetNode("node1").Client.ReadRecords(f.ctx, stale, 1, func(writelog.Record) error { return nil })
 		require.ErrorIs(t, err, writelog.ErrPublished)
-	})
-}
-
-func TestLeaseIsRenewedByAppendsAndReads(t *testing.T) {
-	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
-		writer := f.openWriter("node0")
-		require.False(t, writer.HasLease())
-		writer.writeEach("a")
-		f.Network.Isolate("node1")
-		f.Network.Isolate("node2")
-		for range 20 {
-			require.True(t, writer.HasLease())
-			time.Sleep(writelog.LeaseDuration / 5)
-		}
-		time.Sleep(writelog.LeaseDuration)
-		require.False(t, writer.HasLease())
-		require.NoError(t, writer.AcquireLease(f.ctx))
-		require.True(t, writer.HasLease())
-	})
-}
-
-func TestDelayedRepliesGrantNoLeaseAfterTakeover(t *testing.T) {
-	runWithNodes(t, 5, func(t *testing.T, f *fixture) {
-		writer := f.openWriter("node0")
-		f.GetNode("node0").CatalogStore.SetUnavailable(true)
-		for _, node := range f.Names[1:] {
-			f.Network.Cut(node, "node0")
-		}
-		sequence := writer.startRequest("a")
-		acquireLease := func() error {
-			ctx, cancel := context.WithTimeout(f.ctx, 200*time.Millisecond)
-			defer cancel()
-			return writer.AcquireLease(ctx)
-		}
-		require.ErrorIs(t, acquireLease(), context.DeadlineExceeded)
-		require.Equal(t, []string{"a"}, f.takeOver("node1"))
-		time.Sleep(writelog.LeaseWait)
-
-		f.Network.Heal()
-		writer.waitUntilDurable(sequence)
-		require.False(t, writer.HasLease())
-		require.ErrorIs(t, acquireLease(), context.DeadlineExceeded)
-		f.GetNode("node0").CatalogStore.SetUnavailable(false)
-		require.ErrorIs(t, writer.AcquireLease(f.ctx), writelog.ErrFenced)
 	})
 }
 

@@ -29,12 +29,12 @@ func (p *process) openWriteLog() error {
 	}
 	p.logStore = store
 	p.addCleanup(store.Close)
-	p.logServer = writelog.NewServer(writelog.ServerConfig{
-		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Scheduler: p.scheduler, Logger: p.logger,
-	})
 	p.log = writelog.NewClient(writelog.ClientConfig{
 		Endpoint: p.endpoint, Catalog: p.catalog, Members: p.members, Policy: p.options.LogSendPolicy,
-		Clock: p.environment.Clock, Logger: p.logger, Registerer: p.registry,
+		Clock: p.clock, Logger: p.logger, Registerer: p.registry,
+	})
+	p.logServer = writelog.NewServer(writelog.ServerConfig{
+		Endpoint: p.endpoint, Store: store, Boot: p.self.Boot, Catalog: p.catalog, Client: p.log, Scheduler: p.scheduler, Logger: p.logger,
 	})
 	return nil
 }

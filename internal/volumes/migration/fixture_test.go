@@ -175,7 +175,8 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	node.CatalogStore.SetBeforeCommit(c.fleet.gate.waitBeforeCommit)
 	logStore, err := logstore.Open(logstore.Config{FS: node.Disk, Directory: "/log", Boot: node.Boot, MaxFileSize: logstore.MinFileSize, Summarize: writelog.SummarizeBatch})
 	require.NoError(t, err)
-	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog})
+	log := writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}})
+	logServer := writelog.NewServer(writelog.ServerConfig{Endpoint: node.Endpoint, Store: logStore, Boot: node.Boot, Catalog: node.Catalog, Client: log})
 	index, moves, exporter := timeindex.NewStore(timeindex.Config{}), registry.New(node.Catalog), volumetest.NewExporter()
 	dialCluster := func(ctx context.Context, name string) (net.Conn, error) {
 		if _, isCutOff := c.fleet.nodesWithoutLink.Load(c.name + "-" + string(node.Name)); isCutOff {
@@ -189,7 +190,7 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 	openReader := func(imports []id.Move) pool.Reader { return pulls.OpenReader(imports, gateway.PriorityDemand) }
 	volumes := volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: node.Members, Endpoint: node.Endpoint,
-		Log:  writelog.NewClient(writelog.ClientConfig{Endpoint: node.Endpoint, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}}),
+		Log:  log,
 		Pool: node.Client, Index: index, Clock: virtualClock{}, Local: virtualClock{}, Exporter: exporter, OpenReader: openReader, Logger: logger,
 		ListFormerIDs: moves.ListFormerIDs,
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/volume/destage"
 )
@@ -59,7 +60,7 @@ func (f *Fencer) fenceWithConditions(
 // resumeFence completes a Fence of a detached volume that was interrupted after it raised
 // the epoch. Until then, the old writer may still acknowledge writes and serve reads.
 func (f *Fencer) resumeFence(ctx context.Context, volume catalog.Volume) error {
-	if volume.Attachment != nil || !volume.LeaseOutstanding || isPurged(volume) {
+	if volume.Attachment != nil || !volume.LeaseOutstanding && !writelog.HasOpenSegment(volume) || isPurged(volume) {
 		return nil
 	}
 	_, err := f.completeFence(ctx, takeover{volume: volume}, nil)

@@ -36,7 +36,7 @@ func TestRepeatedDetachCompletesAnInterruptedFence(t *testing.T) {
 	ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
 	defer cancel()
 	require.Error(t, deposed.Read(ctx, 0, make([]byte, block.Size)))
-	require.False(t, f.getRecord("data").LeaseOutstanding)
+	require.Empty(t, f.getRecord("data").Segments)
 }
 
 func TestUndoTimeOfARepeatedRestoreUndoesIt(t *testing.T) {

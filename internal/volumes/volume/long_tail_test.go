@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
 	"github.com/varve-storage/varve/internal/store/logstore"
@@ -94,9 +93,8 @@ func TestTailOutgrowsMemoryWithoutUrgentDestage(t *testing.T) {
 func TestNextWriterServesBeforeALongTailIsPublished(t *testing.T) {
 	t.Parallel()
 	for name, endWriter := range map[string]func(*longTail){
-		"forced attach":     func(*longTail) {},
-		"detach":            func(l *longTail) { l.detachVolume("data") },
-		"cluster version 1": func(l *longTail) { l.Log.Members.SetClusterVersion(version.Cluster1) },
+		"forced attach": func(*longTail) {},
+		"detach":        func(l *longTail) { l.detachVolume("data") },
 		"two crashes": func(l *longTail) {
 			l.CrashNode(0)
 			l.CrashNode(2)

@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A writer starts only in an epoch that was raised for it, after the log of all
-//     earlier epochs is closed and their read lease has expired or was surrendered.
+//     earlier epochs is closed, and any read lease of cluster version 2 has expired.
 //   - A command validates its arguments before it raises an epoch, and the transaction
 //     that raises it repeats the checks of the volume's state.
 //   - A command reads a past state only from a pinned root that has every write
@@ -115,7 +115,7 @@ func NewManager(options Config) *Manager {
 	handleCommand(m.server, pingMethod, func(context.Context, empty) error { return nil })
 	handleAttach(m.server, attachMethod, m.attachLocally)
 	handleCommand(m.server, detachMethod, m.detachLocally)
-	handleCommand(m.server, surrenderMethod, m.surrenderLease)
+	handleCommand(m.server, stopFencedMethod, m.stopFencedWriter)
 	handleCommand(m.server, flushMethod, m.flushWriter)
 	handleCommand(m.server, maintainMethod, m.flushVolume)
 	handleCommand(m.server, checkDeviceMethod, devices.checkDeviceUnused)
@@ -150,7 +150,7 @@ func (m *Manager) Run(ctx context.Context) error {
 	return nil
 }
 
-// Close publishes the logs of this node's writers and surrenders their leases, or aborts
+// Close publishes the logs of this node's writers, or aborts
 // the writers when ctx ends. The attachments remain, for the next start of the node.
 func (m *Manager) Close(ctx context.Context) error {
 	m.tasks.refuseTasks()

@@ -91,7 +91,11 @@ func (f *Flusher) resolvePendingStamp(ctx context.Context, volumeID id.Volume) e
 // resizeDetachedVolume publishes the resize of request at the present. volume has no log.
 func (f *Flusher) resizeDetachedVolume(ctx context.Context, volume catalog.Volume, request flushRequest) error {
 	return f.publishWithStamp(ctx, volume, func(volume catalog.Volume) error {
-		now := f.config.Clock.ReadInterval().Latest
+		reading, err := clock.ReadConfirmed(ctx, f.config.Clock)
+		if err != nil {
+			return err
+		}
+		now := reading.Latest
 		if err := clock.WaitUntilPast(ctx, f.config.Clock, now); err != nil {
 			return err
 		}

@@ -27,14 +27,14 @@ const (
 )
 
 var (
-	pingMethod      = transport.Method{Code: 0x0501, Lane: transport.LaneRead, Name: "volume.ping"}
-	attachMethod    = transport.Method{Code: 0x0502, Lane: transport.LaneRead, Name: "volume.attach"}
-	detachMethod    = transport.Method{Code: 0x0503, Lane: transport.LaneRead, Name: "volume.detach"}
-	surrenderMethod = transport.Method{Code: 0x0504, Lane: transport.LaneRead, Name: "volume.surrender"}
-	flushMethod     = transport.Method{Code: 0x0505, Lane: transport.LaneRead, Name: "volume.flush"}
-	maintainMethod  = transport.Method{Code: 0x0506, Lane: transport.LaneRead, Name: "volume.maintain"}
-	attachAtMethod  = transport.Method{Code: 0x0507, Lane: transport.LaneRead, Name: "volume.attach-at"}
-	syncViewsMethod = transport.Method{Code: 0x0508, Lane: transport.LaneRead, Name: "volume.sync-views"}
+	pingMethod       = transport.Method{Code: 0x0501, Lane: transport.LaneRead, Name: "volume.ping"}
+	attachMethod     = transport.Method{Code: 0x0502, Lane: transport.LaneRead, Name: "volume.attach"}
+	detachMethod     = transport.Method{Code: 0x0503, Lane: transport.LaneRead, Name: "volume.detach"}
+	stopFencedMethod = transport.Method{Code: 0x0504, Lane: transport.LaneRead, Name: "volume.stop-fenced"}
+	flushMethod      = transport.Method{Code: 0x0505, Lane: transport.LaneRead, Name: "volume.flush"}
+	maintainMethod   = transport.Method{Code: 0x0506, Lane: transport.LaneRead, Name: "volume.maintain"}
+	attachAtMethod   = transport.Method{Code: 0x0507, Lane: transport.LaneRead, Name: "volume.attach-at"}
+	syncViewsMethod  = transport.Method{Code: 0x0508, Lane: transport.LaneRead, Name: "volume.sync-views"}
 
 	checkDeviceMethod = transport.Method{Code: 0x0520, Lane: transport.LaneRead, Name: "volume.check-device"}
 	saveHeatMethod    = transport.Method{Code: 0x0530, Lane: transport.LaneRead, Name: "volume.save-heat"}

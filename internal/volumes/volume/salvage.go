@@ -76,6 +76,9 @@ func (f *Fencer) salvageLog(ctx context.Context, volume catalog.Volume) error {
 	if err != nil {
 		return err
 	}
+	if _, err := clock.ReadConfirmed(ctx, f.config.Clock); err != nil { // A stale reading would end the lost range too early.
+		return err
+	}
 	taken.volume, err = f.config.Log.Salvage(ctx, taken.volume, func(volume *catalog.Volume) {
 		volume.MarkLostWrites(f.config.Clock.ReadInterval().Latest)
 	})

@@ -45,8 +45,7 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 				target.writeData(0, generateBlock(1))
 				early := f.readInstant()
 				f.Clock.Advance(time.Minute)
-				f.Nodes[0].Clock.IsCutOff.Store(true)
-				f.Nodes[0].Clock.StartLagging()
+				f.cutQuorumFromVoters()
 				f.Clock.StepWall(step)
 				f.waitUntilStepIsStored()
 				f.Clock.Advance(time.Minute)
@@ -58,7 +57,7 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 				}
 				f.Clock.Advance(time.Minute)
 				late := f.readInstant()
-				f.Nodes[0].Clock.IsCutOff.Store(false)
+				f.setQuorumCutOff(false)
 				publishTail(f)
 				f.requireRefused("data", misordered)
 				requireSameBytes(t, generateBlock(1), f.readAt("data", early)[:block.Size])
@@ -85,8 +84,7 @@ func TestRestoreByANodeThatMissedAStepHasAnExactTime(t *testing.T) {
 func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.T) {
 	f := newFixture(t, volumetest.Options{Limits: smallLimits})
 	target := f.createStableDisk("data")
-	f.Nodes[0].Clock.IsCutOff.Store(true)
-	f.Nodes[0].Clock.StartLagging()
+	f.cutQuorumFromVoters()
 	f.Clock.StepWall(10 * time.Second)
 	f.waitUntilStepIsStored()
 	for seed := range 2 {
@@ -99,5 +97,19 @@ func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.
 		f.Log.Members.SetUp(f.Nodes[0].Name, true)
 		isRefused := slices.ContainsFunc(f.getRecord("data").AmbiguousTimes, func(refused clock.Interval) bool { return refused.Contains(misordered.Time) })
 		require.True(t, isRefused, "the instant before write %d", seed)
+	}
+}
+
+// cutQuorumFromVoters makes node 0 and two other log members miss all steps, so that they agree on stale stamps.
+func (f *fixture) cutQuorumFromVoters() {
+	f.setQuorumCutOff(true)
+	for _, node := range f.Nodes[:3] {
+		node.Clock.StartLagging()
+	}
+}
+
+func (f *fixture) setQuorumCutOff(isCutOff bool) {
+	for _, node := range f.Nodes[:3] {
+		node.Clock.IsCutOff.Store(isCutOff)
 	}
 }

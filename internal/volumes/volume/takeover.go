@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/writelog"
@@ -15,13 +14,13 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/volume/destage"
 )
 
-// takeover is a raised epoch whose predecessor may still have an open log and a lease.
+const stopFencedTimeout = time.Second
+
+// takeover is a raised epoch whose predecessor may still have an open log.
 type takeover struct {
 	volume catalog.Volume
 	// fenced is nil if the volume was detached.
 	fenced *writerID
-	// isOnlyLeaseHolder means that no writer other than fenced can hold a lease.
-	isOnlyLeaseHolder bool
 }
 
 // writerID identifies the writer of one epoch.
@@ -52,8 +51,6 @@ func (e *Epochs) raiseEpoch(
 		if result.fenced = nil; volume.Attachment != nil {
 			result.fenced = new(getWriterID(*volume))
 		}
-		// A writer that has opened a segment has outlasted the leases of all earlier epochs.
-		result.isOnlyLeaseHolder = len(volume.Segments) > 0 && volume.Segments[len(volume.Segments)-1].Epoch == volume.Epoch
 		if err := mutate(volume); err != nil {
 			return err
 		}
@@ -63,16 +60,14 @@ func (e *Epochs) raiseEpoch(
 	return result, err
 }
 
-// closeLog closes the log of the earlier epochs. The lease wait runs in the background,
-// so that the caller can load or destage the tail before it calls waitForLease.
+// closeLog closes the log of the earlier epochs, whose writers can then confirm no read. One of cluster
+// version 2 may still have a lease. The caller can load or destage the tail before it calls waitForLease.
 func (e *Epochs) closeLog(ctx context.Context, taken takeover) (volume catalog.Volume, waitForLease func(context.Context) error, err error) {
-	leaseContext, endLease := context.WithCancel(context.Background())
 	if fenced := taken.fenced; fenced != nil {
-		go func() {
-			_, err := transport.CallTyped[writerID, empty](leaseContext, e.config.Endpoint, fenced.Node, surrenderMethod, *fenced)
-			if err == nil && taken.isOnlyLeaseHolder {
-				endLease()
-			}
+		go func() { // Without this, the requests of a fenced writer wait until it reaches the catalog.
+			ctx, cancel := context.WithTimeout(context.Background(), stopFencedTimeout)
+			defer cancel()
+			_, _ = transport.CallTyped[writerID, empty](ctx, e.config.Endpoint, fenced.Node, stopFencedMethod, *fenced)
 		}()
 	}
 	volume, err = e.config.Log.Recover(ctx, taken.volume)
@@ -80,17 +75,13 @@ func (e *Epochs) closeLog(ctx context.Context, taken takeover) (volume catalog.V
 		err = datapath.CheckEpoch(volume, taken.volume.Epoch)
 	}
 	if err != nil {
-		endLease()
 		return catalog.Volume{}, nil, err
 	}
-	// The old writer could renew its lease until the seals, so the wait starts after them.
-	go func() {
-		defer endLease()
-		if volume.LeaseOutstanding {
-			_ = retry.Sleep(leaseContext, writelog.LeaseWait) // It fails only if the lease was surrendered.
-		}
-	}()
-	return volume, func(ctx context.Context) error { return notify.Wait(ctx, leaseContext.Done()) }, nil
+	leaseEnd := time.Now() // The old writer could renew its lease until the seals.
+	if volume.LeaseOutstanding {
+		leaseEnd = leaseEnd.Add(writelog.LeaseWait)
+	}
+	return volume, func(ctx context.Context) error { return retry.Sleep(ctx, time.Until(leaseEnd)) }, nil
 }
 
 func requireEpoch(epoch id.Epoch) destage.PublisherOptions {

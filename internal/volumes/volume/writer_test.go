@@ -1,7 +1,6 @@
 package volume_test
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -61,15 +60,11 @@ func TestWriteIsInvisibleUntilDurable(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	target := f.createDisk("data")
 	target.writeData(0, generateBlock(1))
-	f.IsolateNode(0)
+	f.pauseMachine(0) // The other members refuse its appends, but confirm its reads.
 	result := target.startWrite(0, generateBlock(2))
-	ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
-	defer cancel()
-	buffer := make([]byte, block.Size)
-	// The read waits instead if the lease has already expired.
-	require.True(t, target.Read(ctx, 0, buffer) != nil || bytes.Equal(generateBlock(1), buffer))
+	target.requireData(0, generateBlock(1))
 	require.Empty(t, result)
-	f.Heal()
+	f.Nodes[0].Clock.IsCutOff.Store(false)
 	require.NoError(t, f.waitForResult(result))
 	target.requireData(0, generateBlock(2))
 }

@@ -88,8 +88,8 @@ func (w *Writers) ListRefusedVolumes() (names []string) {
 	return names
 }
 
-// surrenderLease stops a fenced writer, which spares its successor the lease wait.
-func (w *Writers) surrenderLease(ctx context.Context, writer writerID) error {
+// stopFencedWriter returns once writer has stopped, which lets a node of cluster version 2 skip its lease wait.
+func (w *Writers) stopFencedWriter(ctx context.Context, writer writerID) error {
 	if writer.Boot != w.config.Boot {
 		return errNoWriter
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
@@ -30,9 +31,10 @@ const sweepInterval = 200 * time.Millisecond
 
 // Config configures a Cluster. Only NodeCount is required.
 type Config struct {
-	NodeCount    int
-	Policy       writelog.SendPolicy
-	Clock        clock.Local
+	NodeCount int
+	Policy    writelog.SendPolicy
+	// NewClock, if set, returns the clock of a node that starts. By default it is exact.
+	NewClock     func(id.Node) clock.Tracker
 	MaxLiveBytes int64
 	// Seed selects the unsynced pages that survive a crash.
 	Seed uint64
@@ -65,6 +67,7 @@ type Node struct {
 	Endpoint *transport.Endpoint
 	Store    *logstore.Store
 	Client   *writelog.Client
+	Clock    clock.Tracker
 	// Catalog is the node's own client, and CatalogStore injects its faults.
 	Catalog      *catalog.Catalog
 	CatalogStore *catalogtest.Store
@@ -80,7 +83,7 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 	}
 	c.Catalog, c.catalogStore = catalogtest.NewWithStore(t)
 	for index := range config.NodeCount {
-		name := id.Node(fmt.Sprintf("node%d", index))
+		name := GetNodeName(index)
 		c.Names = append(c.Names, name)
 		c.Members.SetNode(membershiptest.NewNode(name))
 		c.StartNode(name, vfs.NewCrashableMem())
@@ -92,6 +95,9 @@ func NewCluster(t testing.TB, config Config) *Cluster {
 	})
 	return c
 }
+
+// GetNodeName returns the name of the node at index in Cluster.Names.
+func GetNodeName(index int) id.Node { return id.Node(fmt.Sprintf("node%d", index)) }
 
 // GetNode returns the latest run of a node, which may have crashed.
 func (c *Cluster) GetNode(name id.Node) *Node {
@@ -114,11 +120,14 @@ func (c *Cluster) StartNode(name id.Node, disk *vfs.MemFS) *Node {
 	})
 	require.NoError(c.t, err)
 	node.Catalog, node.Endpoint = catalog.New(node.CatalogStore), c.Network.AddEndpoint(name)
-	server := writelog.NewServer(writelog.ServerConfig{
-		Endpoint: node.Endpoint, Store: node.Store, Boot: node.Boot, Catalog: node.Catalog, SweepInterval: sweepInterval,
-	})
+	if node.Clock = new(clocktest.Shifted); c.config.NewClock != nil {
+		node.Clock = c.config.NewClock(name)
+	}
 	node.Client = writelog.NewClient(writelog.ClientConfig{
-		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Clock: c.config.Clock, Policy: c.config.Policy,
+		Endpoint: node.Endpoint, Catalog: node.Catalog, Members: c.Members, Clock: node.Clock, Policy: c.config.Policy,
+	})
+	server := writelog.NewServer(writelog.ServerConfig{
+		Endpoint: node.Endpoint, Store: node.Store, Boot: node.Boot, Catalog: node.Catalog, Client: node.Client, SweepInterval: sweepInterval,
 	})
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -14,7 +14,7 @@
 //   - A request is acknowledged after it is durable and cluster time has passed its stamp,
 //     unless the catalog records that stamp as ambiguous.
 //   - A request becomes visible to reads atomically, just before it is acknowledged.
-//   - A read succeeds only if the lease is valid after its data was selected.
+//   - A read succeeds only if the log's members have confirmed the writer since it arrived.
 //   - A write never waits for a read, and the lock is never held during I/O or hashing.
 package datapath
 

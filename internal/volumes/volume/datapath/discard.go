@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/data/writelog"
 )
 
 const (
 	// minCheckedZeroLength excludes short ranges, which are mostly those of files that were just deleted.
 	minCheckedZeroLength = 1 << 20
-	// zeroCheckTimeout is about one commit. A check that needs remote index pages or a lease may take any time.
+	// zeroCheckTimeout is about one commit. A check that needs remote index pages or slow log members may take any time.
 	zeroCheckTimeout = time.Millisecond
 )
 
@@ -31,7 +32,8 @@ func (w *Writer) trySkipZero(offset block.Offset, length uint64) bool {
 	result := make(chan bool, 1)
 	go func() { // It continues after the timeout, so that the next check finds its index pages cached.
 		// The first block saves listing a long allocated extent.
-		isUnallocated := w.isUnallocated(offset, block.Size) && w.isUnallocated(offset, length)
+		ticket := w.log.RequestConfirmation()
+		isUnallocated := w.isUnallocated(ticket, offset, block.Size) && w.isUnallocated(ticket, offset, length)
 		w.isCheckingZero.Store(false)
 		result <- isUnallocated
 	}()
@@ -44,9 +46,9 @@ func (w *Writer) trySkipZero(offset block.Offset, length uint64) bool {
 }
 
 // isUnallocated is false after an error, which the commit then reports.
-func (w *Writer) isUnallocated(offset block.Offset, length uint64) bool {
+func (w *Writer) isUnallocated(ticket writelog.Ticket, offset block.Offset, length uint64) bool {
 	var unallocatedLength uint64
-	err := w.ListExtents(w.ctx, offset, length, func(extentLength uint64, isAllocated bool) bool {
+	err := w.listExtents(w.ctx, ticket, offset, length, func(extentLength uint64, isAllocated bool) bool {
 		if !isAllocated {
 			unallocatedLength += extentLength
 		}

@@ -1,15 +1,18 @@
 package datapath
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/volume/tail"
 )
 
-// maxExtentCount bounds the extents that are collected between two lease checks.
+// maxExtentCount bounds the extents that are collected at once.
 const maxExtentCount = 4096
 
 // StartRead fills buffer with the state after all acknowledged writes. See blockio.Backend.
@@ -45,25 +48,33 @@ func (w *Writer) StartRead(ctx context.Context, offset block.Offset, buffer []by
 	read.AddBatch(w.tail.active)
 	image := w.tail.image
 	w.mutex.Unlock()
+	ticket := w.log.RequestConfirmation()
+	finishConfirmed := func(err error) { finish(w.checkRunning(err)) }
 	read.Start(ctx, w.destager.addViewCheck(image), func(err error) {
-		// As in checkLease, the test of w.ctx follows that of the lease.
-		if err == nil && (w.log.HasLease() || defect.IsEnabled(defect.SkipReadLease)) && w.ctx.Err() == nil {
-			finish(nil)
-			return
+		switch {
+		case err == nil && defect.IsEnabled(defect.SkipReadConfirmation):
+			finishConfirmed(nil)
+		case err == nil:
+			w.log.AfterConfirmation(ctx, ticket, finishConfirmed)
+		default:
+			go func() {
+				if isSuperseded, err := w.checkFailedRead(ctx, image, err); isSuperseded {
+					w.StartRead(ctx, offset, buffer, finish)
+				} else {
+					finish(err)
+				}
+			}()
 		}
-		go func() {
-			if isSuperseded, err := w.checkRead(ctx, image, err); isSuperseded {
-				w.StartRead(ctx, offset, buffer, finish)
-			} else {
-				finish(err)
-			}
-		}()
 	})
 	w.readahead.observeRead(w.ctx, image, offset, len(buffer))
 }
 
 // ListExtents visits the alternating allocated and unallocated parts of a range, until visit returns false.
 func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length uint64, visit func(length uint64, allocated bool) bool) error {
+	return w.listExtents(ctx, w.log.RequestConfirmation(), offset, length, visit)
+}
+
+func (w *Writer) listExtents(ctx context.Context, ticket writelog.Ticket, offset block.Offset, length uint64, visit func(uint64, bool) bool) error {
 	if err := checkRange(offset, length, w.GetSize()); err != nil {
 		return err
 	}
@@ -71,7 +82,7 @@ func (w *Writer) ListExtents(ctx context.Context, offset block.Offset, length ui
 		return err
 	}
 	return visitExtents(offset, length, visit, func(offset, end block.Offset) (extents []extent, err error) {
-		err = w.readUnderLease(ctx, func() (image tail.Image, err error) {
+		err = w.runConfirmedRead(ctx, ticket, func() (image tail.Image, err error) {
 			w.mutex.Lock()
 			if image = w.tail.image; w.tail.active.OverlapsRange(offset.Index(), (end-1).Index()+1) {
 				image = image.Extend(w.tail.active)
@@ -114,25 +125,33 @@ func hasWriteOfClosedClient(requests []request, offset, end block.Offset) bool {
 	return false
 }
 
-// readUnderLease runs read, which returns the image that it used, until checkRead accepts its result.
-func (w *Writer) readUnderLease(ctx context.Context, read func() (tail.Image, error)) (err error) {
+// runConfirmedRead repeats read, which returns the image that it used, while that is superseded. It then waits for ticket.
+func (w *Writer) runConfirmedRead(ctx context.Context, ticket writelog.Ticket, read func() (tail.Image, error)) (err error) {
 	readCount := w.stalls.activeReads.addRead()
 	defer func() { endRead(ctx, readCount, err) }()
 	for w.ctx.Err() == nil {
 		image, err := read()
-		if isSuperseded, err := w.checkRead(ctx, image, err); !isSuperseded {
+		if err == nil {
+			return w.checkRunning(w.log.WaitForConfirmation(ctx, ticket))
+		}
+		if isSuperseded, err := w.checkFailedRead(ctx, image, err); !isSuperseded {
 			return err
 		}
 	}
 	return context.Cause(w.ctx)
 }
 
-// checkRead returns the result of a read of image that ended with readErr. Nothing pins
-// that image, so a read that has failed on a superseded view must run again.
-func (w *Writer) checkRead(ctx context.Context, image tail.Image, readErr error) (isSuperseded bool, err error) {
-	if readErr == nil {
-		return false, w.checkLease(ctx)
+// checkRunning returns the result of a confirmation, unless the writer has stopped. The log may learn of a fence first.
+func (w *Writer) checkRunning(confirmationErr error) error {
+	if errors.Is(confirmationErr, writelog.ErrFenced) {
+		w.stopFenced(confirmationErr)
 	}
+	return cmp.Or(context.Cause(w.ctx), confirmationErr)
+}
+
+// checkFailedRead returns the result of a read of image that ended with readErr. Nothing pins
+// that image, so a read that has failed on a superseded view must run again.
+func (w *Writer) checkFailedRead(ctx context.Context, image tail.Image, readErr error) (isSuperseded bool, err error) {
 	if w.stopIfFatal(readErr); ctx.Err() != nil {
 		return false, readErr
 	}
@@ -142,18 +161,6 @@ func (w *Writer) checkRead(ctx context.Context, image tail.Image, readErr error)
 		}
 	}
 	return w.tail.getImage().View != image.View && ctx.Err() == nil, readErr
-}
-
-func (w *Writer) checkLease(ctx context.Context) error {
-	var err error
-	if !w.log.HasLease() {
-		err = w.log.AcquireLease(ctx)
-	}
-	// Abort surrenders the lease before it expires.
-	if w.ctx.Err() != nil {
-		return context.Cause(w.ctx)
-	}
-	return err
 }
 
 // extent is a range of bytes that starts at the end of the previous one.

@@ -89,7 +89,7 @@ func (s *sequencer) sequenceRequest(added request) {
 	}
 	transferBytes := estimateTransferMemory(added.dataBytes)
 	s.tail.addUsage(cost, added.reservedBytes-transferBytes)
-	added.lastSequence, added.reservedBytes = s.log.AppendInClass(class, added.payloads...), transferBytes
+	added.lastSequence, added.reservedBytes = s.log.AppendStamped(class, s.clock.lastStep, added.payloads...), transferBytes
 	s.space.holdUntilPublished(&added)
 	s.sequenced, s.pending = added.lastSequence, append(s.pending, added)
 	if added.isBulk {

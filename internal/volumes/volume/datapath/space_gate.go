@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 )
@@ -137,9 +136,6 @@ func (g *spaceGate) loadRate(volume catalog.Volume) {
 
 // saveRate runs in the transaction of a publish, without the mutex.
 func (g *spaceGate) saveRate(volume *catalog.Volume) {
-	if g.config.Members.GetSnapshot().GetClusterVersion() < version.Cluster2 {
-		return
-	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.updateRate(0)

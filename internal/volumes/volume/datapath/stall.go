@@ -64,7 +64,7 @@ func (c *readCounter) advanceGeneration() uint64 {
 
 // SampleStall describes what has made no progress since earlier calls, or returns "". A wait for a write limit is no stall.
 func (w *Writer) SampleStall() string {
-	hasLease := w.log.HasLease()
+	isConfirmationLate := w.log.IsConfirmationLate()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	writeCause := w.describeWriteWait()
@@ -78,8 +78,8 @@ func (w *Writer) SampleStall() string {
 		return tail.ErrLostPatch.Error()
 	case writeWait >= RequestStallTimeout:
 		return fmt.Sprintf("writes have waited %s for %s", writeWait, writeCause)
-	case readWait >= RequestStallTimeout && !hasLease:
-		return describeReadStall(readWait) + ", or for a lease from the log's members"
+	case readWait >= RequestStallTimeout && isConfirmationLate:
+		return describeReadStall(readWait) + ", or for a confirmation from the log's members"
 	case readWait >= RequestStallTimeout:
 		return describeReadStall(readWait)
 	case destageWait >= destageStallTimeout && w.tail.frozen[0].stored != nil:

@@ -1,8 +1,11 @@
 package datapath
 
 import (
+	"context"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -35,6 +38,10 @@ type clockState struct {
 	lastStep clock.StepNumber
 	// stale holds the ranges of stamps that may have missed a step, and that the volume record does not account for.
 	stale []clock.Interval
+	// recordSlot admits one recordStaleStamps at a time.
+	recordSlot *semaphore.Weighted
+	// areStampsChecked means that the log's members have checked this machine's clock for every acknowledged write.
+	areStampsChecked bool
 }
 
 // canAcknowledge reports whether every restorable instant after earliest is also after stamp.
@@ -75,23 +82,40 @@ func (s *sequencer) takeBarrierStamp() clock.Timestamp {
 // noteSteps requires the mutex.
 func (s *sequencer) noteSteps() {
 	for _, step := range s.config.Clock.ListSteps(s.clock.lastStep) {
-		if s.clock.lastStep = step.Number; s.clock.lastWriteStamp >= step.Window.Earliest {
-			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: step.Window.Earliest, Latest: s.clock.lastWriteStamp})
+		s.clock.lastStep = step.Number
+		first := step.Window.Earliest
+		if step.IsLocal && step.Size > 0 && s.clock.areStampsChecked {
+			if len(s.pending) == 0 {
+				continue
+			}
+			first = max(first, s.pending[0].stamp)
+		}
+		if s.clock.lastWriteStamp >= first {
+			s.clock.stale = append(s.clock.stale, clock.Interval{Earliest: first, Latest: s.clock.lastWriteStamp})
 		}
 	}
 }
 
-// confirmStamps must precede the publish of the stamps up to last. Only runPublisher calls it.
+// confirmStamps must precede the publish of the stamps up to last.
 func (s *sequencer) confirmStamps(last clock.Timestamp) error {
 	if err := s.config.Clock.ConfirmThrough(s.ctx, last); err != nil {
 		return err
 	}
+	return s.recordStaleStamps(s.ctx)
+}
+
+// recordStaleStamps is writelog.Callbacks.RecordStaleStamps.
+func (s *sequencer) recordStaleStamps(ctx context.Context) error {
+	if err := s.clock.recordSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.clock.recordSlot.Release(1)
 	s.mutex.Lock()
 	s.noteSteps()
 	stale := s.clock.stale
 	s.mutex.Unlock()
 	for _, stamps := range stale {
-		if err := s.config.Destage.MarkStaleStamps(s.ctx, s.volumeID, stamps.Earliest, stamps); err != nil {
+		if err := s.config.Destage.MarkOwnStaleStamps(ctx, s.volumeID, stamps); err != nil {
 			return err
 		}
 	}

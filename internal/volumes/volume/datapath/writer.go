@@ -55,6 +55,7 @@ func newWriter(config Config, volume catalog.Volume) *Writer {
 	w.admission.bulk.flow = config.Scheduler.NewFlow(scheduling.ClassBulk)
 	w.stager = stager{writerCore: core, sequencer: &w.sequencer, hold: &w.hold, bulk: &w.admission.bulk}
 	w.sequencer = sequencer{writerCore: core, tail: &w.tail, hold: &w.hold, space: &w.space, bulk: &w.admission.bulk, stampPending: newSignal()}
+	w.sequencer.clock = clockState{areStampsChecked: config.Log.ChecksStamps(), recordSlot: semaphore.NewWeighted(1)}
 	w.tail = logTail{writerCore: core, onFrozen: w.destager.startStores, account: memory.Tails.NewAccount(), share: newLogShare(), active: new(tail.Batch)}
 	w.tail.urgency.flow = config.Scheduler.NewFlow(scheduling.ClassDestage)
 	w.hold = holdKeeper{
@@ -113,10 +114,11 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	}
 	volume := w.destager.publisher.GetVolume()
 	w.log, err = w.config.Log.OpenWriter(ctx, volume, writelog.Callbacks{
-		OnDurable:       w.sequencer.acknowledgeRequests,
-		OnFenced:        func(cause error) { w.cancel(fmt.Errorf("%w: %w", ErrFenced, cause)) },
-		OnDestageNeeded: w.destager.requireRedundancy,
-		CheckNewSegment: w.hold.checkHold,
+		OnDurable:         w.sequencer.acknowledgeRequests,
+		OnFenced:          w.stopFenced,
+		OnDestageNeeded:   w.destager.requireRedundancy,
+		CheckNewSegment:   w.hold.checkHold,
+		RecordStaleStamps: w.sequencer.recordStaleStamps,
 	})
 	if err != nil {
 		return err
@@ -137,6 +139,8 @@ func (w *Writer) openLog(ctx context.Context, waitForLease func(context.Context)
 	w.hold.inheritHold(volume.GCHold)
 	return nil
 }
+
+func (w *Writer) stopFenced(cause error) { w.cancel(fmt.Errorf("%w: %w", ErrFenced, cause)) }
 
 // installSettings requires the mutex.
 func (w *Writer) installSettings(volume catalog.Volume) {
@@ -206,7 +210,7 @@ func (w *Writer) DrainTail(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// Close completes the started writes, surrenders the lease, and publishes the whole log
+// Close completes the started writes, closes the log, and publishes the whole log
 // followed by change. The writer is stopped whatever the result.
 func (w *Writer) Close(ctx context.Context, change destage.Change) error {
 	return w.closeLog(ctx, change, flushUrgently)

@@ -65,7 +65,7 @@ func (p *Publisher) readTailOnce(ctx context.Context) ([]*tail.Batch, error) {
 		batch.Freeze()
 	}
 	stamps := clock.Interval{Earliest: firstStamp, Latest: batches[len(batches)-1].GetLastStamp()}
-	return batches, p.service.MarkStaleStamps(ctx, p.volume.ID, getConfirmedTime(p.volume), stamps)
+	return batches, p.service.markRecoveredStamps(ctx, p.volume, stamps)
 }
 
 // PublishTail publishes the records of the volume's closed segments, without a writer.

@@ -8,12 +8,27 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-// MarkStaleStamps makes a volume refuse the instants that stamps may misorder, because the node that
-// took them may have missed a step of cluster time after since. It must precede their publish.
-func (s *Service) MarkStaleStamps(ctx context.Context, volumeID id.Volume, since clock.Timestamp, stamps clock.Interval) error {
-	ranges, err := s.config.Retention.FindStaleTimes(ctx, since, stamps)
-	if err != nil || len(ranges) == 0 {
+// MarkOwnStaleStamps makes a volume refuse the instants that stamps of this node may misorder. It must precede their publish.
+func (s *Service) MarkOwnStaleStamps(ctx context.Context, volumeID id.Volume, stamps clock.Interval) error {
+	ranges, err := s.config.Retention.FindOwnStaleTimes(ctx, stamps)
+	if err != nil {
 		return err
+	}
+	return s.markAmbiguousTimes(ctx, volumeID, ranges)
+}
+
+// markRecoveredStamps is MarkOwnStaleStamps for the stamps of an earlier writer of volume.
+func (s *Service) markRecoveredStamps(ctx context.Context, volume catalog.Volume, stamps clock.Interval) error {
+	ranges, err := s.config.Retention.FindStaleTimes(ctx, getConfirmedTime(volume), stamps)
+	if err != nil {
+		return err
+	}
+	return s.markAmbiguousTimes(ctx, volume.ID, ranges)
+}
+
+func (s *Service) markAmbiguousTimes(ctx context.Context, volumeID id.Volume, ranges []clock.Interval) error {
+	if len(ranges) == 0 {
+		return nil
 	}
 	var marked clock.Interval
 	volume, err := s.config.Catalog.UpdateVolume(ctx, catalog.Volume{ID: volumeID}, func(volume *catalog.Volume) error {
@@ -23,7 +38,7 @@ func (s *Service) MarkStaleStamps(ctx context.Context, volumeID id.Volume, since
 		return nil
 	})
 	if err == nil {
-		s.config.Logger.Warn("cluster time stepped during writes, so a range of instants is not restorable",
+		s.config.Logger.Warn("cluster time stepped or the writer's clock stood still during writes, so a range of instants is not restorable",
 			"volume", volume.Name, "from", marked.Earliest, "to", marked.Latest)
 	}
 	return err

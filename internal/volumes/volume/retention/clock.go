@@ -149,6 +149,9 @@ func (c *Clock) updateSteps(stored State) {
 	}
 	for _, step := range c.cluster.ListSteps(c.observedStep) {
 		c.observedStep = step.Number
+		if step.IsLocal {
+			continue
+		}
 		if isLate(step) && containsStep(stored.RecentSteps, step) {
 			c.steps = stored.Steps
 		} else if step.Size.Abs() > minStepSize {

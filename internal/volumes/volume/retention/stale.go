@@ -14,6 +14,17 @@ const maxSizeError = 50 * time.Millisecond
 // FindStaleTimes returns the instants that stamps may misorder, if the node that took them
 // had followed every step before since, and possibly no later one. It waits for the voters.
 func (c *Clock) FindStaleTimes(ctx context.Context, since clock.Timestamp, stamps clock.Interval) ([]clock.Interval, error) {
+	return c.findStaleTimes(ctx, since, stamps, dropLocalSteps)
+}
+
+// FindOwnStaleTimes is FindStaleTimes for stamps of this process, to which its local steps apply too.
+func (c *Clock) FindOwnStaleTimes(ctx context.Context, stamps clock.Interval) ([]clock.Interval, error) {
+	return c.findStaleTimes(ctx, stamps.Earliest, stamps, slices.Clone)
+}
+
+func (c *Clock) findStaleTimes(
+	ctx context.Context, since clock.Timestamp, stamps clock.Interval, selectSteps func([]clock.Step) []clock.Step,
+) ([]clock.Interval, error) {
 	if err := c.cluster.ConfirmThrough(ctx, stamps.Latest); err != nil {
 		return nil, err
 	}
@@ -23,7 +34,7 @@ func (c *Clock) FindStaleTimes(ctx context.Context, since clock.Timestamp, stamp
 		return nil, err
 	}
 	now := c.cluster.ReadInterval().Latest
-	own := dropOldSteps(c.cluster.ListSteps(0), now)
+	own := dropOldSteps(selectSteps(c.cluster.ListSteps(0)), now)
 	return append(computeStaleTimes(state.RecentSteps, since, stamps, now), computeStaleTimes(own, since, stamps, now)...), nil
 }
 
@@ -58,11 +69,16 @@ func dropOldSteps(steps []clock.Step, now clock.Timestamp) []clock.Step {
 	return slices.DeleteFunc(slices.Clone(steps), func(step clock.Step) bool { return now.Sub(step.GetEnd()) > minCorrectionPeriod })
 }
 
+// dropLocalSteps leaves the steps that concern other nodes.
+func dropLocalSteps(steps []clock.Step) []clock.Step {
+	return slices.DeleteFunc(slices.Clone(steps), func(step clock.Step) bool { return step.IsLocal })
+}
+
 // addRecentSteps adds the observed steps that no other node has stored, and reports whether there were any.
 func (s *State) addRecentSteps(observed []clock.Step, now clock.Timestamp) (hasAdded bool) {
 	stored := dropOldSteps(s.RecentSteps, now)
 	s.RecentSteps = stored
-	for _, step := range dropOldSteps(observed, now) {
+	for _, step := range dropOldSteps(dropLocalSteps(observed), now) {
 		if !containsStep(stored, step) {
 			s.RecentSteps, hasAdded = append(s.RecentSteps, step), true
 		}

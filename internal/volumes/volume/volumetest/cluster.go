@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
@@ -56,7 +58,7 @@ type Cluster struct {
 	// Catalog and Pool are not affected by the faults of nodes.
 	Catalog *catalog.Catalog
 	Pool    *pooltest.Memory
-	// Clock is the true cluster time. Leases do not use it.
+	// Clock is the true cluster time.
 	Clock *clocktest.Shifted
 
 	t       testing.TB
@@ -68,7 +70,7 @@ type Node struct {
 	*writelogtest.Node
 	Manager  *volume.Manager
 	Exporter *Exporter
-	Clock    *NodeClock
+	Clock    *clocktest.NodeClock
 
 	// stopManager is nil once the node is down.
 	stopManager func(timeout time.Duration) error
@@ -76,10 +78,17 @@ type Node struct {
 
 // NewCluster starts a cluster that stops when the test ends.
 func NewCluster(t testing.TB, options Options) *Cluster {
-	log := writelogtest.NewCluster(t, writelogtest.Config{NodeCount: cmp.Or(options.NodeCount, defaultNodeCount)})
-	c := &Cluster{Log: log, Catalog: log.Catalog, Pool: pooltest.NewMemory(), Clock: new(clocktest.Shifted), t: t, options: options}
-	for index, name := range log.Names {
-		c.Nodes = append(c.Nodes, c.startManager(index, log.GetNode(name)))
+	exact, offsets := new(clocktest.Shifted), map[id.Node]time.Duration{}
+	for index, offset := range options.ClockErrors {
+		offsets[writelogtest.GetNodeName(index)] = offset
+	}
+	log := writelogtest.NewCluster(t, writelogtest.Config{
+		NodeCount: cmp.Or(options.NodeCount, defaultNodeCount),
+		NewClock:  func(name id.Node) clock.Tracker { return clocktest.NewNodeClock(exact, offsets[name]) },
+	})
+	c := &Cluster{Log: log, Catalog: log.Catalog, Pool: pooltest.NewMemory(), Clock: exact, t: t, options: options}
+	for _, name := range log.Names {
+		c.Nodes = append(c.Nodes, c.startManager(log.GetNode(name)))
 	}
 	t.Cleanup(func() {
 		for _, node := range c.Nodes {
@@ -91,11 +100,8 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	return c
 }
 
-func (c *Cluster) startManager(index int, process *writelogtest.Node) *Node {
-	estimate := newNodeClock(c.Clock)
-	if index < len(c.options.ClockErrors) {
-		estimate.offset = c.options.ClockErrors[index]
-	}
+func (c *Cluster) startManager(process *writelogtest.Node) *Node {
+	estimate := process.Clock.(*clocktest.NodeClock)
 	node := &Node{Node: process, Clock: estimate, Exporter: NewExporter()}
 	node.Manager = volume.NewManager(volume.Config{
 		Self: node.Name, Boot: node.Boot, Catalog: node.Catalog, Members: c.Log.Members, Endpoint: node.Endpoint,
@@ -138,7 +144,7 @@ func (c *Cluster) StopNode(index int) {
 
 // StartNode starts a node that is down, on its disk.
 func (c *Cluster) StartNode(index int) {
-	c.Nodes[index] = c.startManager(index, c.Log.StartNode(c.Nodes[index].Name, c.Nodes[index].Disk))
+	c.Nodes[index] = c.startManager(c.Log.StartNode(c.Nodes[index].Name, c.Nodes[index].Disk))
 }
 
 // IsolateNode cuts a node off from the other nodes and the catalog. It remains marked as up.

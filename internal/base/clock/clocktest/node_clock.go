@@ -1,4 +1,4 @@
-package volumetest
+package clocktest
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/clock"
-	"github.com/varve-storage/varve/internal/base/clock/clocktest"
 )
 
 // NodeClock is one node's clock.Tracker. Its midpoint is off by offset, within its error bound.
@@ -16,7 +15,7 @@ type NodeClock struct {
 	// IsCutOff makes ConfirmThrough fail.
 	IsCutOff atomic.Bool
 
-	exact  *clocktest.Shifted
+	exact  *Shifted
 	offset time.Duration
 
 	mutex sync.Mutex
@@ -24,21 +23,35 @@ type NodeClock struct {
 	// followed is the last step of exact that the readings include.
 	followed  clock.StepNumber
 	isLagging bool
+	// pause is how long the clock has stood still since pauseTime, unnoticed.
+	pause     time.Duration
+	pauseTime clock.Timestamp
 }
 
-// newNodeClock returns the clock of a new process, which knows no earlier step.
-func newNodeClock(exact *clocktest.Shifted) *NodeClock {
-	return &NodeClock{exact: exact, followed: exact.ListSteps(0).GetLastNumber()}
+// NewNodeClock returns the clock of a new process, which knows no earlier step.
+func NewNodeClock(exact *Shifted, offset time.Duration) *NodeClock {
+	return &NodeClock{exact: exact, offset: offset, followed: exact.ListSteps(0).GetLastNumber()}
 }
 
 // StartLagging makes the readings miss all steps until the next ConfirmThrough.
 func (c *NodeClock) StartLagging() { c.setLagging(true) }
+
+// StandStill makes the readings early by duration until the next ConfirmThrough, as after a pause of a virtual machine.
+func (c *NodeClock) StandStill(duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.pause, c.pauseTime = duration, c.exact.ReadWall().Add(-duration)
+}
 
 func (c *NodeClock) setLagging(isLagging bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.followSteps()
 	c.isLagging = isLagging
+	if c.pause != 0 && !isLagging {
+		window := clock.Interval{Earliest: c.pauseTime.Add(-time.Second), Latest: c.exact.ReadWall().Add(-c.pause)}
+		c.steps, c.pause = c.steps.AddLocalStep(window, c.pause), 0
+	}
 }
 
 // followSteps requires c.mutex.
@@ -69,6 +82,7 @@ func (c *NodeClock) ReadInterval() clock.Interval {
 	if c.isLagging {
 		now = c.readStaleTime()
 	}
+	now = now.Add(-c.pause)
 	return clock.Interval{Earliest: now.Add(c.offset - c.offset.Abs()), Latest: now.Add(c.offset + c.offset.Abs())}
 }
 

@@ -1,0 +1,85 @@
+package clocksync
+
+import (
+	"time"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
+)
+
+// stepWitnesses tells a step of cluster time from a deviation of this machine's clock. A voter has seen the step
+// if its monotonic clock has kept its offset to the local one, and has seen none if that offset has moved with the step.
+//
+// It holds each voter's monotonic clock in its last two rounds, newest first, because a pause can split a round.
+type stepWitnesses map[id.Node][2]estimate
+
+func (e estimate) getMonotonicEstimate() estimate {
+	e.interval = clock.Interval{Earliest: e.interval.Earliest - e.bootTime, Latest: e.interval.Latest - e.bootTime}
+	return e
+}
+
+// addRound forgets the earlier rounds if isNewOffset is set.
+func (w stepWitnesses) addRound(voters map[id.Node]estimate, isNewOffset bool) {
+	if isNewOffset {
+		clear(w)
+	}
+	for name, voter := range voters {
+		if !voter.hasBootTime {
+			continue
+		}
+		newest := voter.getMonotonicEstimate()
+		if previous, exists := w[name]; exists {
+			w[name] = [2]estimate{newest, previous[0]}
+		} else {
+			w[name] = [2]estimate{newest, newest}
+		}
+	}
+}
+
+// offsetChange is how far a voter's monotonic clock has advanced beyond the local one, within margin.
+type offsetChange struct{ size, margin time.Duration }
+
+func (c offsetChange) matches(other offsetChange) bool {
+	return (c.size - other.size).Abs() < minStepSize/2+c.margin+other.margin
+}
+
+// measureLocalLag returns the change, if any, on which more other voters agree than have kept their offset.
+// After a reboot, a voter agrees with no other.
+func (w stepWitnesses) measureLocalLag(self id.Node, voters map[id.Node]estimate) (lag, margin time.Duration) {
+	var changes []offsetChange
+	steadyCount := 0
+	for name, voter := range voters {
+		rounds, exists := w[name]
+		if !exists || !voter.hasBootTime || name == self {
+			continue
+		}
+		change := measureOffsetChange(rounds[0], voter)
+		if change.matches(offsetChange{}) {
+			change = measureOffsetChange(rounds[1], voter)
+		}
+		if change.matches(offsetChange{}) {
+			steadyCount++
+		} else {
+			changes = append(changes, change)
+		}
+	}
+	bestCount := max(steadyCount, 1)
+	for _, candidate := range changes {
+		count := 0
+		for _, other := range changes {
+			if candidate.matches(other) {
+				count++
+			}
+		}
+		// If several voters were paused together, cluster time has stepped back for all running nodes.
+		if count > bestCount && (candidate.size > 0 || steadyCount == 0) {
+			bestCount, lag, margin = count, candidate.size, candidate.margin
+		}
+	}
+	return lag, margin
+}
+
+func measureOffsetChange(earlier, voter estimate) offsetChange {
+	expected, measured := earlier.extrapolateTo(voter.measuredAt), voter.getMonotonicEstimate().interval
+	return offsetChange{size: measured.Midpoint().Sub(expected.Midpoint()), margin: expected.ErrorBound() + measured.ErrorBound()}
+}

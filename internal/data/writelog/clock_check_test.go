@@ -1,0 +1,107 @@
+package writelog_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/clock/clocktest"
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/data/writelog/writelogtest"
+	"github.com/varve-storage/varve/internal/sys/scheduling"
+)
+
+func runWithNodeClocks(t *testing.T, test func(*testing.T, *fixture)) {
+	runWithConfig(t, writelogtest.Config{
+		NodeCount: 5, NewClock: func(id.Node) clock.Tracker { return clocktest.NewNodeClock(new(clocktest.Shifted), 0) },
+	}, test)
+}
+
+func (f *fixture) getClock(node id.Node) *clocktest.NodeClock {
+	return f.GetNode(node).Clock.(*clocktest.NodeClock)
+}
+
+func TestWriterWithAWrongClockIsCheckedBeforeItsAcknowledgement(t *testing.T) {
+	for _, lag := range []time.Duration{150 * time.Millisecond, time.Hour, -time.Hour} {
+		runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+			writer := f.openWriter("node0")
+			writer.writeEach("a")
+			f.getClock("node0").IsCutOff.Store(true)
+			f.getClock("node0").StandStill(lag)
+			sequence := writer.startRequest("b")
+			time.Sleep(10 * time.Second)
+			require.EqualValues(t, 1, writer.getDurable(), "lag %s", lag)
+			f.getClock("node0").IsCutOff.Store(false)
+			writer.waitUntilDurable(sequence)
+			require.Positive(t, writer.checkCount.Load())
+		})
+	}
+}
+
+func TestStampThatPrecededACorrectionIsChecked(t *testing.T) {
+	runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+		writer := f.openWriter("node0")
+		f.getClock("node0").StandStill(time.Minute)
+		require.NoError(t, f.getClock("node0").ConfirmThrough(f.ctx, 0))
+		sequence := writer.AppendStamped(scheduling.ClassForeground, 0, []byte("a"))
+		writer.Dispatch()
+		writer.waitUntilDurable(sequence)
+		require.Positive(t, writer.checkCount.Load())
+	})
+}
+
+func TestRecoveryDropsARecordThatOnlyThePausedMachineHasAccepted(t *testing.T) {
+	for name, endWriter := range map[string]func(*fixture, *testWriter){
+		"running":   func(*fixture, *testWriter) {},
+		"aborted":   func(_ *fixture, writer *testWriter) { writer.Abort() },
+		"restarted": func(f *fixture, writer *testWriter) { writer.Abort(); f.RestartNode("node0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+				writer := f.openWriter("node0")
+				writer.writeEach("a")
+				writer.isCheckFailing.Store(true)
+				f.getClock("node0").IsCutOff.Store(true)
+				f.getClock("node0").StandStill(time.Minute)
+				writer.startRequest("backdated")
+				time.Sleep(10 * time.Millisecond)
+				endWriter(f, writer)
+				f.getClock("node0").IsCutOff.Store(false)
+				for _, node := range f.Names[2:] { // The reply of node0 is among the first three.
+					f.Network.SetDelay(node, "node1", 50*time.Millisecond)
+				}
+				f.Network.SetDelay("node4", "node1", 100*time.Millisecond)
+				require.Equal(t, []string{"a"}, f.takeOver("node1"))
+			})
+		})
+	}
+}
+
+func TestStallsAndOneWrongMemberNeedNoVoter(t *testing.T) {
+	for name, injectFault := range map[string]func(*fixture){
+		"partition": func(f *fixture) {
+			f.Network.Isolate("node0")
+			time.AfterFunc(700*time.Millisecond, f.Network.Heal)
+		},
+		"slow network": func(f *fixture) {
+			for _, node := range f.Names[1:] {
+				f.Network.SetDelay("node0", node, 300*time.Millisecond)
+			}
+		},
+		"member that is ahead":  func(f *fixture) { f.getClock(f.listMembers()[1]).StandStill(-time.Hour) },
+		"member that is behind": func(f *fixture) { f.getClock(f.listMembers()[1]).StandStill(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithNodeClocks(t, func(t *testing.T, f *fixture) {
+				writer := f.openWriter("node0")
+				writer.writeEach("a")
+				f.getClock("node0").IsCutOff.Store(true)
+				injectFault(f)
+				writer.writeEach("b", "c")
+				require.Zero(t, writer.checkCount.Load())
+			})
+		})
+	}
+}
