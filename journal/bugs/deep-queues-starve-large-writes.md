@@ -1,0 +1,10 @@
+# Busy volumes starved another volume's large writes
+
+Found by a model: beside six volumes with 16 KiB writes at depth 48, a seventh completed one write of 128 KiB in 22 s.
+
+**Cause.** Its batch needed under 256 KiB in flight. The others had commits behind their batches, and so refilled the pipeline to 2 MiB.
+
+**Fix.** A batch that such a one has overtaken gets the same window, and the longest wait goes first. The same run now completes 204 writes, the longest in 0.09 s.
+Promoted batches do not count as overtaking, or they would keep each other in the large window after the last commit.
+
+**Test:** `TestBulkBatchesBeforeCommitsDoNotStarveAnotherVolume`.
