@@ -7,4 +7,7 @@ Found by a model: beside six volumes with 16 KiB writes at depth 48, a seventh c
 **Fix.** A batch that such a one has overtaken gets the same window, and the longest wait goes first. The same run now completes 204 writes, the longest in 0.09 s.
 Promoted batches do not count as overtaking, or they would keep each other in the large window after the last commit.
 
-**Test:** `TestBulkBatchesBeforeCommitsDoNotStarveAnotherVolume`.
+**Other queues.** The scheduler had two more. The floor of a class did not count in its fair order, so while the shared rate was zero one flow took all of it.
+And the requests of peers always went first. In virtual time, a second flow received nothing in either case. Memory pools, space reservations and admission do not starve.
+
+**Test:** `TestBulkBatchesBeforeCommitsDoNotStarveAnotherVolume`, `TestFlowsShareTheFloorOfTheirClass`.

@@ -139,11 +139,21 @@ func (s *Scheduler) dispatchGrants(now time.Time) {
 	s.resetTimer(now)
 }
 
-// grantInOrder stops early when a use of the shared rate has changed the fair order.
+// grantInOrder stops early when a grant has changed the fair order.
 func (s *Scheduler) grantInOrder(now time.Time) (isComplete bool) {
+	var isStarved [classCount]bool
+	for _, f := range s.waitingFlows {
+		if f.maxDelay == 0 && len(f.waiting) > 0 && min(now.Sub(f.waiting[0].startTime), now.Sub(f.lastGrantTime)) >= MaxPeerDelay {
+			isStarved[f.class] = true
+		}
+	}
 	slices.SortStableFunc(s.waitingFlows, func(a, b *Flow) int {
-		// A peer's request precedes the local ones, because its sender has already paid for it.
-		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(b.maxDelay, a.maxDelay), cmp.Compare(a.virtualTime, b.virtualTime))
+		// A peer's request goes first, because its sender has already paid for it, unless a local flow has waited longer than it can.
+		peerOrder := cmp.Compare(b.maxDelay, a.maxDelay)
+		if isStarved[a.class] {
+			peerOrder = -peerOrder
+		}
+		return cmp.Or(cmp.Compare(a.class, b.class), peerOrder, cmp.Compare(a.virtualTime, b.virtualTime))
 	})
 	for _, f := range s.waitingFlows {
 		for virtualTime := f.virtualTime; len(f.waiting) > 0; {
@@ -191,11 +201,13 @@ func (s *Scheduler) tryCharge(f *Flow, byteCount int, startTime, now time.Time) 
 		buckets[index].balance -= float64(byteCount)
 		if buckets[index] == &s.shared {
 			s.controller.lastGrantTime = now
+		}
+		if buckets[index] != &f.floor {
 			s.advanceVirtualTime(f, byteCount)
 		}
 	}
-	if f.class == ClassBulk {
-		f.lastGrantTime, s.controller.lastBulkGrantTime = now, now
+	if f.lastGrantTime = now; f.class == ClassBulk {
+		s.controller.lastBulkGrantTime = now
 	}
 	state := &s.classes[f.class]
 	state.grantedBytes.Add(float64(byteCount))

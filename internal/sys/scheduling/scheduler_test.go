@@ -133,3 +133,23 @@ func TestOnlyConsecutiveBulkWritesWait(t *testing.T) {
 		}
 	})
 }
+
+func TestFlowsShareTheFloorOfTheirClass(t *testing.T) {
+	for _, rival := range []string{"flow", "peers"} {
+		t.Run(rival, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newBusyScheduler(t)
+				startWork(t, s.NewFlow(ClassBulk), QuantumBytes) // It takes the whole shared rate.
+				rivalFlow, minShare := s.NewFlow(ClassRepair), 0.4
+				if rival == "peers" {
+					rivalFlow, minShare = s.classes[ClassRepair].peerFlow, 0.1
+				}
+				startWork(t, rivalFlow, QuantumBytes)
+				time.Sleep(time.Second)
+				late := startWork(t, s.NewFlow(ClassRepair), QuantumBytes)
+				time.Sleep(2 * time.Second)
+				require.Greater(t, float64(late.Load()), minShare*2*classFloors[ClassRepair])
+			})
+		})
+	}
+}
