@@ -106,14 +106,8 @@ func TestStoredBackupRestoresItsVolumes(t *testing.T) {
 		// The disks record the peer that was paired after the backup, and the restore waits for it.
 		f.main.Run(t, "cluster", "unpair", f.source.name)
 		f.main.WaitUntilHealthy(t)
+		harness.WaitUntil(t, "the volumes are claimed", func() bool { return f.main.Execute(t, "cluster", "claim", "--all").ExitStatus == 0 })
 		for name, state := range expected.BackupStates {
-			harness.WaitUntil(t, "the restore has released volume "+name, func() bool {
-				result := f.main.Execute(t, "volume", "attach", name, "--node", getNodeName(1), "--force")
-				if result.ExitStatus != 0 {
-					require.Contains(t, result.Stderr, "usable once every paired cluster has answered")
-				}
-				return result.ExitStatus == 0
-			})
 			f.main.requireState(t, name, state)
 		}
 		f.main.Run(t, "cluster", "scrub")

@@ -226,6 +226,104 @@ func (x *ReleaseBackupsResponse) GetReleasedBackupCount() uint32 {
 	return 0
 }
 
+type ClaimVolumesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// Replaces names, and selects every unconfirmed volume that is not known to have moved.
+	All           bool `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimVolumesRequest) Reset() {
+	*x = ClaimVolumesRequest{}
+	mi := &file_varve_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimVolumesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimVolumesRequest) ProtoMessage() {}
+
+func (x *ClaimVolumesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimVolumesRequest.ProtoReflect.Descriptor instead.
+func (*ClaimVolumesRequest) Descriptor() ([]byte, []int) {
+	return file_varve_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ClaimVolumesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ClaimVolumesRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
+type ClaimVolumesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The volumes that this call has confirmed.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimVolumesResponse) Reset() {
+	*x = ClaimVolumesResponse{}
+	mi := &file_varve_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimVolumesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimVolumesResponse) ProtoMessage() {}
+
+func (x *ClaimVolumesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varve_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimVolumesResponse.ProtoReflect.Descriptor instead.
+func (*ClaimVolumesResponse) Descriptor() ([]byte, []int) {
+	return file_varve_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClaimVolumesResponse) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 var File_varve_v1_backup_proto protoreflect.FileDescriptor
 
 const file_varve_v1_backup_proto_rawDesc = "" +
@@ -242,10 +340,16 @@ const file_varve_v1_backup_proto_rawDesc = "" +
 	"\x15ReleaseBackupsRequest\x122\n" +
 	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"L\n" +
 	"\x16ReleaseBackupsResponse\x122\n" +
-	"\x15released_backup_count\x18\x01 \x01(\rR\x13releasedBackupCount2\xa5\x01\n" +
+	"\x15released_backup_count\x18\x01 \x01(\rR\x13releasedBackupCount\"=\n" +
+	"\x13ClaimVolumesRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\bR\x03all\",\n" +
+	"\x14ClaimVolumesResponse\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names2\xf4\x01\n" +
 	"\rBackupService\x12?\n" +
 	"\fCreateBackup\x12\x1d.varve.v1.CreateBackupRequest\x1a\x10.varve.v1.Backup\x12S\n" +
-	"\x0eReleaseBackups\x12\x1f.varve.v1.ReleaseBackupsRequest\x1a .varve.v1.ReleaseBackupsResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
+	"\x0eReleaseBackups\x12\x1f.varve.v1.ReleaseBackupsRequest\x1a .varve.v1.ReleaseBackupsResponse\x12M\n" +
+	"\fClaimVolumes\x12\x1d.varve.v1.ClaimVolumesRequest\x1a\x1e.varve.v1.ClaimVolumesResponseB5Z3github.com/varve-storage/varve/api/varve/v1;varvev1b\x06proto3"
 
 var (
 	file_varve_v1_backup_proto_rawDescOnce sync.Once
@@ -259,23 +363,27 @@ func file_varve_v1_backup_proto_rawDescGZIP() []byte {
 	return file_varve_v1_backup_proto_rawDescData
 }
 
-var file_varve_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_varve_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_varve_v1_backup_proto_goTypes = []any{
 	(*CreateBackupRequest)(nil),    // 0: varve.v1.CreateBackupRequest
 	(*Backup)(nil),                 // 1: varve.v1.Backup
 	(*ReleaseBackupsRequest)(nil),  // 2: varve.v1.ReleaseBackupsRequest
 	(*ReleaseBackupsResponse)(nil), // 3: varve.v1.ReleaseBackupsResponse
-	(*timestamppb.Timestamp)(nil),  // 4: google.protobuf.Timestamp
+	(*ClaimVolumesRequest)(nil),    // 4: varve.v1.ClaimVolumesRequest
+	(*ClaimVolumesResponse)(nil),   // 5: varve.v1.ClaimVolumesResponse
+	(*timestamppb.Timestamp)(nil),  // 6: google.protobuf.Timestamp
 }
 var file_varve_v1_backup_proto_depIdxs = []int32{
-	4, // 0: varve.v1.Backup.created_at:type_name -> google.protobuf.Timestamp
-	4, // 1: varve.v1.ReleaseBackupsRequest.before:type_name -> google.protobuf.Timestamp
+	6, // 0: varve.v1.Backup.created_at:type_name -> google.protobuf.Timestamp
+	6, // 1: varve.v1.ReleaseBackupsRequest.before:type_name -> google.protobuf.Timestamp
 	0, // 2: varve.v1.BackupService.CreateBackup:input_type -> varve.v1.CreateBackupRequest
 	2, // 3: varve.v1.BackupService.ReleaseBackups:input_type -> varve.v1.ReleaseBackupsRequest
-	1, // 4: varve.v1.BackupService.CreateBackup:output_type -> varve.v1.Backup
-	3, // 5: varve.v1.BackupService.ReleaseBackups:output_type -> varve.v1.ReleaseBackupsResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	4, // 4: varve.v1.BackupService.ClaimVolumes:input_type -> varve.v1.ClaimVolumesRequest
+	1, // 5: varve.v1.BackupService.CreateBackup:output_type -> varve.v1.Backup
+	3, // 6: varve.v1.BackupService.ReleaseBackups:output_type -> varve.v1.ReleaseBackupsResponse
+	5, // 7: varve.v1.BackupService.ClaimVolumes:output_type -> varve.v1.ClaimVolumesResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -292,7 +400,7 @@ func file_varve_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varve_v1_backup_proto_rawDesc), len(file_varve_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

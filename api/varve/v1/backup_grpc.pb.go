@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	BackupService_CreateBackup_FullMethodName   = "/varve.v1.BackupService/CreateBackup"
 	BackupService_ReleaseBackups_FullMethodName = "/varve.v1.BackupService/ReleaseBackups"
+	BackupService_ClaimVolumes_FullMethodName   = "/varve.v1.BackupService/ClaimVolumes"
 )
 
 // BackupServiceClient is the client API for BackupService service.
@@ -33,6 +34,8 @@ type BackupServiceClient interface {
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (*Backup, error)
 	// ReleaseBackups lets garbage collection delete the data that only these backups name.
 	ReleaseBackups(ctx context.Context, in *ReleaseBackupsRequest, opts ...grpc.CallOption) (*ReleaseBackupsResponse, error)
+	// ClaimVolumes makes this cluster the owner of volumes that a catalog restore has left unconfirmed.
+	ClaimVolumes(ctx context.Context, in *ClaimVolumesRequest, opts ...grpc.CallOption) (*ClaimVolumesResponse, error)
 }
 
 type backupServiceClient struct {
@@ -63,6 +66,16 @@ func (c *backupServiceClient) ReleaseBackups(ctx context.Context, in *ReleaseBac
 	return out, nil
 }
 
+func (c *backupServiceClient) ClaimVolumes(ctx context.Context, in *ClaimVolumesRequest, opts ...grpc.CallOption) (*ClaimVolumesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClaimVolumesResponse)
+	err := c.cc.Invoke(ctx, BackupService_ClaimVolumes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServiceServer is the server API for BackupService service.
 // All implementations must embed UnimplementedBackupServiceServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type BackupServiceServer interface {
 	CreateBackup(context.Context, *CreateBackupRequest) (*Backup, error)
 	// ReleaseBackups lets garbage collection delete the data that only these backups name.
 	ReleaseBackups(context.Context, *ReleaseBackupsRequest) (*ReleaseBackupsResponse, error)
+	// ClaimVolumes makes this cluster the owner of volumes that a catalog restore has left unconfirmed.
+	ClaimVolumes(context.Context, *ClaimVolumesRequest) (*ClaimVolumesResponse, error)
 	mustEmbedUnimplementedBackupServiceServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedBackupServiceServer) CreateBackup(context.Context, *CreateBac
 }
 func (UnimplementedBackupServiceServer) ReleaseBackups(context.Context, *ReleaseBackupsRequest) (*ReleaseBackupsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseBackups not implemented")
+}
+func (UnimplementedBackupServiceServer) ClaimVolumes(context.Context, *ClaimVolumesRequest) (*ClaimVolumesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClaimVolumes not implemented")
 }
 func (UnimplementedBackupServiceServer) mustEmbedUnimplementedBackupServiceServer() {}
 func (UnimplementedBackupServiceServer) testEmbeddedByValue()                       {}
@@ -146,6 +164,24 @@ func _BackupService_ReleaseBackups_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BackupService_ClaimVolumes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClaimVolumesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServiceServer).ClaimVolumes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BackupService_ClaimVolumes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServiceServer).ClaimVolumes(ctx, req.(*ClaimVolumesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BackupService_ServiceDesc is the grpc.ServiceDesc for BackupService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var BackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseBackups",
 			Handler:    _BackupService_ReleaseBackups_Handler,
+		},
+		{
+			MethodName: "ClaimVolumes",
+			Handler:    _BackupService_ClaimVolumes_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

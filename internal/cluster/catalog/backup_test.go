@@ -94,7 +94,7 @@ func TestRestoreDetachesVolumesAndAdvancesCounters(t *testing.T) {
 	volume, err := restored.GetVolumeByName(ctx, "v")
 	require.NoError(t, err)
 	require.Equal(t, catalog.Volume{
-		ID: original.ID, Name: "v", Revision: volume.Revision, Root: original.Root, Epoch: counter, PublishedSequence: 9,
+		ID: original.ID, Name: "v", Revision: volume.Revision, Root: original.Root, Epoch: counter, PublishedSequence: 9, Leaving: catalog.UnconfirmedMove,
 		AmbiguousTimes: []clock.Interval{{Earliest: 1, Latest: clock.FromTime(time.UnixMilli(counter))}},
 	}, volume)
 	attached, err := restored.ListAttachments(ctx, "n")

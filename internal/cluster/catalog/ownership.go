@@ -42,6 +42,8 @@ type Restore struct {
 	Time clock.Timestamp
 	// BackupRevision is a revision through which the backup has every change.
 	BackupRevision id.Revision
+	// HasUnknownPeers means that the backup precedes version.Cluster3, so that a volume may have left without any record.
+	HasUnknownPeers bool `cbor:",omitempty"`
 	// HasMergedMoves means that the catalog has the moves that its peers know.
 	HasMergedMoves bool `cbor:",omitempty"`
 	// UnpairedPeers are the clusters that an administrator has unpaired since.

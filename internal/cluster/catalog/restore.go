@@ -9,6 +9,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/version"
 )
 
 // ViewCollection holds the read-only attachments.
@@ -38,7 +39,11 @@ func AddExpectedPeers(content []byte, peerNames []string) ([]byte, error) {
 // and GC stamps. Both counters therefore continue from now in Unix milliseconds, which
 // exceeds any count that it or an earlier restore can have reached.
 func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
-	layout, restore := New(nil), b.describeRestore(now)
+	layout := New(nil)
+	restore, err := b.describeRestore(now)
+	if err != nil {
+		return nil, err
+	}
 	erasureKey := layout.openErasureRequests().prefix + getErasureKey(0)
 	var entries []Entry
 	var errs []error
@@ -88,15 +93,25 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 	return entries, errors.Join(errs...)
 }
 
-func (b Backup) describeRestore(now clock.Timestamp) Restore {
+func (b Backup) describeRestore(now clock.Timestamp) (_ Restore, err error) {
 	restore := Restore{Time: now}
+	var previous Restore
+	var stored clusterVersionRecord
+	layout := New(nil)
 	for _, entry := range b.Entries {
 		restore.BackupRevision = max(restore.BackupRevision, entry.Revision)
-		if entry.Key == unconfirmedKey || strings.HasPrefix(entry.Key, PeerCollection+"/") || strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/") {
+		switch {
+		case entry.Key == layout.clusterVersion.prefix+ClusterVersionKey:
+			err = errors.Join(err, decodeValue(entry, &stored))
+		case entry.Key == layout.restores.prefix+latestRestoreKey:
+			err = errors.Join(err, decodeValue(entry, &previous))
+		case entry.Key == unconfirmedKey, strings.HasPrefix(entry.Key, PeerCollection+"/"), strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/"):
 			restore.IsUnconfirmed = true
 		}
 	}
-	return restore
+	restore.HasUnknownPeers = stored.ClusterVersion < version.Cluster3 && b.CountVolumes() > 0 || previous.HasUnknownPeers
+	restore.IsUnconfirmed = restore.IsUnconfirmed || restore.HasUnknownPeers
+	return restore, err
 }
 
 func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"math"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
 type backupService struct {
@@ -32,4 +34,12 @@ func (s *backupService) ReleaseBackups(ctx context.Context, request *varvev1.Rel
 	}
 	count, err := s.Catalog.ReleaseBackups(ctx, before)
 	return &varvev1.ReleaseBackupsResponse{ReleasedBackupCount: uint32(count)}, err
+}
+
+func (s *backupService) ClaimVolumes(ctx context.Context, request *varvev1.ClaimVolumesRequest) (*varvev1.ClaimVolumesResponse, error) {
+	if request.All == (len(request.Names) > 0) {
+		return nil, fmt.Errorf("%w: set either names or all", volume.ErrInvalidArgument)
+	}
+	names, err := s.Moves.ClaimVolumes(ctx, request.Names)
+	return &varvev1.ClaimVolumesResponse{Names: names}, err
 }

@@ -86,6 +86,7 @@ var policy = map[string]methodRule{
 	varvev1.MoveService_RemovePeer_FullMethodName:    {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.BackupService_CreateBackup_FullMethodName:   {roles: administrators, isAudited: true},
+	varvev1.BackupService_ClaimVolumes_FullMethodName:   {roles: administrators, isAudited: true},
 	varvev1.BackupService_ReleaseBackups_FullMethodName: {roles: administrators, isAudited: true, ordersAttempts: true},
 
 	varvev1.FindingService_ListFindings_FullMethodName: {roles: observers},

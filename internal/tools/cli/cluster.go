@@ -30,6 +30,7 @@ func newClusterCommand(app *application) *cobra.Command {
 		newClusterBackupCommand(app),
 		newClusterReleaseBackupsCommand(app),
 		newClusterSalvageCommand(app),
+		newClusterClaimCommand(app),
 		newClusterRestoreCommand(app),
 	)
 	return command

@@ -50,7 +50,7 @@ func TestSpaceCheckReservesItsBytes(t *testing.T) {
 		b := f.startCluster(&testCluster{name: "b", availableBytes: 100})
 		f.pairClusters(f.startCluster(&testCluster{name: "a"}), b)
 		checkSpace := func(name string, storedBytes uint64) error {
-			_, err := b.handleCheck(f.ctx, "a", checkRequest{Names: []string{name}, StoredBytes: storedBytes})
+			_, err := b.handleCheck(f.ctx, "a", checkRequest{Version: protocolVersion, Names: []string{name}, StoredBytes: storedBytes})
 			return err
 		}
 		require.NoError(t, checkSpace("first", 60))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/units"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -17,26 +16,16 @@ import (
 // maxClockSkew is the largest proven difference between two cluster times at which a move starts.
 const maxClockSkew = 500 * time.Millisecond
 
-// getRequiredVersion returns the checkRequest.Version of a volume. Below version.Cluster2, a
-// destination may drop the expired ranges from the record, and return another state for their instants.
-// It would also change the sector size, and so hide the volume's partitions.
-func getRequiredVersion(record catalog.Volume) int {
-	if len(record.ExpiredTimes) > 0 || record.Has512ByteSectors {
-		return int(version.Cluster2)
-	}
-	return protocolVersion
-}
-
 // checkDestination changes nothing in either cluster, except that it reserves request.StoredBytes briefly.
 func (s *Service) checkDestination(ctx context.Context, peer string, request checkRequest) error {
+	if request.Version = pairingVersion; len(request.Names) > 0 {
+		request.Version = protocolVersion
+	}
+	if err := s.checkVersions(ctx, peer, request); err != nil {
+		return err
+	}
 	sent := s.Clock.ReadInterval()
 	response, err := callPeer[checkResponse](ctx, s, peer, checkMethod, request)
-	if errors.Is(err, ErrRefused) && request.Version > protocolVersion {
-		request.Version = protocolVersion
-		if s.checkDestination(ctx, peer, request) == nil { // Only the version was refused, and release 0.1.0 cannot say why.
-			return fmt.Errorf("a volume with 512-byte sectors or expired history cannot move to cluster %q before its upgrade: %w", peer, err)
-		}
-	}
 	if err != nil {
 		return err
 	}
@@ -54,7 +43,7 @@ func computeMinSkew(sent clock.Interval, response checkResponse, answered clock.
 
 func (s *Service) handleCheck(ctx context.Context, peer string, request checkRequest) (response checkResponse, err error) {
 	response.Received = s.Clock.ReadInterval()
-	if err := s.checkFormatSupport(ctx, request.Version); err != nil {
+	if err := s.checkVersions(ctx, peer, request); err != nil {
 		return response, err
 	}
 	for _, name := range request.Names {
@@ -77,13 +66,19 @@ func (s *Service) handleCheck(ctx context.Context, peer string, request checkReq
 	return response, err
 }
 
-// checkFormatSupport refuses a move whose protocol, which has the number of the cluster version that introduced it, is too new.
-func (s *Service) checkFormatSupport(ctx context.Context, requiredVersion int) error {
+// checkVersions accepts a pairing at any version, and a move only if both this cluster and the sender of request have protocolVersion.
+func (s *Service) checkVersions(ctx context.Context, peer string, request checkRequest) error {
 	current, err := s.Catalog.GetClusterVersion(ctx)
-	if err == nil && requiredVersion > int(current) {
-		return fmt.Errorf("%w: it needs cluster version %d, and cluster %q has version %d; upgrade all nodes there", ErrRefused, requiredVersion, s.Cluster, current)
+	olderCluster := peer
+	switch {
+	case err != nil:
+		return err
+	case current < request.Version:
+		olderCluster = s.Cluster
+	case request.Version >= protocolVersion || len(request.Names) == 0:
+		return nil
 	}
-	return err
+	return fmt.Errorf("%w: moves need cluster version %d in both clusters; upgrade all nodes of cluster %q", ErrRefused, max(request.Version, protocolVersion), olderCluster)
 }
 
 func (s *Service) newNameConflictError(name string) error {

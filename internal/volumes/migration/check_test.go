@@ -8,6 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/catalog/catalogtest"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/rpc/transport/transporttest"
@@ -28,6 +29,8 @@ func newServicePair(t *testing.T, destinationOffset time.Duration) (source, dest
 	var services [2]*Service
 	for index, name := range names {
 		metadata := catalogtest.New(t)
+		_, err := metadata.Transact(t.Context(), catalog.RaiseClusterVersion(protocolVersion))
+		require.NoError(t, err)
 		moves := registry.New(metadata)
 		credential, err := ports[1-index].Authority.Issue(pki.RolePeer, name, time.Hour)
 		require.NoError(t, err)

@@ -22,15 +22,15 @@ func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mov
 	if len(moveIDs) > maxVolumeCount {
 		return nil, fmt.Errorf("%w: %d moves exceed the limit of %d", volume.ErrInvalidArgument, len(moveIDs), maxVolumeCount)
 	}
-	candidates, err := mapConcurrently(moveIDs, func(moveID id.Move) (candidate, error) { return s.checkCommit(ctx, moveID) })
+	moves, err := mapConcurrently(moveIDs, func(moveID id.Move) (registry.Move, error) { return s.checkCommit(ctx, moveID) })
 	if err != nil {
 		return nil, err
 	}
-	return mapConcurrently(candidates, func(c candidate) (registry.Move, error) {
-		if err := s.markLeaving(ctx, c.move, getRequiredVersion(c.volume)); err != nil {
-			return c.move, err
+	return mapConcurrently(moves, func(move registry.Move) (registry.Move, error) {
+		if err := s.markLeaving(ctx, move); err != nil {
+			return move, err
 		}
-		move, err := s.waitForOutcome(ctx, c.move.ID)
+		move, err := s.waitForOutcome(ctx, move.ID)
 		if err == nil && move.State == registry.Aborted {
 			err = s.newAbortedError(move)
 		}
@@ -39,8 +39,7 @@ func (s *Service) Commit(ctx context.Context, moveIDs []id.Move) ([]registry.Mov
 }
 
 // checkCommit repeats the checks whose result may have changed during the warm-up.
-func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (candidate, error) {
-	var record catalog.Volume
+func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (registry.Move, error) {
 	move, err := s.Registry.GetMove(ctx, moveID)
 	switch {
 	case err != nil:
@@ -50,13 +49,9 @@ func (s *Service) checkCommit(ctx context.Context, moveID id.Move) (candidate, e
 		err = s.newAbortedError(move)
 	case move.State == registry.Warming:
 		s.Volumes.DrainForMove(ctx, move.Volume)
-		// markLeaving handles a volume that a concurrent command has moved.
-		if record, err = s.Catalog.GetVolume(ctx, move.Volume); err == nil || errors.Is(err, catalog.ErrNotFound) {
-			request := checkRequest{Version: getRequiredVersion(record), Names: []string{move.Name}}
-			err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, request))
-		}
+		err = errors.Join(s.Volumes.CheckNoRestorePlan(ctx, move.Name), s.checkDestination(ctx, move.Peer, checkRequest{Names: []string{move.Name}}))
 	}
-	return candidate{volume: record, move: move}, err
+	return move, err
 }
 
 func (s *Service) newAbortedError(move registry.Move) error {
@@ -64,14 +59,11 @@ func (s *Service) newAbortedError(move registry.Move) error {
 }
 
 // markLeaving ends the warm-up. From then on no command changes or attaches the volume.
-func (s *Service) markLeaving(ctx context.Context, move registry.Move, checkedVersion int) error {
+func (s *Service) markLeaving(ctx context.Context, move registry.Move) error {
 	if move.State != registry.Warming {
 		return nil
 	}
 	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume, Name: move.Name}, func(record *catalog.Volume) error {
-		if getRequiredVersion(*record) > checkedVersion {
-			return fmt.Errorf("%w: history of volume %q was expired during the move; run the command again", volume.ErrPreconditionFailed, move.Name)
-		}
 		err := volume.CheckMovable(*record)
 		record.Leaving = move.ID
 		return err

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
@@ -18,8 +17,8 @@ import (
 func TestDiffComparesTheContentOfPatchedBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
-		source := f.startCluster(&testCluster{name: "a", clusterVersion: version.Cluster2})
-		destination := f.startCluster(&testCluster{name: "b", clusterVersion: version.Cluster2, isHydrationDisabled: true})
+		source := f.startCluster(&testCluster{name: "a"})
+		destination := f.startCluster(&testCluster{name: "b", isHydrationDisabled: true})
 		f.pairClusters(source, destination)
 		f.createVolume(source).writeAndSnapshot(source)
 		require.NoError(t, moveVolume(f.ctx, source.Service, "b"))

@@ -13,7 +13,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/export/blockio"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -40,9 +39,6 @@ type volumeCopy struct {
 func (f *fleet) createVolume(c *testCluster) *volumeModel {
 	time.Sleep(time.Millisecond)
 	request := volume.CreateRequest{Name: volumeName, SizeBytes: block.Size}
-	if c.clusterVersion == version.Cluster1 { // The fixture sets the version only in the catalog, and not in the view of the members.
-		request.SectorSize = block.SectorSize4096
-	}
 	info, err := c.Volumes.Create(f.ctx, request)
 	require.NoError(f.t, err)
 	m := &volumeModel{fleet: f, createdAt: info.CreatedAt}
@@ -150,4 +146,11 @@ func (m *volumeModel) purgeVolume(c *testCluster) {
 	require.NoError(m.t, c.Volumes.Delete(m.ctx, volume.DeleteRequest{Name: volumeName, Force: true}))
 	_, err = c.Volumes.Purge(m.ctx, volumeName)
 	require.NoError(m.t, err)
+}
+
+func (m *volumeModel) checkOneOwner() error {
+	if owners, _ := m.listCopies(); len(owners) > 1 {
+		return fmt.Errorf("volume %q has %d owners", volumeName, len(owners))
+	}
+	return nil
 }

@@ -100,8 +100,10 @@ func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) err
 	departed.lostTimeByName = findDepartures(lostMoves).timeByName
 	departed.isUnverifiedByName = findUnverifiedDepartures(moves, peers, restore)
 	var claimants []catalog.Volume
-	for _, decided := range decisions {
-		if decided.verdict == verdictOwn && decided.record.ClaimedName != "" {
+	for index, decided := range decisions {
+		if decided.verdict == verdictOwn && restore.HasUnknownPeers {
+			decisions[index].verdict, decisions[index].cause.Cluster = verdictWait, s.Cluster
+		} else if decided.verdict == verdictOwn && decided.record.ClaimedName != "" {
 			claimants = append(claimants, decided.record)
 		}
 	}

@@ -208,7 +208,6 @@ func (s *Service) checkCandidates(ctx context.Context, request PrepareRequest, c
 	poolBytes := s.MeasurePool(ctx).StoredBytes
 	for index := range candidates {
 		if move := &candidates[index].move; move.State == "" {
-			check.Version = max(check.Version, getRequiredVersion(candidates[index].volume))
 			check.Claims = append(check.Claims, move.Claim)
 			move.StoredBytes = min(move.StoredBytes, poolBytes)
 			check.Names, check.StoredBytes = append(check.Names, move.Name), min(check.StoredBytes+move.StoredBytes, poolBytes)

@@ -10,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
@@ -18,7 +19,9 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	// protocolVersion is the cluster version that a move needs on both sides, and pairingVersion the one that a pairing needs.
+	protocolVersion = version.Cluster3
+	pairingVersion  = version.Cluster1
 	// peerTimeout is how long a call keeps trying the addresses of an unreachable peer.
 	peerTimeout = 8 * time.Second
 )
@@ -56,7 +59,7 @@ var expirableMethod = transport.Method{Code: 0x080d, Lane: transport.LaneLog, Na
 
 // checkRequest asks whether the destination would accept volumes.
 type checkRequest struct {
-	Version     int
+	Version     version.Cluster
 	Names       []string
 	StoredBytes uint64
 	Claims      []claimlabels.Reference

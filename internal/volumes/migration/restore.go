@@ -58,7 +58,7 @@ func (s *Service) runRestoreStage(ctx context.Context, restore catalog.Restore) 
 	if restore.IsMerging() {
 		next.HasMergedMoves, err = true, s.mergeMoves(ctx, restore)
 	} else if err = s.checkLostHydrationsMerged(ctx); err == nil { // The decisions depend on the moves that those merges reopen.
-		next.IsUnconfirmed, err = false, s.selectOwners(ctx, restore)
+		next.IsUnconfirmed, next.HasUnknownPeers, err = false, false, s.selectOwners(ctx, restore)
 		steps = append(steps, s.Registry.SetRestoreConfirmed(restore))
 	}
 	if err == nil {
@@ -75,6 +75,10 @@ func (s *Service) DescribeRestoreWait(ctx context.Context) (string, error) {
 	}
 	if !restore.IsUnconfirmed {
 		return s.describeLostImports(ctx, restore)
+	}
+	if restore.HasUnknownPeers && !restore.IsMerging() {
+		return "restored volumes do not attach, and no garbage is collected, because the backup precedes cluster version 3 and cannot prove their owner; " +
+			"check that no other cluster has them, and run `varve cluster claim --all`", nil
 	}
 	peers, peersErr := s.Registry.ListPeers(ctx)
 	missingPeers, missingErr := s.Registry.ListMissingPeers(ctx, peers)

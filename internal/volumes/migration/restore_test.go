@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -85,11 +84,10 @@ type scenario struct {
 	// oldCluster, if set, has only the methods of release 0.1.0.
 	oldCluster      string
 	collectsGarbage bool
-	clusterVersion  version.Cluster
 }
 
 func (s scenario) String() string {
-	return fmt.Sprintf("%s/%s/restore=%s/old=%s/gc=%t/version=%d", s.phase.name, s.sequel.name, strings.Join(s.restores, ","), s.oldCluster, s.collectsGarbage, s.clusterVersion)
+	return fmt.Sprintf("%s/%s/restore=%s/old=%s/gc=%t", s.phase.name, s.sequel.name, strings.Join(s.restores, ","), s.oldCluster, s.collectsGarbage)
 }
 
 func listScenarios() (scenarios []scenario) {
@@ -106,9 +104,7 @@ func listScenarios() (scenarios []scenario) {
 			} {
 				variant.phase, variant.sequel = phase, sequel
 				for _, variant.collectsGarbage = range []bool{false, true} {
-					for _, variant.clusterVersion = range []version.Cluster{version.Cluster1, version.Cluster2} {
-						scenarios = append(scenarios, variant)
-					}
+					scenarios = append(scenarios, variant)
 				}
 			}
 		}
@@ -127,7 +123,7 @@ func TestCatalogRestoreLeavesOneOwnerAndNoOpenMove(t *testing.T) {
 
 func TestThirdClusterHydratesAfterBothEndsLoseTheFirstMove(t *testing.T) {
 	runScenarios(t, slices.DeleteFunc(listScenarios(), func(s scenario) bool {
-		return s.sequel.name != "on-hydrating" || s.restores[0] != "ab" || s.phase.isImported || !s.collectsGarbage || s.clusterVersion != version.Cluster2
+		return s.sequel.name != "on-hydrating" || s.restores[0] != "ab" || s.phase.isImported || !s.collectsGarbage
 	}))
 }
 
@@ -165,7 +161,7 @@ func startScenario(t *testing.T, selected scenario) *scenarioRun {
 	f := newFleet(t)
 	for _, name := range []string{"a", "b", "c"} {
 		f.startCluster(&testCluster{
-			name: name, clusterVersion: selected.clusterVersion,
+			name:               name,
 			hasOnlyBaseMethods: name == selected.oldCluster, isHydrationDisabled: selected.sequel.suspendsHydration,
 		})
 	}

@@ -2,23 +2,27 @@ package migration
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/version"
-	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
-func TestDestinationRefusesAMoveThatNeedsAHigherClusterVersion(t *testing.T) {
-	source, destination := newServicePair(t, 0)
-	require.NoError(t, source.CheckPeer(t.Context(), "b"))
-	request := checkRequest{Version: int(version.Cluster2)}
-	_, err := callPeer[checkResponse](t.Context(), source, "b", checkMethod, request)
-	require.ErrorIs(t, err, ErrRefused)
-	require.ErrorContains(t, err, "needs cluster version 2")
-
-	_, err = destination.Catalog.Transact(t.Context(), catalog.RaiseClusterVersion(version.Cluster2))
-	require.NoError(t, err)
-	_, err = callPeer[checkResponse](t.Context(), source, "b", checkMethod, request)
-	require.NoError(t, err)
+func TestMoveNeedsClusterVersion3OnBothSides(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		current, older := f.startCluster(&testCluster{name: "current"}), f.startCluster(&testCluster{name: "older", clusterVersion: version.Cluster2})
+		f.pairClusters(current, older)
+		for source, destination := range map[*testCluster]*testCluster{current: older, older: current} {
+			require.NoError(t, source.CheckPeer(f.ctx, destination.name))
+			f.createVolume(source)
+			err := moveVolume(f.ctx, source.Service, destination.name)
+			require.ErrorIs(t, err, ErrRefused)
+			require.ErrorContains(t, err, `upgrade all nodes of cluster "older"`)
+		}
+		// An earlier release checks only the destination, and sends the version that its volume needs.
+		_, err := callPeer[checkResponse](f.ctx, older.Service, "current", checkMethod, checkRequest{Version: version.Cluster2, Names: []string{"other"}})
+		require.ErrorContains(t, err, `upgrade all nodes of cluster "older"`)
+	})
 }

@@ -54,8 +54,8 @@ func checkNotDeleted(volume catalog.Volume) error {
 
 func checkNotLeaving(volume catalog.Volume) error {
 	if volume.Leaving == catalog.UnconfirmedMove {
-		return fmt.Errorf("%w, or may have since the catalog's backup: %q is usable once every paired cluster has answered; "+
-			"see `varve cluster peers`, and `varve cluster unpair` for one that is gone", ErrMoving, volume.Name)
+		return fmt.Errorf("%w, or may have since the catalog's backup: %q is usable once every paired cluster has answered and its owner is proved, "+
+			"or after `varve cluster claim`; see `varve cluster status`", ErrMoving, volume.Name)
 	}
 	if volume.Leaving != 0 {
 		return fmt.Errorf("%w: see `varve volume moves`, or run `varve volume move %s --abort`", ErrMoving, volume.Name)

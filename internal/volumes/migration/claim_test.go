@@ -1,0 +1,80 @@
+package migration
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// requireUnconfirmed waits a minute, and returns the warning of the status.
+func (c *testCluster) requireUnconfirmed(name string) string {
+	f := c.fleet
+	f.t.Helper()
+	time.Sleep(time.Minute)
+	_, err := c.Volumes.Attach(f.ctx, volume.AttachRequest{Name: name})
+	require.ErrorIs(f.t, err, volume.ErrMoving)
+	_, err = c.collector.Collect(f.ctx, "")
+	require.ErrorContains(f.t, err, catalog.ErrOwnershipUnconfirmed.Error())
+	warning, err := c.DescribeRestoreWait(f.ctx)
+	require.NoError(f.t, err)
+	return warning
+}
+
+func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
+	for name, isPeerReplaced := range map[string]bool{"peer is unknown": false, "peer is replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				a, b := f.startCluster(&testCluster{name: "a", clusterVersion: version.Cluster2}), f.startCluster(&testCluster{name: "b"})
+				model := f.createVolume(a)
+				_, err := a.Volumes.Create(f.ctx, volume.CreateRequest{Name: "local", SizeBytes: 1 << 20})
+				require.NoError(t, err)
+				if isPeerReplaced {
+					f.pairClusters(a, b)
+				}
+				backup := a.createBackup()
+				_, err = a.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(version.Cluster3))
+				require.NoError(t, err)
+				f.pairClusters(a, b)
+				model.moveAndSettle(a, "b")
+				require.NoError(t, b.RemovePeer(f.ctx, "a"))
+				a.crashNodes()
+				for _, disk := range a.disks {
+					require.NoError(t, disk.RemoveAll("/membership")) // An earlier release writes no records of its moves.
+				}
+				a.restoreCatalog(backup)
+				a.startNodes()
+				if isPeerReplaced {
+					f.pairClusters(a, f.startCluster(&testCluster{name: "b"}))
+				}
+				require.Contains(t, a.requireUnconfirmed(volumeName), "varve cluster claim")
+
+				_, err = a.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(version.Cluster3))
+				require.NoError(t, err)
+				a.crashAndRestore(a.createBackup()) // A backup of unconfirmed volumes proves nothing either.
+				a.requireUnconfirmed("local")
+				_, err = a.ClaimVolumes(f.ctx, []string{"local", "absent"})
+				require.ErrorIs(t, err, volume.ErrNotFound)
+				claimedNames, err := a.ClaimVolumes(f.ctx, []string{"local"})
+				require.NoError(t, err)
+				require.Equal(t, []string{"local"}, claimedNames)
+				_, err = a.Volumes.Attach(f.ctx, volume.AttachRequest{Name: "local"})
+				require.NoError(t, err)
+				a.requireUnconfirmed(volumeName)
+
+				claimedNames, err = a.ClaimVolumes(f.ctx, nil)
+				require.NoError(t, err)
+				require.Equal(t, []string{volumeName}, claimedNames)
+				f.waitUntilSettled()
+				f.collectGarbage()
+			})
+		})
+	}
+}
