@@ -1,0 +1,337 @@
+/*
+ * Ownership of one lineage in three clusters (internal/volumes/migration and its package recovery).
+ *
+ * A move passes through both catalogs and both sets of handover records. A restore replaces a catalog
+ * with its backup and keeps the records. The restored cluster replays each move and then selects the owner.
+ * A request and its response are one step. Blocks, names and claims by an administrator are left out.
+ *
+ * UNPAIR lets a restored cluster give up a peer. LOSE_RECORDS lets one restore lose the cluster's records.
+ * ABANDON lets a source take a volume back from a stopped destination, which returns with a restored catalog.
+ * PROMOTE lets cluster 2 promote its standby of cluster 0, which starts another lineage.
+ */
+
+#ifndef MOVE_COUNT
+#define MOVE_COUNT 2
+#endif
+#ifndef RESTORE_COUNT
+#define RESTORE_COUNT 2
+#endif
+#define STANDBY 2
+#define BIT(index) (1 << (index))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+
+/* The stages of a move, in the order in which they replace each other in the records. */
+#define NONE 0
+#define WARMING 1
+#define OFFERED 2
+#define ABORTED 3
+#define IMPORTED 4
+/* A replay has closed the move without learning its outcome. */
+#define UNDECIDED 5
+
+#define RUNNING 0
+#define DECIDING 1
+#define REPLAYING 2
+#define STOPPED 3
+
+typedef Catalog {
+	/* The epoch of the confirmed copy or zero, and a bit for the epoch of each unconfirmed one. */
+	byte owned_epoch;
+	byte unconfirmed_epochs;
+	bool is_leaving;
+	byte stages[MOVE_COUNT];
+	/* The epoch at which a promotion has ended the lineage, or zero. */
+	byte promoted_epoch
+}
+
+typedef Cluster {
+	Catalog catalog, backup;
+	byte records[MOVE_COUNT];
+	byte recorded_promotion;
+	byte phase;
+	bool has_backup;
+	/* Bit sets: of the moves that the replay has finished, and of clusters. */
+	byte replayed, unpaired, asked;
+	/* What the search has found in other clusters. */
+	byte highest_epoch;
+	bool has_other_owner
+}
+
+typedef Move {
+	byte source, destination, epoch;
+	/* A node of the destination has recorded the intent, and may commit the import. */
+	bool is_importing
+}
+
+Cluster clusters[3];
+Move moves[MOVE_COUNT];
+byte move_count, restore_count;
+/* The cluster that has accepted writes last, or may have. */
+byte last_owner;
+bool is_promoted, is_fenced_for_promotion, has_lost_records;
+hidden byte i, own, other, peer, epoch;
+
+#define C clusters[c]
+#define M moves[m]
+#define S clusters[M.source]
+#define D clusters[M.destination]
+#define IS_ACTIVE(cluster) (cluster.phase <= DECIDING)
+#define IS_LINKED (IS_ACTIVE(S) && IS_ACTIVE(D) && !(S.unpaired & BIT(M.destination)) && !(D.unpaired & BIT(M.source)))
+#define IS_WRITABLE(index) (clusters[index].phase != STOPPED && clusters[index].catalog.owned_epoch > 0 && !clusters[index].catalog.is_leaving)
+#define TAKES_PART(c, m) (m < move_count && (moves[m].source == c || moves[m].destination == c))
+#define PEER_OF(c, m) (moves[m].source + moves[m].destination - c)
+#define ANSWERS(index) (clusters[index].phase != STOPPED && !(clusters[index].unpaired & BIT(c)))
+#define IS_SETTLED(index) (ANSWERS(index) && IS_ACTIVE(clusters[index]) && !clusters[index].catalog.is_leaving)
+#define ALL_MOVES (BIT(MOVE_COUNT) - 1)
+#ifdef SKIP_SOURCE_INTENT
+#define MAY_OFFER true
+#else
+#define MAY_OFFER (S.records[m] == OFFERED)
+#endif
+/* An equal epoch in another cluster counts as a higher one. */
+#ifdef ACCEPT_EQUAL_EPOCH
+#define TIE_BREAK(index) 0
+#else
+#define TIE_BREAK(index) ((index) != c)
+#endif
+#ifdef KEEP_EPOCH_AT_ABORT
+#define ABORT_EPOCH(m) (moves[m].epoch - 1)
+#else
+#define ABORT_EPOCH(m) (moves[m].epoch + 1)
+#endif
+
+inline copy_catalog(to, from) {
+	to.owned_epoch = from.owned_epoch;
+	to.unconfirmed_epochs = from.unconfirmed_epochs;
+	to.is_leaving = from.is_leaving;
+	to.promoted_epoch = from.promoted_epoch;
+	for (i : 0 .. MOVE_COUNT - 1) { to.stages[i] = from.stages[i] }
+}
+
+inline replace_epoch(cluster, previous, next) {
+	if
+	:: cluster.catalog.unconfirmed_epochs & BIT(previous) -> cluster.catalog.unconfirmed_epochs = cluster.catalog.unconfirmed_epochs & ~BIT(previous) | BIT(next)
+	:: else
+	fi
+}
+
+inline start_move(d) {
+	moves[move_count].source = c;
+	moves[move_count].destination = d;
+	moves[move_count].epoch = C.catalog.owned_epoch + 1;
+	C.catalog.is_leaving = true;
+	C.catalog.stages[move_count] = OFFERED;
+	clusters[d].catalog.stages[move_count] = WARMING;
+	move_count++
+}
+#define CAN_MOVE_TO(d) (move_count < MOVE_COUNT && IS_WRITABLE(c) && IS_ACTIVE(C) && IS_ACTIVE(clusters[d]) && \
+	!(C.unpaired & BIT(d)) && !(clusters[d].unpaired & BIT(c)) && clusters[d].catalog.owned_epoch + clusters[d].catalog.unconfirmed_epochs == 0)
+
+/* Sets other to the stage that the peer reports. A peer that is not replaying first refuses an undecided move. */
+inline ask_peer(m) {
+	other = clusters[peer].catalog.stages[m];
+	if
+	:: clusters[peer].phase == REPLAYING -> other = MAX(other % UNDECIDED, clusters[peer].records[m])
+#ifndef SKIP_REFUSAL_FOR_RESTORED_SOURCE
+	:: clusters[peer].phase != REPLAYING && peer == M.destination && other == WARMING -> other = ABORTED; D.catalog.stages[m] = ABORTED
+#endif
+	:: else
+	fi;
+	if
+	:: other == ABORTED && peer == M.destination -> D.records[m] = MAX(D.records[m], ABORTED)
+	:: else
+	fi
+}
+
+inline replay_move(m) {
+	peer = PEER_OF(c, m);
+	own = MAX(C.catalog.stages[m], C.records[m]);
+	if
+	:: C.unpaired & BIT(peer) -> other = UNDECIDED
+	:: else -> ask_peer(m); other = other % UNDECIDED
+	fi;
+	if
+	:: own >= ABORTED
+	:: own == OFFERED && other == UNDECIDED ->
+#ifdef TAKE_UNDECIDED_FOR_ABORTED
+		own = ABORTED
+#else
+		own = UNDECIDED
+#endif
+	:: else ->
+		/* The destination's intent is an import unless a refusal was recorded: it may have served the volume. */
+		if
+		:: other == IMPORTED || other != ABORTED && (c == M.source -> other : own) == OFFERED -> own = IMPORTED
+#ifndef REFUSE_UNRECORDED_OFFER
+		/* The destination may have lost its record, and have passed the volume on. A replaying source withdraws its offers. */
+		:: c == M.destination && other == OFFERED && MAY_OFFER && S.phase != REPLAYING -> own = IMPORTED
+#endif
+		:: else -> own = (own == NONE && other != ABORTED -> NONE : ABORTED)
+		fi
+	fi;
+	if
+	:: own == IMPORTED && c == M.destination && C.catalog.stages[m] != IMPORTED ->
+		C.catalog.unconfirmed_epochs = C.catalog.unconfirmed_epochs | BIT(M.epoch);
+		last_owner = (m == move_count - 1 && last_owner == M.source && S.records[m] != ABORTED -> c : last_owner)
+	:: else
+	fi;
+	C.catalog.stages[m] = own;
+	C.records[m] = (own == UNDECIDED -> C.records[m] : own);
+	C.replayed = C.replayed | BIT(m)
+}
+
+/* Applies the aborts of a cluster to its unconfirmed copies. */
+inline finish_replay() {
+	for (i : 0 .. MOVE_COUNT - 1) {
+		if
+		:: i < move_count && moves[i].source == c && C.catalog.stages[i] == ABORTED -> replace_epoch(C, moves[i].epoch - 1, ABORT_EPOCH(i))
+		:: else
+		fi
+	}
+	C.catalog.promoted_epoch = MAX(C.catalog.promoted_epoch, C.recorded_promotion);
+	C.phase = DECIDING;
+	C.replayed = 0
+}
+
+/* Adds what the catalog of cluster index knows to the search of cluster c. */
+inline search_cluster(index) {
+	C.has_other_owner = C.has_other_owner || clusters[index].catalog.owned_epoch > 0;
+	C.highest_epoch = MAX(C.highest_epoch, clusters[index].catalog.promoted_epoch);
+	for (i : 0 .. MOVE_COUNT - 1) {
+		C.highest_epoch = (clusters[index].catalog.stages[i] == IMPORTED -> MAX(C.highest_epoch, moves[i].epoch + TIE_BREAK(moves[i].destination)) : C.highest_epoch)
+	}
+	for (i : 1 .. 7) { C.highest_epoch = (clusters[index].catalog.unconfirmed_epochs & BIT(i) -> MAX(C.highest_epoch, i + TIE_BREAK(index)) : C.highest_epoch) }
+	C.asked = C.asked | BIT(index)
+}
+
+/* Confirms the newest copy unless another may be the owner. The others leave the lineage. */
+inline select_owner() {
+	search_cluster(c);
+	epoch = 0;
+	for (i : 1 .. 7) { epoch = (C.catalog.unconfirmed_epochs & BIT(i) -> i : epoch) }
+	own = false;
+	for (i : 0 .. MOVE_COUNT - 1) { own = own || C.catalog.stages[i] == UNDECIDED && moves[i].source == c && moves[i].epoch > epoch }
+	if
+	:: epoch == 0 || epoch < C.highest_epoch || C.has_other_owner -> C.catalog.unconfirmed_epochs = 0
+	:: else ->
+		if
+		:: own -> C.catalog.unconfirmed_epochs = BIT(epoch)
+		:: else -> assert(last_owner == c || has_lost_records); C.catalog.owned_epoch = epoch; C.catalog.unconfirmed_epochs = 0
+		fi
+	fi;
+	C.phase = RUNNING; C.asked = 0; C.highest_epoch = 0; C.has_other_owner = false
+}
+
+proctype run_move(byte m) {
+end:
+	do
+	:: d_step { m < move_count && IS_ACTIVE(S) && S.catalog.stages[m] == OFFERED && S.records[m] == NONE -> S.records[m] = OFFERED }
+	:: d_step { m < move_count && IS_LINKED && S.catalog.stages[m] == OFFERED && D.catalog.stages[m] == WARMING && !M.is_importing && MAY_OFFER ->
+#ifndef SKIP_DESTINATION_INTENT
+		D.records[m] = MAX(D.records[m], OFFERED);
+#endif
+		M.is_importing = true }
+	:: d_step { M.is_importing && D.catalog.stages[m] == WARMING ->
+		D.catalog.stages[m] = IMPORTED; D.catalog.owned_epoch = M.epoch; M.is_importing = false; last_owner = M.destination }
+	:: d_step { m < move_count && IS_ACTIVE(D) && (D.catalog.stages[m] == WARMING || D.catalog.stages[m] == NONE && IS_LINKED && S.catalog.stages[m] == OFFERED) ->
+		D.catalog.stages[m] = ABORTED; M.is_importing = false }
+	:: d_step { m < move_count && IS_ACTIVE(D) && (D.catalog.stages[m] == ABORTED || D.catalog.stages[m] == IMPORTED) && D.records[m] < D.catalog.stages[m] ->
+		D.records[m] = D.catalog.stages[m] }
+	:: d_step { m < move_count && IS_LINKED && S.catalog.stages[m] == OFFERED && D.catalog.stages[m] == IMPORTED && S.records[m] != ABORTED ->
+		S.catalog.stages[m] = IMPORTED; S.catalog.owned_epoch = 0; S.catalog.is_leaving = false }
+	:: d_step { m < move_count && IS_ACTIVE(S) && S.catalog.stages[m] == IMPORTED && S.records[m] != IMPORTED -> S.records[m] = IMPORTED }
+	:: d_step { m < move_count && IS_LINKED && S.catalog.stages[m] == OFFERED && D.catalog.stages[m] == ABORTED && D.records[m] == ABORTED && S.records[m] < ABORTED ->
+		S.records[m] = ABORTED }
+#ifdef ABANDON
+	:: d_step { m < move_count && IS_ACTIVE(S) && D.phase == STOPPED && S.catalog.stages[m] == OFFERED && S.records[m] < ABORTED && m == move_count - 1 ->
+		S.records[m] = ABORTED; last_owner = M.source }
+#endif
+	:: d_step { m < move_count && IS_ACTIVE(S) && S.catalog.stages[m] == OFFERED && S.records[m] == ABORTED ->
+		S.catalog.stages[m] = ABORTED; S.catalog.owned_epoch = ABORT_EPOCH(m); S.catalog.is_leaving = false }
+	od
+}
+
+proctype run_cluster(byte c) {
+	byte m;
+end:
+	do
+	:: d_step { CAN_MOVE_TO((c + 1) % 3) -> start_move((c + 1) % 3) }
+	:: d_step { move_count > 0 && CAN_MOVE_TO((c + 2) % 3) -> start_move((c + 2) % 3) }
+	:: d_step { !C.has_backup && C.phase == RUNNING && restore_count < RESTORE_COUNT && clusters[0].has_backup + clusters[1].has_backup + clusters[2].has_backup < RESTORE_COUNT ->
+		copy_catalog(C.backup, C.catalog); C.has_backup = true }
+	:: d_step { C.has_backup && C.phase != STOPPED && restore_count < RESTORE_COUNT ->
+		restore_count++;
+		copy_catalog(C.catalog, C.backup);
+		C.catalog.unconfirmed_epochs = C.catalog.unconfirmed_epochs | BIT(C.catalog.owned_epoch) & ~1;
+		C.catalog.owned_epoch = 0; C.catalog.is_leaving = false;
+		for (i : 0 .. MOVE_COUNT - 1) { moves[i].is_importing = moves[i].is_importing && moves[i].destination != c }
+		C.phase = STOPPED; m = 0; C.replayed = 0; C.asked = 0; C.highest_epoch = 0; C.has_other_owner = false }
+#ifdef LOSE_RECORDS
+	:: d_step { C.phase == STOPPED && !has_lost_records -> for (i : 0 .. MOVE_COUNT - 1) { C.records[i] = NONE }; has_lost_records = true }
+#endif
+	:: d_step { C.phase == STOPPED -> C.phase = REPLAYING }
+#ifdef UNPAIR
+	:: d_step { C.phase == REPLAYING && C.unpaired == 0 -> C.unpaired = BIT((c + 1) % 3) }
+	:: d_step { C.phase == REPLAYING && C.unpaired == 0 -> C.unpaired = BIT((c + 2) % 3) }
+#endif
+	/* The moves are replayed in order, which loses no behavior: each step concerns one move. */
+	:: d_step { C.phase == REPLAYING && m < MOVE_COUNT && !TAKES_PART(c, m) && !(C.replayed & BIT(m)) -> C.replayed = C.replayed | BIT(m); m = (m + 1) % MOVE_COUNT }
+	:: d_step { C.phase == REPLAYING && TAKES_PART(c, m) && !(C.replayed & BIT(m)) && (C.unpaired & BIT(PEER_OF(c, m)) || ANSWERS(PEER_OF(c, m))) ->
+		replay_move(m); m = (m + 1) % MOVE_COUNT }
+	:: d_step { C.phase == REPLAYING && C.replayed == ALL_MOVES -> finish_replay() }
+#ifndef SKIP_SEARCH
+	:: d_step { C.phase == DECIDING && !((C.asked | C.unpaired) & BIT((c + 1) % 3)) && IS_SETTLED((c + 1) % 3) -> search_cluster((c + 1) % 3) }
+	:: d_step { C.phase == DECIDING && !((C.asked | C.unpaired) & BIT((c + 2) % 3)) && IS_SETTLED((c + 2) % 3) -> search_cluster((c + 2) % 3) }
+	:: d_step { C.phase == DECIDING && (C.asked | C.unpaired | BIT(c)) == 7 -> select_owner() }
+#else
+	:: d_step { C.phase == DECIDING -> select_owner() }
+#endif
+	od
+}
+
+#define PRIMARY clusters[0]
+proctype run_promotion() {
+end:
+	do
+	/* The source records the end of the lineage, fences its writer, and only then answers. */
+	:: d_step { !is_fenced_for_promotion && !is_promoted && IS_WRITABLE(0) && IS_ACTIVE(PRIMARY) ->
+		is_fenced_for_promotion = true;
+		PRIMARY.catalog.promoted_epoch = PRIMARY.catalog.owned_epoch + 1;
+#ifndef SKIP_PROMOTION_RECORD
+		PRIMARY.recorded_promotion = PRIMARY.catalog.promoted_epoch;
+#endif
+		PRIMARY.catalog.owned_epoch = 0 }
+	:: d_step { is_fenced_for_promotion && !is_promoted -> is_promoted = true }
+#ifndef UNPAIR
+	/* The administrator states that the source is stopped. The standby knows no epoch, so its decision exceeds all. */
+	:: d_step { !is_promoted && PRIMARY.phase == STOPPED && last_owner == 0 && move_count == 0 && IS_ACTIVE(clusters[STANDBY]) ->
+		is_promoted = true;
+		clusters[STANDBY].catalog.promoted_epoch = 255;
+#ifndef SKIP_DECISION_RECORD
+		clusters[STANDBY].recorded_promotion = 255
+#endif
+		}
+#endif
+	od
+}
+
+proctype check_owners() {
+end:
+	atomic { IS_WRITABLE(0) + IS_WRITABLE(1) + IS_WRITABLE(2) + is_promoted > 1 -> assert(false) }
+}
+
+init {
+	atomic {
+		clusters[0].catalog.owned_epoch = 1;
+		run run_cluster(0); run run_cluster(1); run run_cluster(2);
+		for (i : 0 .. MOVE_COUNT - 1) { run run_move(i) }
+#ifdef PROMOTE
+		run run_promotion();
+#endif
+		run check_owners()
+	}
+#if !defined(UNPAIR) && !defined(PROMOTE) && !defined(LOSE_RECORDS)
+	/* Once nothing can happen, the volume has an owner. */
+	timeout -> assert(IS_WRITABLE(0) || IS_WRITABLE(1) || IS_WRITABLE(2))
+#endif
+}
