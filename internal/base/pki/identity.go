@@ -7,6 +7,7 @@
 package pki
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -27,7 +28,14 @@ const (
 	RoleReadOnly      Role = "read-only"
 	RoleNode          Role = "node"
 	RolePeer          Role = "peer"
+	// RolePaired is RoleOperator for the administrator of a paired cluster, without any means to destroy history.
+	RolePaired Role = "paired"
 )
+
+// FormatPairedName returns the name in a credential of RolePaired. It differs between clusters of one name, by their authority's PEM certificate.
+func FormatPairedName(clusterName, authorityCertificate string) string {
+	return fmt.Sprintf("%s@%.16x", clusterName, sha256.Sum256([]byte(strings.Join(strings.Fields(authorityCertificate), ""))))
+}
 
 // ParseClientRole parses, in any letter case, a role that users of the API can have.
 func ParseClientRole(text string) (Role, error) {

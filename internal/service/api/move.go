@@ -93,6 +93,7 @@ func (s *moveService) PrepareMove(ctx context.Context, request *varvev1.PrepareM
 	moves, err := s.Moves.Prepare(ctx, migration.PrepareRequest{
 		Names: request.Names, Peer: request.Peer, Namespace: request.DestinationNamespace, WarmTime: request.WarmTime.AsDuration(), SkipSpaceCheck: request.SkipSpaceCheck,
 		AbortTimes: parseAbortTimes(request.LastAborts), CommandAge: request.CommandAge.AsDuration(),
+		KeepsCopy: getCaller(ctx).Role == pki.RolePaired,
 	})
 	return s.formatMoves(ctx, moves, err)
 }

@@ -24,9 +24,9 @@ type methodRule struct {
 
 var (
 	administrators = []pki.Role{pki.RoleAdministrator}
-	operators      = []pki.Role{pki.RoleAdministrator, pki.RoleOperator}
-	provisioners   = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RoleCSI}
-	observers      = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RoleCSI, pki.RoleReadOnly}
+	operators      = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RolePaired}
+	provisioners   = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RolePaired, pki.RoleCSI}
+	observers      = []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RolePaired, pki.RoleCSI, pki.RoleReadOnly}
 )
 
 // policy lists who may call each method. SetRetention, SetHold, SetClusterHold

@@ -74,7 +74,7 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 	methods := listMethods()
 	require.Greater(t, len(methods), len(strings.Fields(operatorMethods)))
 	for role, allowedMethods := range map[pki.Role]string{
-		pki.RoleAdministrator: "", pki.RoleOperator: operatorMethods, pki.RoleCSI: csiMethods, pki.RoleReadOnly: readOnlyMethods,
+		pki.RoleAdministrator: "", pki.RoleOperator: operatorMethods, pki.RolePaired: operatorMethods, pki.RoleCSI: csiMethods, pki.RoleReadOnly: readOnlyMethods,
 		pki.RoleNode: "", pki.RolePeer: "", "unknown": "",
 	} {
 		tlsConfig := newTLSConfig(t, cluster, role, pki.ServiceAPI)
@@ -95,7 +95,7 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 func TestOnlyNodesReachInternalServices(t *testing.T) {
 	t.Parallel()
 	cluster := nodetest.StartCluster(t, 5)
-	for _, role := range []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RoleCSI, pki.RoleReadOnly, pki.RolePeer} {
+	for _, role := range []pki.Role{pki.RoleAdministrator, pki.RoleOperator, pki.RoleCSI, pki.RoleReadOnly, pki.RolePeer, pki.RolePaired} {
 		for _, service := range []pki.Service{pki.ServiceData, pki.ServiceCatalogPeer, pki.ServiceCatalogClient} {
 			conn, err := transport.DialTLS(t.Context(), cluster.Config.Endpoints[0], newTLSConfig(t, cluster, role, service))
 			require.NoError(t, err)

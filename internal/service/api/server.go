@@ -149,6 +149,11 @@ func (s *Server) serveRequest(ctx context.Context, method string, request any, h
 			return status.Errorf(codes.Unavailable, "node %s belongs to another catalog (%s, expected %s)", s.config.Endpoint.GetSelf(), actual, expected)
 		}
 	}
+	if !rule.worksWhileStarting { // The others are answered without the catalog.
+		if err := s.checkPairing(ctx, requester); err != nil {
+			return err
+		}
+	}
 	err = handle()
 	if self, _ := s.config.Members.GetSnapshot().GetNode(s.config.Endpoint.GetSelf()); self.IsPartlyConnected && errors.Is(err, volume.ErrNodeUnavailable) {
 		return status.Errorf(codes.Unavailable, "node %s cannot reach all other nodes: %v", self.Name, err) // The client selects another node.

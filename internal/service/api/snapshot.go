@@ -83,8 +83,10 @@ func (s *snapshotService) DeleteSnapshot(ctx context.Context, request *varvev1.D
 	switch role := getCaller(ctx).Role; {
 	case role == pki.RoleAdministrator:
 		return &emptypb.Empty{}, s.Volumes.DeleteSnapshot(ctx, request.Volume, request.Name)
-	case role != pki.RoleCSI:
+	case role == pki.RoleOperator:
 		return &emptypb.Empty{}, s.Volumes.DeleteRedundantSnapshot(ctx, request.Volume, request.Name)
+	case role != pki.RoleCSI:
+		return nil, status.Errorf(codes.PermissionDenied, "role %q may not delete snapshots; use a credential of cluster %q itself", role, getCaller(ctx).Cluster)
 	case strings.HasPrefix(request.Name, csiSnapshotPrefix):
 		return &emptypb.Empty{}, s.Volumes.SoftDeleteSnapshot(ctx, request.Volume, request.Name)
 	default:

@@ -22,7 +22,7 @@ type Cluster struct {
 	// Endpoints are the addresses of any nodes of the cluster.
 	Endpoints  []string       `json:"endpoints"`
 	Credential pki.Credential `json:"credential"`
-	// Authority issues credentials. Only the administrator's file has it.
+	// Authority issues credentials. The file AuthorityFileName has it, and so do the files of local clusters and earlier releases.
 	Authority *pki.Authority `json:"authority,omitempty"`
 }
 
@@ -40,10 +40,16 @@ func LoadClient(path string) (Client, error) {
 	return client, nil
 }
 
-// Save writes the client configuration to path.
+// Save writes the client configuration to path. A comment states each role, for readers and for the Helm chart.
 func (c Client) Save(path string) error {
 	c.FormatVersion = FormatVersion
-	return WriteFile(path, c)
+	var comments []string
+	for _, cluster := range c.Clusters {
+		if identity, err := cluster.Credential.GetIdentity(); err == nil {
+			comments = append(comments, fmt.Sprintf("Role %q in cluster %q", identity.Role, cluster.Name))
+		}
+	}
+	return WriteFile(path, c, comments...)
 }
 
 // SelectCluster returns the named cluster, or the first one if name is empty.
@@ -87,23 +93,33 @@ func (c *Cluster) normalize() (err error) {
 	return nil
 }
 
-// AddPeerCluster adds cluster without its authority key. If c already has it without that key,
-// and with a credential of the same role and name, only that credential is replaced.
-func (c *Client) AddPeerCluster(cluster Cluster) (isChanged bool, err error) {
-	if known, err := c.SelectCluster(cluster.Name); err == nil {
-		if !known.hasIssued(cluster.Credential) {
-			return false, fmt.Errorf("the configuration already has a different cluster named %q; remove that entry first", cluster.Name)
-		}
-		previous, previousErr := known.Credential.GetIdentity()
-		current, currentErr := cluster.Credential.GetIdentity()
-		isRotated := previous.Role == current.Role && previous.Name == current.Name && previous.Serial != current.Serial
-		if err := errors.Join(previousErr, currentErr); err != nil || known.Authority != nil || !isRotated {
-			return false, err
-		}
-		c.Clusters[slices.IndexFunc(c.Clusters, func(entry Cluster) bool { return entry.Name == known.Name })].Credential = cluster.Credential
-		return true, nil
+// PeerChange is the result of AddPeerCluster.
+type PeerChange struct {
+	IsChanged bool
+	// AdministratorSerial identifies a replaced copy of the peer's administrator credential, which earlier releases stored.
+	AdministratorSerial string
+}
+
+// AddPeerCluster adds the result of IssuePairedEntry. If c has that cluster already, it only replaces a credential that a pairing has stored.
+func (c *Client) AddPeerCluster(entry Cluster) (change PeerChange, _ error) {
+	index := slices.IndexFunc(c.Clusters, func(known Cluster) bool { return known.Name == entry.Name })
+	if index < 0 {
+		c.Clusters = append(c.Clusters, entry)
+		return PeerChange{IsChanged: true}, nil
 	}
-	cluster.Authority = nil
-	c.Clusters = append(c.Clusters, cluster)
-	return true, nil
+	known := &c.Clusters[index]
+	if !known.hasIssued(entry.Credential) {
+		return change, fmt.Errorf("the configuration already has a different cluster named %q; remove that entry first", entry.Name)
+	}
+	identity, err := known.Credential.GetIdentity()
+	if err != nil || known.Authority != nil {
+		return change, err
+	}
+	if identity.Role == pki.RoleAdministrator && identity.Name == string(pki.RoleAdministrator) {
+		change.AdministratorSerial = identity.Serial
+	}
+	if change.IsChanged = change.AdministratorSerial != "" || identity.Role == pki.RolePaired; change.IsChanged {
+		known.Credential = entry.Credential
+	}
+	return change, nil
 }

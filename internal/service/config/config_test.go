@@ -29,6 +29,7 @@ func createTestFiles(t *testing.T) (cluster Cluster, joinPath, clientPath string
 	clientPath = filepath.Join(directory, ClientFileName)
 	client, err := LoadClient(clientPath)
 	require.NoError(t, err)
+	require.NoError(t, client.Clusters[0].LoadAuthority(clientPath))
 	return client.Clusters[0], filepath.Join(directory, JoinFileName), clientPath
 }
 
@@ -38,13 +39,15 @@ func readText(t *testing.T, path string) string {
 	return string(content)
 }
 
-func TestInitClusterKeepsAuthorityKeyFromNodes(t *testing.T) {
+func TestInitClusterKeepsAuthorityKeyInItsOwnFile(t *testing.T) {
 	cluster, joinPath, clientPath := createTestFiles(t)
 	require.Equal(t, []string{"n1:7400", "n2:7400", "10.0.0.3:7401", "[::1]:7400", "n5:7400"}, cluster.Endpoints)
 	keyLine := strings.Split(cluster.Authority.Key, "\n")[2]
-	require.Contains(t, readText(t, clientPath), keyLine)
+	authorityPath := filepath.Join(filepath.Dir(clientPath), AuthorityFileName)
+	require.Contains(t, readText(t, authorityPath), keyLine)
+	require.NotContains(t, readText(t, clientPath), keyLine)
 	require.NotContains(t, readText(t, joinPath), keyLine)
-	for _, path := range []string{joinPath, clientPath} {
+	for _, path := range []string{joinPath, clientPath, authorityPath} {
 		info, err := os.Stat(path)
 		require.NoError(t, err)
 		require.Equal(t, os.FileMode(0o600), info.Mode())
@@ -65,6 +68,13 @@ func TestInitClusterNeverReplacesAnAuthority(t *testing.T) {
 	require.Equal(t, original, readText(t, clientPath))
 
 	require.NoError(t, os.Remove(clientPath))
+	require.NoError(t, initTestCluster(directory, "east"))
+	client, err := LoadClient(clientPath)
+	require.NoError(t, err)
+	require.True(t, cluster.hasIssued(client.Clusters[0].Credential))
+
+	require.NoError(t, os.Remove(clientPath))
+	require.NoError(t, os.Remove(filepath.Join(directory, AuthorityFileName)))
 	require.ErrorContains(t, initTestCluster(directory, "east"), "different cluster")
 }
 
@@ -85,6 +95,7 @@ func TestNewClusterRejectsInvalidOptions(t *testing.T) {
 
 func TestLoadClientReadsEditedFiles(t *testing.T) {
 	cluster, joinPath, clientPath := createTestFiles(t)
+	cluster.Authority = nil
 	original := readText(t, clientPath)
 	loadText := func(text string) (Client, error) {
 		require.NoError(t, os.WriteFile(clientPath, []byte(text), 0o600))

@@ -110,7 +110,7 @@ func (c Cluster) IssuePeerCredential(peerName string) (pki.Credential, error) {
 func (c Cluster) issueCredential(role pki.Role, name string, validity time.Duration) (pki.Credential, error) {
 	if c.Authority == nil {
 		return pki.Credential{}, fmt.Errorf(
-			"the configuration of cluster %q has no authority key; use the config.yaml that `varve cluster init` wrote", c.Name)
+			"the configuration of cluster %q has no authority key; use the authority.yaml that `varve cluster init` wrote", c.Name)
 	}
 	if validity < time.Second || validity > maxCredentialValidity {
 		return pki.Credential{}, fmt.Errorf("validity %s is not between 1s and %s",

@@ -2,7 +2,7 @@
 // every node of a cluster receives, and config.yaml, which clients use.
 //
 // Invariants:
-//   - The key of the certificate authority is only in the administrator's config.yaml.
+//   - The key of the certificate authority is only in authority.yaml, which is a client configuration too.
 //   - Files are private to their owner and are replaced atomically.
 package config
 
@@ -52,11 +52,14 @@ func ReadFile(path string, document any) error {
 	return yaml.UnmarshalStrict(content, document)
 }
 
-// WriteFile encodes document as YAML and durably and atomically replaces the file at path, with mode 0600.
-func WriteFile(path string, document any) error {
+// WriteFile encodes document as YAML, followed by comments, and durably and atomically replaces the file at path, with mode 0600.
+func WriteFile(path string, document any, comments ...string) error {
 	content, err := yaml.Marshal(document)
 	if err != nil {
 		return err
+	}
+	for _, comment := range comments {
+		content = fmt.Appendf(content, "# %s\n", comment)
 	}
 	return atomicfile.Write(path, content)
 }

@@ -20,6 +20,8 @@ const (
 	JoinFileName = "join.yaml"
 	// ClientFileName is the name of the file that InitCluster writes for the administrator.
 	ClientFileName = "config.yaml"
+	// AuthorityFileName is the name of the client configuration with the authority's key that InitCluster writes.
+	AuthorityFileName = "authority.yaml"
 
 	initialCredentialValidity = 5 * 365 * 24 * time.Hour
 )
@@ -46,62 +48,62 @@ func NewCluster(options InitOptions) (Join, Cluster, error) {
 	if join.PartitionCount == 0 {
 		join.PartitionCount = DefaultPartitionCount
 	}
-	if join.Credential, err = issueInitialCredential(authority, pki.RoleNode); err != nil {
+	cluster := Cluster{Name: options.Name, Authority: &authority}
+	if join.Credential, err = cluster.issueInitialCredential(pki.RoleNode); err != nil {
 		return Join{}, Cluster{}, err
 	}
 	if err := join.normalize(); err != nil {
 		return Join{}, Cluster{}, err
 	}
-	cluster := Cluster{Name: options.Name, Endpoints: slices.Clone(join.Voters), Authority: &authority}
-	cluster.Credential, err = issueInitialCredential(authority, pki.RoleAdministrator)
+	cluster.Endpoints = slices.Clone(join.Voters)
+	cluster.Credential, err = cluster.issueInitialCredential(pki.RoleAdministrator)
 	return join, cluster, err
 }
 
 // InitCluster writes the result of NewCluster into directory. It never replaces
 // a file: run again with the same options, it writes only what is missing.
 func InitCluster(directory string, join Join, cluster Cluster) error {
-	joinPath, clientPath := filepath.Join(directory, JoinFileName), filepath.Join(directory, ClientFileName)
-	errConflict := fmt.Errorf("%s already holds the configuration of a different cluster; choose another --out directory", directory)
-
+	joinPath, clientPath, authorityPath := filepath.Join(directory, JoinFileName), filepath.Join(directory, ClientFileName), filepath.Join(directory, AuthorityFileName)
 	existingJoin, joinErr := LoadJoin(joinPath)
 	existingClient, clientErr := LoadClient(clientPath)
-	for _, err := range []error{joinErr, clientErr} {
+	existingAuthority, authorityErr := LoadClient(authorityPath)
+	for _, err := range []error{joinErr, clientErr, authorityErr} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	switch {
-	case clientErr == nil:
-		existing := existingClient.Clusters[0]
-		if existing.Name != cluster.Name || !slices.Equal(existing.Endpoints, cluster.Endpoints) || existing.Authority == nil {
-			return errConflict
-		}
-		cluster = existing
-	case joinErr == nil:
-		return errConflict
-	default:
+	// The files in the directory may be those of an interrupted run, whose authority then stays.
+	existing := slices.Concat(existingAuthority.Clusters, existingClient.Clusters)
+	issuer := slices.Concat(existing, []Cluster{cluster})[0]
+	if issuer.Name != cluster.Name || !slices.Equal(issuer.Endpoints, cluster.Endpoints) ||
+		clientErr == nil && !issuer.hasIssued(existingClient.Clusters[0].Credential) ||
+		joinErr == nil && (existingJoin.PartitionCount != join.PartitionCount || !issuer.hasIssued(existingJoin.Credential)) {
+		return fmt.Errorf("%s already holds the configuration of a different cluster; choose another --out directory", directory)
+	}
+	var err error
+	if len(existing) == 0 {
 		if err := fileio.CreateDirectory(vfs.Default, directory); err != nil {
 			return err
 		}
-		if err := (Client{Clusters: []Cluster{cluster}}).Save(clientPath); err != nil {
-			return err
+		// The file has its own credential, so that it outlives a revocation of the one in daily use.
+		if issuer.Credential, err = issuer.issueCredential(pki.RoleAdministrator, "authority", initialCredentialValidity); err == nil {
+			err = Client{Clusters: []Cluster{issuer}}.Save(authorityPath)
 		}
+	} else if clientErr != nil {
+		cluster.Credential, err = issuer.issueInitialCredential(pki.RoleAdministrator)
 	}
-	if joinErr == nil {
-		if existingJoin.PartitionCount != join.PartitionCount || !cluster.hasIssued(existingJoin.Credential) {
-			return errConflict
-		}
-		return nil
+	if cluster.Authority = nil; err == nil && clientErr != nil {
+		err = Client{Clusters: []Cluster{cluster}}.Save(clientPath)
 	}
-	// The authority in the directory may be that of an interrupted run.
-	credential, err := issueInitialCredential(*cluster.Authority, pki.RoleNode)
-	if err != nil {
+	if err != nil || joinErr == nil {
 		return err
 	}
-	join.Credential = credential
+	if join.Credential, err = issuer.issueInitialCredential(pki.RoleNode); err != nil {
+		return err
+	}
 	return join.Save(joinPath)
 }
 
-func issueInitialCredential(authority pki.Authority, role pki.Role) (pki.Credential, error) {
-	return authority.Issue(role, string(role), initialCredentialValidity)
+func (c Cluster) issueInitialCredential(role pki.Role) (pki.Credential, error) {
+	return c.issueCredential(role, string(role), initialCredentialValidity)
 }

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,7 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/pki"
 )
 
-func TestRepeatedPairingReplacesOnlyACopiedCredential(t *testing.T) {
+func TestRepeatedPairingReplacesOnlyACredentialOfAPairing(t *testing.T) {
 	authority, err := pki.NewAuthority("b")
 	require.NoError(t, err)
 	newEntry := func(role pki.Role, name string, key *pki.Authority) Cluster {
@@ -17,17 +19,32 @@ func TestRepeatedPairingReplacesOnlyACopiedCredential(t *testing.T) {
 		require.NoError(t, err)
 		return Cluster{Name: "b", Credential: credential, Authority: key}
 	}
-	rotated := newEntry(pki.RoleAdministrator, "alice", &authority)
+	issued := newEntry(pki.RolePaired, "a@1", nil)
 	for index, known := range []Cluster{
-		newEntry(pki.RoleAdministrator, "alice", nil), newEntry(pki.RoleAdministrator, "alice", &authority), newEntry(pki.RoleAdministrator, "bob", nil), newEntry(pki.RoleOperator, "alice", nil),
+		newEntry(pki.RoleAdministrator, "administrator", nil), newEntry(pki.RolePaired, "a@1", nil),
+		newEntry(pki.RoleAdministrator, "administrator", &authority), newEntry(pki.RoleAdministrator, "bob", nil), newEntry(pki.RoleOperator, "alice", nil),
 	} {
-		configuration, expected, isCopy := Client{Clusters: []Cluster{known}}, known, index == 0
-		if isCopy {
-			expected.Credential = rotated.Credential
+		configuration, expected, isFromPairing := Client{Clusters: []Cluster{known}}, known, index < 2
+		if isFromPairing {
+			expected.Credential = issued.Credential
 		}
-		isChanged, err := configuration.AddPeerCluster(rotated)
+		change, err := configuration.AddPeerCluster(issued)
 		require.NoError(t, err)
-		require.Equal(t, isCopy, isChanged)
+		require.Equal(t, isFromPairing, change.IsChanged)
+		require.Equal(t, index == 0, change.AdministratorSerial != "")
 		require.Equal(t, []Cluster{expected}, configuration.Clusters)
 	}
+}
+
+func TestAuthorityKeyIsLoadedOnlyForItsCluster(t *testing.T) {
+	_, _, clientPath := createTestFiles(t)
+	_, _, otherPath := createTestFiles(t)
+	configuration, err := LoadClient(clientPath)
+	require.NoError(t, err)
+	cluster := configuration.Clusters[0]
+	require.ErrorContains(t, cluster.LoadAuthority(otherPath), "has the authority key")
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(clientPath), AuthorityFileName)))
+	require.ErrorContains(t, cluster.LoadAuthority(clientPath), AuthorityFileName)
+	require.NoError(t, initTestCluster(filepath.Dir(clientPath), "east"))
+	require.NoFileExists(t, filepath.Join(filepath.Dir(clientPath), AuthorityFileName))
 }

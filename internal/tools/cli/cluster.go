@@ -43,7 +43,8 @@ func newClusterInitCommand(app *application) *cobra.Command {
 		Use:   "init NAME --voters HOST:PORT,... --out DIR",
 		Short: "Write the configuration of a new cluster, offline",
 		Long: `Write the configuration of a new cluster, offline. Copy DIR/join.yaml to every node.
-Keep DIR/config.yaml to yourself: it has the only key that can issue credentials.`,
+DIR/config.yaml is the administrator's. DIR/authority.yaml has the only key that can issue
+credentials: keep it offline, apart from issuing and pairing.`,
 		Example: "  varve cluster init east --voters n1:7400,n2:7400,n3:7400,n4:7400,n5:7400 --out east",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -57,15 +58,16 @@ Keep DIR/config.yaml to yourself: it has the only key that can issue credentials
 			}
 			joinPath := filepath.Join(outputDirectory, config.JoinFileName)
 			configPath := filepath.Join(outputDirectory, config.ClientFileName)
-			result := map[string]string{"cluster": options.Name, "join_file": joinPath, "config_file": configPath}
+			authorityPath := filepath.Join(outputDirectory, config.AuthorityFileName)
+			result := map[string]string{"cluster": options.Name, "join_file": joinPath, "config_file": configPath, "authority_file": authorityPath}
 			return app.printResult(result, func(w io.Writer) {
-				fmt.Fprintf(w, "For the nodes:\t%s\nFor the administrator:\t%s\n", joinPath, configPath)
+				fmt.Fprintf(w, "For the nodes:\t%s\nFor the administrator:\t%s\nTo keep offline:\t%s\n", joinPath, configPath, authorityPath)
 				fmt.Fprintln(w, "\nOn every machine, run:\n  varve node run --join join.yaml --data-dir DIR --advertise HOST:PORT")
 			})
 		},
 	}
 	command.Flags().StringSliceVar(&options.Voters, "voters", nil, "`ADDRESSES` of the five nodes that hold the catalog")
-	command.Flags().StringVar(&outputDirectory, "out", "", "`DIR` for join.yaml and config.yaml")
+	command.Flags().StringVar(&outputDirectory, "out", "", "`DIR` for join.yaml, config.yaml and authority.yaml")
 	command.Flags().IntVar(&options.PartitionCount, "partitions", config.DefaultPartitionCount,
 		"`COUNT` of block pool partitions: a power of two that cannot be changed later")
 	requireFlags(command, "voters", "out")

@@ -25,9 +25,10 @@ func newClusterPairCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "pair --peer-config FILE",
 		Short: "Pair two clusters, so that volumes can move between them",
-		Long: `Pair two clusters in both directions, and add the peer to the client configuration, without
-its authority key. Both files must be an administrator's. Run it again to change the budget or
-the gateways, or to renew the peer credentials.`,
+		Long: `Pair two clusters in both directions. Both files must be an administrator's, with the
+cluster's authority.yaml beside them. The client configuration gains the peer, with a credential
+that works like an operator's but cannot destroy history there. Run it again to change the
+budget or the gateways, or to renew the credentials.`,
 		Example: "  varve cluster pair --peer-config west/config.yaml --wan-rate 8Gbit",
 		Args:    cobra.NoArgs,
 	}
@@ -48,29 +49,38 @@ the gateways, or to renew the peer credentials.`,
 		if remote.Cluster, err = loadPeerCluster(peerConfig, peerName, local.Cluster.Name); err != nil {
 			return err
 		}
-		isChanged, err := configuration.AddPeerCluster(remote.Cluster)
+		if err := errors.Join(app.preparePairSide(ctx, app.configPath, &local.Cluster), app.preparePairSide(ctx, peerConfig, &remote.Cluster)); err != nil {
+			return err
+		}
+		entry, err := remote.Cluster.IssuePairedEntry(local.Cluster)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(app.updateEndpoints(ctx, app.configPath, &local.Cluster), app.updateEndpoints(ctx, peerConfig, &remote.Cluster)); err != nil {
+		change, err := configuration.AddPeerCluster(entry)
+		if err != nil {
 			return err
 		}
 		peer, err := client.PairClusters(ctx, local, remote, bitsPerSecond)
-		if err == nil && isChanged {
+		if err == nil && change.IsChanged {
 			err = configuration.Save(app.configPath)
 		}
 		if err != nil {
 			return err
+		}
+		if change.AdministratorSerial != "" {
+			fmt.Fprintf(app.stderr, "Warning: %s had the administrator's credential of cluster %s, and its copies remain valid. With %s as the configuration, "+
+				"run `varve credential rotate --cluster %[2]s`, and then `varve credential revoke %[4]s --cluster %[2]s`\n",
+				app.configPath, entry.Name, peerConfig, change.AdministratorSerial)
 		}
 		return app.printResult(peer, func(w io.Writer) { printPeers(w, peer) })
 	})
 	return command
 }
 
-// updateEndpoints replaces the endpoints of selected if they are outdated, because they are the default gateways.
-func (app *application) updateEndpoints(ctx context.Context, configPath string, selected *config.Cluster) error {
-	if selected.Authority == nil {
-		return nil // The pairing reports that without a connection.
+// preparePairSide loads the authority of selected, and replaces its endpoints if they are outdated, because they are the default gateways.
+func (app *application) preparePairSide(ctx context.Context, configPath string, selected *config.Cluster) error {
+	if err := selected.LoadAuthority(configPath); err != nil {
+		return err
 	}
 	cluster, err := app.connectToCluster(configPath, *selected)
 	if err != nil {

@@ -40,6 +40,15 @@ func newCredentialCommand(app *application) *cobra.Command {
 	return command
 }
 
+// loadIssuer returns the selected cluster with its authority.
+func (app *application) loadIssuer() (config.Cluster, error) {
+	cluster, err := app.loadCluster()
+	if err == nil {
+		err = cluster.LoadAuthority(app.configPath)
+	}
+	return cluster, err
+}
+
 func (app *application) printCredential(credential pki.Credential, previousSerial string) error {
 	identity, err := credential.GetIdentity()
 	if err != nil {
@@ -70,7 +79,7 @@ func newCredentialIssueCommand(app *application) *cobra.Command {
 		Example: "  varve credential issue alice --role operator --out alice.yaml",
 		Args:    acceptNames(cobra.ExactArgs(1)),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cluster, err := app.loadCluster()
+			cluster, err := app.loadIssuer()
 			if err != nil {
 				return err
 			}
@@ -141,7 +150,7 @@ file again on SIGHUP, without interrupting I/O.`,
 		Example: "  varve credential rotate\n  varve credential rotate --client alice.yaml\n  varve credential rotate --join join.yaml",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			cluster, err := app.loadCluster()
+			cluster, err := app.loadIssuer()
 			if err != nil {
 				return err
 			}

@@ -230,7 +230,11 @@ func (e *Environment) writeCredentials() error {
 		if err := config.InitCluster(e.getPath("clusters", name), join, cluster); err != nil {
 			return err
 		}
-		saved, err := config.LoadClient(e.getPath("clusters", name, config.ClientFileName))
+		path := e.getPath("clusters", name, config.ClientFileName)
+		saved, err := config.LoadClient(path)
+		if err == nil {
+			err = saved.Clusters[0].LoadAuthority(path)
+		}
 		if err != nil {
 			return err
 		}

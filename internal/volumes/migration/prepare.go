@@ -44,6 +44,8 @@ type PrepareRequest struct {
 	// WarmTime is the longest time until the caller commits.
 	WarmTime       time.Duration
 	SkipSpaceCheck bool
+	// KeepsCopy is that of registry.Move.
+	KeepsCopy bool
 	// AbortTimes, unless it is nil, is what GetAbortTimes has returned to the caller. Any later abort ends the request.
 	AbortTimes map[string]clock.Timestamp
 	// CommandAge is how long the caller had run when it received AbortTimes.
@@ -102,6 +104,11 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if request.Peer == s.Cluster {
 		return nil, fmt.Errorf("%w: source and destination are both cluster %q; select the source with --cluster", volume.ErrInvalidArgument, s.Cluster)
 	}
+	if request.KeepsCopy {
+		if err := s.checkCanKeepCopy(ctx); err != nil {
+			return nil, err
+		}
+	}
 	abortTimes, err := s.getEarlierAbortTimes(ctx, request)
 	if err != nil {
 		return nil, err
@@ -134,6 +141,7 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	}
 	for index, name := range names {
 		candidates[index].abortTime, candidates[index].isAbortTimeOfAttempt = abortTimes[name], request.AbortTimes == nil
+		candidates[index].move.KeepsCopy = request.KeepsCopy
 	}
 	if err := s.checkCandidates(ctx, request, candidates); err != nil {
 		return nil, err

@@ -196,6 +196,9 @@ func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Mo
 	if err != nil || move.State != registry.Hydrating {
 		return move, err
 	}
+	if err := s.keepDepartedCopy(ctx, move); err != nil {
+		return move, err
+	}
 	manifest, err := s.loadManifest(ctx, move)
 	if err == nil {
 		err = s.Registry.StoreManifestPages(ctx, moveID, manifest)

@@ -2,8 +2,8 @@
 {{- if not $credential.existingSecret }}
 {{- $content := required (printf "set credentials.%s.content with --set-file, or credentials.%s.existingSecret" $name $name) $credential.content }}
 {{- range (fromYaml $content).clusters }}
-{{- if .authority }}
-{{- fail (printf "credentials.%s.content has the key of the certificate authority; use the file of `varve credential issue --role csi`" $name) }}
+{{- if or .authority (contains "# Role \"administrator\"" $content) }}
+{{- fail (printf "credentials.%s.content has the key of the certificate authority or an administrator's credential; use the file of `varve credential issue --role csi`" $name) }}
 {{- end }}
 {{- end }}
 ---

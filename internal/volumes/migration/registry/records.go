@@ -109,6 +109,8 @@ type Move struct {
 	Root block.Hash
 	// Departed is the record that the source has removed. It is kept while the move needs the source.
 	Departed *catalog.Volume `cbor:",omitempty"`
+	// KeepsCopy makes the source keep the volume as a deleted one, so that the destination cannot destroy its history.
+	KeepsCopy bool `cbor:",omitempty"`
 	// Imports are the earlier moves through which the source reads the volume.
 	Imports []id.Move `cbor:",omitempty"`
 	// Pins are deleted when the move no longer needs the source.
