@@ -8,14 +8,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Some data of {{ $labels.job }} may have fewer than three copies"
-          description: "Read the problems in `varve cluster status`."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Read the problems in `varve cluster status --cluster {{ $cluster }}`.
       - alert: VarveCatalogUnavailable
         expr: max by (job) (varve_cluster_catalog_available) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "The catalog of {{ $labels.job }} has no quorum"
-          description: "Start the voters that `varve cluster status` names."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Start the voters that `varve cluster status --cluster {{ $cluster }}` names.
       - alert: VarveClusterStatusMissing
         expr: count by (job) (varve_node_info) unless count by (job) (varve_cluster_healthy)
         for: 5m
@@ -73,20 +77,26 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A scrub found no copy of {{ $value }} blocks in {{ $labels.job }}"
-          description: "Run `varve cluster scrub`, which names the volumes."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster scrub --cluster {{ $cluster }}`, which names the volumes.
       - alert: VarveWritesLost
         expr: sum by (job) (varve_volume_lost_logs) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} volumes of {{ $labels.job }} have lost acknowledged writes and serve no I/O"
-          description: "Run `varve cluster status`, which names the volumes and the next step."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster status --cluster {{ $cluster }}`, which names the volumes and the next step.
       - alert: VarveVolumeStalled
         expr: sum by (job) (varve_volume_stalls) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The I/O of {{ $value }} volumes of {{ $labels.job }} is stalled"
-          description: "Run `varve cluster status`, which names the volumes and what they wait for."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster status --cluster {{ $cluster }}`, which names the volumes and what they wait for.
       - alert: VarvePoolNearlyFull
         expr: varve_blockstore_fill_ratio > 0.8
         for: 15m
@@ -106,14 +116,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Writes on {{ $labels.instance }} fail for lack of space"
-          description: "Run `varve cluster status`, which names the volumes, and follow docs/runbooks/full-disk.md."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster status --cluster {{ $cluster }}`, which names the volumes, and follow docs/runbooks/full-disk.md.
       - alert: VarveDiskFailed
         expr: varve_blockstore_failed_disks > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A pool disk of {{ $labels.instance }} has failed"
-          description: "Replace the disk that `varve cluster status` names."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Replace the disk that `varve cluster status --cluster {{ $cluster }}` names.
       - alert: VarveCorruptCopies
         expr: increase(varve_blockstore_lost_blocks_total[1h]) > 0
         labels: {severity: warning}
@@ -139,33 +153,43 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Every collection of the last day failed in {{ $labels.job }}"
-          description: "Run `varve cluster gc` to see the cause."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster gc --cluster {{ $cluster }}` to see the cause.
       - alert: VarveGarbageCollectionOverdue
         expr: time() - max by (job) (varve_cluster_last_gc_timestamp_seconds) > 2 * 86400
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "No collection has completed for two days in {{ $labels.job }}"
-          description: "Run `varve cluster status` and `varve cluster gc` to see the cause."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster status --cluster {{ $cluster }}` and `varve cluster gc --cluster {{ $cluster }}` to see the cause.
       - alert: VarvePossibleEncryption
         expr: max by (job) (max_over_time(varve_findings_open_volumes{kind="possible-encryption"}[3m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Incompressible data has replaced ordinary data in {{ $value }} volumes of {{ $labels.job }}"
-          description: "Run `varve cluster hold` and `varve volume history --all`, and follow docs/runbooks/ransomware.md."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve cluster hold --cluster {{ $cluster }}` and `varve volume history --all --cluster {{ $cluster }}`, and follow docs/runbooks/ransomware.md.
       - alert: VarveIncompressibleDataSpreading
         expr: delta(max by (job) (varve_findings_open_volumes{kind="incompressible-data"})[30m:1m]) >= 10
         labels: {severity: warning}
         annotations:
           summary: "Many volumes of {{ $labels.job }} have started to write incompressible data within 30 minutes"
-          description: "These are archives, media or encrypted copies of files. Run `varve volume history --all`."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            These are archives, media or encrypted copies of files. Run `varve volume history --all --cluster {{ $cluster }}`.
       - alert: VarveFindingsIncomplete
         expr: max by (job) (varve_findings_failed_volumes) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} volumes of {{ $labels.job }} are not checked for encryption"
-          description: "Run `varve volume history --all` to see the cause."
+          description: >-
+            {{ $cluster := "NAME" }}{{ range printf "varve_node_info{job=%q}" $labels.job | query }}{{ $cluster = .Labels.cluster }}{{ end -}}
+            Run `varve volume history --all --cluster {{ $cluster }}` to see the cause.
       - alert: VarveClockBoundHigh
         expr: varve_clock_error_bound_seconds > 0.1 and varve_node_ready == 1
         for: 10m

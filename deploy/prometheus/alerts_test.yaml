@@ -21,6 +21,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'varve_volume_stalls{job="east", instance="e1"}', values: 0 2x5}
+      - {series: 'varve_node_info{job="east", instance="e1", cluster="east-1"}', values: 1x5}
+      - {series: 'varve_node_info{job="west", instance="w1", cluster="west-1"}', values: 1x5}
     alert_rule_test:
       - {alertname: VarveVolumeStalled, eval_time: 1m}
       - alertname: VarveVolumeStalled
@@ -29,7 +31,7 @@ tests:
           - exp_labels: {job: east, severity: critical}
             exp_annotations:
               summary: The I/O of 2 volumes of east is stalled
-              description: Run `varve cluster status`, which names the volumes and what they wait for.
+              description: Run `varve cluster status --cluster east-1`, which names the volumes and what they wait for.
 
   - name: A lost log is critical
     interval: 1m
@@ -42,4 +44,4 @@ tests:
           - exp_labels: {job: east, severity: critical}
             exp_annotations:
               summary: 1 volumes of east have lost acknowledged writes and serve no I/O
-              description: Run `varve cluster status`, which names the volumes and the next step.
+              description: Run `varve cluster status --cluster NAME`, which names the volumes and the next step.

@@ -26,7 +26,7 @@ func TestDrainBesideAMaintenanceNamesItsWaitAndItsRemedy(t *testing.T) {
 
 	cluster.StartNode(t, "a-5")
 	harness.WaitUntil(t, "the status advises to repeat the command", func() bool {
-		return strings.Contains(cluster.Run(t, "cluster", "status"), "node a-6 is drained; unless `varve node remove a-6` is still running")
+		return strings.Contains(cluster.Run(t, "cluster", "status"), "node a-6 is drained; unless `varve node remove a-6 --cluster a` is still running")
 	})
 	cluster.Run(t, "node", "remove", "a-6")
 }

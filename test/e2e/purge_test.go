@@ -116,7 +116,7 @@ func TestNodeThatMissedAPurgeErasesItsFilesLater(t *testing.T) {
 	cluster.KillNodes(t, "a-3")
 	cluster.Run(t, "volume", "delete", "secret", "--force")
 	cluster.Run(t, "volume", "purge", "secret")
-	require.Contains(t, collectGarbage(t, cluster), "node a-3 may keep purged data in its files; run `varve cluster gc` again when it takes part")
+	require.Contains(t, collectGarbage(t, cluster), "node a-3 may keep purged data in its files; run `varve cluster gc --cluster a` again when it takes part")
 	require.NotEmpty(t, findFilesWithMarker(t, cluster, marker))
 
 	cluster.StartNode(t, "a-3")

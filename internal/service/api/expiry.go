@@ -41,7 +41,7 @@ func (e *ExpiringCredentials) ListWarnings(now time.Time) (warnings []string) {
 	defer e.mutex.Unlock()
 	maps.DeleteFunc(e.lastCallsAt, func(_ pki.Identity, lastCallAt time.Time) bool { return now.Sub(lastCallAt) > credentialIdleTimeout })
 	for identity := range e.lastCallsAt {
-		warnings = append(warnings, fmt.Sprintf("the credential %q of a CSI driver expires at %s; renew it with `varve credential rotate --client`",
+		warnings = append(warnings, fmt.Sprintf("the credential %q of a CSI driver expires at %s; renew it with `varve credential rotate --client FILE`",
 			identity.Name, identity.NotAfter.Format(time.RFC3339)))
 	}
 	slices.Sort(warnings)

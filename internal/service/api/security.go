@@ -56,7 +56,7 @@ func (s *securityService) RevokeCredential(ctx context.Context, request *varvev1
 	}
 	if holders := s.Node.ListCredentialHolders(ctx, serial); len(holders) > 0 {
 		return nil, status.Errorf(codes.FailedPrecondition,
-			"%d nodes, among them %s, use serial %s; first run `varve credential rotate --join`, copy the file to the nodes and send them SIGHUP",
+			"%d nodes, among them %s, use serial %s; first run `varve credential rotate --join FILE`, copy the file to the nodes and send them SIGHUP",
 			len(holders), holders[0], serial)
 	}
 	record, err := s.Revocations.AddRecord(ctx, revocation.Record{Serial: serial, Time: s.Clock.ReadInterval().Midpoint(), RevokedBy: requester.Name})

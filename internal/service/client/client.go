@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/rpc/transport"
@@ -55,6 +56,8 @@ type Client struct {
 
 	// OnRetry, if set before the first call, receives the cause each time a call is repeated.
 	OnRetry func(cause error)
+	// OnChange, if set before the first call, precedes each call that may change the cluster.
+	OnChange func()
 
 	cluster     string
 	connections connectionSet
@@ -118,8 +121,25 @@ func WithRequestID(ctx context.Context) context.Context {
 	return context.WithValue(ctx, requestIdentityKey{}, &requestIdentity{id: varvev1.NewRequestID()})
 }
 
-// Invoke implements grpc.ClientConnInterface.
+// Invoke implements grpc.ClientConnInterface. The commands in its errors name the cluster.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if c.OnChange != nil && !varvev1.IsReadOnlyMethod(method) {
+		c.OnChange()
+	}
+	return AddClusterToStatus(c.invokeUntilAnswered(ctx, method, request, response, options), c.cluster)
+}
+
+// AddClusterToStatus applies hint.AddCluster to the message of err, if that is a gRPC status.
+func AddClusterToStatus(err error, clusterName string) error {
+	if failure, isStatus := status.FromError(err); err != nil && isStatus {
+		rewritten := failure.Proto()
+		rewritten.Message = hint.AddCluster(rewritten.Message, clusterName)
+		return status.ErrorProto(rewritten)
+	}
+	return err
+}
+
+func (c *Client) invokeUntilAnswered(ctx context.Context, method string, request, response any, options []grpc.CallOption) error {
 	var lastFailure error
 	start := time.Now()
 	identity, isShared := ctx.Value(requestIdentityKey{}).(*requestIdentity)

@@ -84,7 +84,7 @@ func addReleaseCommand(cluster *varvev1.ClusterStatus, faultyVoters ...id.Node) 
 	}
 	summary := fmt.Sprintf("%d nodes are missing; start all but two before declaring any destroyed, or acknowledged writes may be lost", len(missing))
 	if len(missing) < placement.OwnerCount {
-		cluster.ReleaseCommand = fmt.Sprintf("varve node remove %s --destroyed", strings.Join(missing, " "))
+		cluster.ReleaseCommand = fmt.Sprintf("varve node remove %s --destroyed --cluster %s", strings.Join(missing, " "), cluster.Cluster)
 		summary = fmt.Sprintf("if %s cannot be started and all other disks are intact, release every waiting recovery with `%s`",
 			strings.Join(missing, " and "), cluster.ReleaseCommand)
 	}

@@ -72,7 +72,7 @@ func (p *process) buildReport() report {
 	}
 	if identity.ExpiresSoon(time.Now()) {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(
-			"the node credential expires at %s; renew it with `varve credential rotate --join`", identity.NotAfter.Format(time.RFC3339)))
+			"the node credential expires at %s; renew it with `varve credential rotate --join FILE`", identity.NotAfter.Format(time.RFC3339)))
 	}
 	result.Warnings = append(result.Warnings, p.expiringCredentials.ListWarnings(time.Now())...)
 	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)

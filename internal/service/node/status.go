@@ -155,7 +155,7 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	}
 	if expiry := report.CredentialExpiry; expiry != 0 && time.Now().After(expiry.Time()) { // The report came over an older connection.
 		addFinding(&status.Problems, "node %s: its credential expired at %s, so new connections to and from it fail; "+
-			"install a join file from `varve credential rotate --join`, and send the node SIGHUP", node.Name, expiry.Time().Format(time.RFC3339))
+			"install a join file from `varve credential rotate --join FILE`, and send the node SIGHUP", node.Name, expiry.Time().Format(time.RFC3339))
 	}
 	for _, problem := range report.Problems {
 		addFinding(&status.Problems, "node %s: %s", node.Name, problem)

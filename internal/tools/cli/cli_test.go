@@ -254,7 +254,7 @@ func TestRepeatedCopyAndPartialPurgeAreReported(t *testing.T) {
 	runner.requireSuccess("volume create data --size 1Mi")
 	for _, line := range []string{"snapshot create data first", "volume clone data copy"} {
 		_, _, stderr := runner.executeCommand(line)
-		require.Empty(t, stderr)
+		require.Equal(t, "Cluster: a\n", stderr)
 		require.Eventually(t, func() bool {
 			exitStatus, _, stderr := runner.executeCommand(line)
 			return exitStatus == ExitSuccess && strings.Contains(stderr, "is unchanged")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -60,6 +61,7 @@ func (app *application) runClientAction(ctx context.Context, timeout time.Durati
 			notice.Do(func() { fmt.Fprintf(app.stderr, "Waiting for cluster %s: %s\n", selected.Name, describeError(cause)) })
 		}
 	}
+	cluster.OnChange = sync.OnceFunc(func() { fmt.Fprintln(app.stderr, "Cluster:", selected.Name) })
 	if identity, err := selected.Credential.GetIdentity(); err == nil && identity.ExpiresSoon(time.Now()) {
 		fmt.Fprintf(app.stderr, "Warning: the credential in %s expires at %s; an administrator renews it with `varve credential rotate`\n",
 			app.configPath, identity.NotAfter.Format(time.RFC3339))
@@ -93,5 +95,7 @@ func (app *application) loadCluster() (config.Cluster, error) {
 	if err != nil {
 		return config.Cluster{}, err
 	}
-	return configuration.SelectCluster(app.clusterName)
+	selected, err := configuration.SelectCluster(app.clusterName)
+	app.selectedName.Store(selected.Name)
+	return selected, err
 }

@@ -62,7 +62,7 @@ func (app *application) printCredential(credential pki.Credential, previousSeria
 		fmt.Fprintf(w, "Cluster:\t%s\nName:\t%s\nRole:\t%s\nSerial:\t%s\nExpires:\t%s\n",
 			report.Cluster, report.Name, report.Role, report.Serial, identity.NotAfter.Format(time.RFC3339))
 		if previousSerial != "" {
-			fmt.Fprintf(w, "\nOnce nothing uses the previous credential, run:\n  varve credential revoke %s\n", previousSerial)
+			fmt.Fprintf(w, "\nOnce nothing uses the previous credential, run `varve credential revoke %s`.\n", previousSerial)
 		}
 	})
 }

@@ -49,7 +49,7 @@ func (r testRunner) interruptCommand(line, trigger string) string {
 
 func findReportedInstant(t *testing.T, stderr string) string {
 	t.Helper()
-	match := regexp.MustCompile(`^Using the instant (\S+Z)`).FindStringSubmatch(stderr)
+	match := regexp.MustCompile(`(?m)^Using the instant (\S+Z)`).FindStringSubmatch(stderr)
 	require.NotNil(t, match, stderr)
 	return match[1]
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/data/gc"
+	"github.com/varve-storage/varve/internal/service/config"
 	"github.com/varve-storage/varve/internal/service/node"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
@@ -55,6 +56,8 @@ the node, and SIGHUP reloads its credential. With --json, the log is JSON too.`,
 			if err := os.Setenv("NO_PROXY", "*"); err != nil {
 				return err
 			}
+			join, _ := config.LoadJoin(options.JoinPath) // The node reports a file that is invalid.
+			app.selectedName.Store(join.Cluster)
 			scheduling.ConfigureProcess(busyPollDuration)
 			reload := make(chan os.Signal, 1)
 			signal.Notify(reload, syscall.SIGHUP)

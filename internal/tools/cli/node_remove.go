@@ -90,7 +90,9 @@ func checkNodesStopped(ctx context.Context, cluster *client.Client, names []stri
 	if err != nil {
 		return err
 	}
-	released := strings.Fields(strings.TrimPrefix(status.ReleaseCommand, "varve node remove")) // It names a running voter whose replica is faulty.
+	_, releaseArguments, _ := strings.Cut(status.ReleaseCommand, " remove ")
+	releasedNames, _, _ := strings.Cut(releaseArguments, " --")
+	released := strings.Fields(releasedNames) // It names a running voter whose replica is faulty.
 	for _, name := range names {
 		index := slices.IndexFunc(status.Nodes, func(node *varvev1.NodeStatus) bool { return node.Name == name })
 		if index < 0 {

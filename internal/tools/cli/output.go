@@ -14,21 +14,30 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/units"
 )
+
+// newHintWriter adds the selected cluster to the commands in the text that goes to output.
+func (app *application) newHintWriter(output io.Writer) io.Writer {
+	return hint.Writer{Output: output, GetClusterName: func() string {
+		name, _ := app.selectedName.Load().(string)
+		return name
+	}}
+}
 
 // printResult prints result as JSON if --json is set. Otherwise it calls
 // printText with a writer that aligns tab-separated columns.
 func (app *application) printResult(result any, printText func(io.Writer)) error {
 	if !app.jsonOutput {
-		table := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
+		table := tabwriter.NewWriter(app.newHintWriter(app.stdout), 0, 0, 2, ' ', 0)
 		printText(table)
 		return table.Flush()
 	}
 	if message, ok := result.(proto.Message); ok {
 		result = convertMessage(message)
 	}
-	encoder := json.NewEncoder(app.stdout)
+	encoder := json.NewEncoder(app.newHintWriter(app.stdout))
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(result)

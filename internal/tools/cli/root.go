@@ -3,6 +3,7 @@
 // Invariants:
 //   - With --json, standard output receives at most one JSON value. Progress,
 //     logs and errors go to standard error.
+//   - A printed command names the cluster that it is about, and so does a command that changes one.
 //   - The exit status is 0 for success, 1 for failure and 2 for a usage error.
 package cli
 
@@ -13,6 +14,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
@@ -34,13 +36,17 @@ type application struct {
 	configPath     string
 	clusterName    string
 	jsonOutput     bool
+	// selectedName is the cluster that the output is about, once that is known.
+	selectedName atomic.Value
 	// logOutput is set by newLogger.
 	logOutput *logoutput.Writer
 }
 
 // Run executes one command line, without the program name, and returns its exit status.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	root := newRootCommand(&application{stdout: stdout, stderr: stderr})
+	app := &application{stdout: stdout}
+	app.stderr = app.newHintWriter(stderr)
+	root := newRootCommand(app)
 	root.SetArgs(append([]string{}, arguments...)) // cobra reads os.Args if given nil.
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -52,7 +58,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	if err == nil {
 		return ExitSuccess
 	}
-	fmt.Fprintln(stderr, "varve:", describeError(err))
+	fmt.Fprintln(app.stderr, "varve:", describeError(err))
 	if !started || errors.As(err, new(usageError)) {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return ExitUsage

@@ -31,7 +31,7 @@ func (d *driver) maintainCredential(ctx context.Context) {
 		}
 		if identity, err := current.GetIdentity(); err == nil && identity.ExpiresSoon(time.Now()) {
 			expiryWarning.Do(func() {
-				d.Logger.Warn("the credential expires soon or has expired; renew it with `varve credential rotate --client`", "name", identity.Name, "expires", identity.NotAfter)
+				d.Logger.Warn("the credential expires soon or has expired; renew it with `varve credential rotate --client FILE`", "name", identity.Name, "expires", identity.NotAfter)
 			})
 		}
 		d.pingCluster(ctx)

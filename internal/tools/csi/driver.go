@@ -122,7 +122,7 @@ func (d *driver) logCall(ctx context.Context, request any, info *grpc.UnaryServe
 	if status.Code(err) == codes.Unknown {
 		err = status.Error(codes.Internal, err.Error())
 	}
-	return nil, err
+	return nil, client.AddClusterToStatus(err, d.ClusterName)
 }
 
 // lockKey fails if another call for key is in progress, as after a timeout of the caller. It

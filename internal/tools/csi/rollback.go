@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/tools/csi/kubernetes"
@@ -84,7 +85,7 @@ func (d *driver) handleRollback(ctx context.Context, claim *kubernetes.Claim) er
 	defer cancel()
 	result := kubernetes.AnnotationPatch{rollbackStatusAnnotation: new("Succeeded"), rollbackDeadlineAnnotation: nil}
 	if response, err := d.restoreClaim(restoreContext, claim, target, rollbackID); err != nil {
-		result[rollbackStatusAnnotation] = new(fmt.Sprintf("Failed: %.1000s", status.Convert(err).Message()))
+		result[rollbackStatusAnnotation] = new(fmt.Sprintf("Failed: %.1000s", hint.AddCluster(status.Convert(err).Message(), d.ClusterName)))
 	} else {
 		result[rolledBackAnnotation], result[undoTimeAnnotation] = &target, new(response.UndoTime.AsTime().Format(time.RFC3339Nano))
 	}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/volumes/anomaly"
 )
 
@@ -44,7 +45,7 @@ func (s queryServer) newHandler(query queryFunc) http.HandlerFunc {
 		name := request.URL.Query().Get("cluster")
 		index := slices.IndexFunc(s.clusters, func(cluster Cluster) bool { return name == "" || cluster.GetClusterName() == name })
 		if index < 0 {
-			writeResponse(w, nil, status.Errorf(codes.NotFound, "the configuration has no cluster %q", name))
+			writeResponse(w, "", nil, status.Errorf(codes.NotFound, "the configuration has no cluster %q", name))
 			return
 		}
 		ctx, cancel := context.WithCancel(request.Context())
@@ -55,7 +56,7 @@ func (s queryServer) newHandler(query queryFunc) http.HandlerFunc {
 		if err != nil && ctx.Err() != nil {
 			err = status.Errorf(codes.DeadlineExceeded, "the cluster has not answered for %s: %s", queryTimeout, status.Convert(err).Message())
 		}
-		writeResponse(w, result, err)
+		writeResponse(w, s.clusters[index].GetClusterName(), result, err)
 	}
 }
 
@@ -72,17 +73,20 @@ func (c monitoredCluster) GetHistory(ctx context.Context, request *varvev1.GetHi
 }
 
 // writeResponse writes result as JSON, or err as plain text.
-func writeResponse(w http.ResponseWriter, result any, err error) {
-	switch outcome := status.Convert(err); outcome.Code() {
+func writeResponse(w http.ResponseWriter, clusterName string, result any, err error) {
+	outcome := status.Convert(err)
+	message := hint.AddCluster(outcome.Message(), clusterName)
+	switch outcome.Code() {
 	case codes.OK:
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(result) // A write error means that the browser has disconnected.
+		output := hint.Writer{Output: w, GetClusterName: func() string { return clusterName }}
+		_ = json.NewEncoder(output).Encode(result) // A write error means that the browser has disconnected.
 	case codes.InvalidArgument, codes.OutOfRange:
-		http.Error(w, outcome.Message(), http.StatusBadRequest)
+		http.Error(w, message, http.StatusBadRequest)
 	case codes.NotFound:
-		http.Error(w, outcome.Message(), http.StatusNotFound)
+		http.Error(w, message, http.StatusNotFound)
 	default:
-		http.Error(w, outcome.Message(), http.StatusBadGateway)
+		http.Error(w, message, http.StatusBadGateway)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/defect"
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
@@ -84,7 +85,7 @@ func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, r
 		if move.State == "" {
 			*move = s.newIncomingMove(peer, registry.Proposal{ID: moveID})
 		}
-		move.Reason = reason
+		move.Reason = hint.AddCluster(reason, s.Cluster) // The source shows it too.
 		return cmp.Or(checkParty(*move, peer, registry.Incoming), newTransition(registry.Aborting, registry.Warming)(move))
 	})
 	return getOutcome(move), err

@@ -97,6 +97,7 @@ type Report struct {
 }
 
 func (s *Service) registerHandlers() {
+	s.Link.ClusterName = s.Cluster
 	link.Handle(s.Link, checkMethod, s.handleCheck)
 	link.Handle(s.Link, prepareMethod, requireMergedMoves(s, s.handlePrepare))
 	link.Handle(s.Link, importMethod, requireMergedMoves(s, s.handleImport))

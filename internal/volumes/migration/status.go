@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
@@ -80,5 +81,7 @@ func (s *Service) handleReport(ctx context.Context, peer string, moveID id.Move)
 	if err != nil {
 		return Report{}, err
 	}
-	return s.getReport(ctx, move)
+	report, err := s.getReport(ctx, move)
+	report.Progress.Failure = hint.AddCluster(report.Progress.Failure, s.Cluster)
+	return report, err
 }

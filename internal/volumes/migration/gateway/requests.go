@@ -183,7 +183,7 @@ func (s *shard) restampBlocks(ctx context.Context, request pullRequest, hashes [
 	blocks := make([]block.Block, len(fetches))
 	for index, received := range fetches {
 		if received.encoded == nil {
-			return fmt.Errorf("%w: %s; run `varve cluster scrub` on cluster %q", ErrMissingAtSource, received.hash, s.route.Peer)
+			return fmt.Errorf("%w: %s; run `varve cluster scrub --cluster %s`", ErrMissingAtSource, received.hash, s.route.Peer)
 		}
 		blocks[index] = block.Block{Hash: received.hash, Encoded: received.encoded}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -45,6 +46,9 @@ type Route struct {
 
 // Link is one node's side of the links to all peers.
 type Link struct {
+	// ClusterName, if set before Serve, is added to the commands in the errors that peers receive.
+	ClusterName string
+
 	registry      *registry.Registry
 	dialer        transport.Dialer
 	endpoint      *transport.Endpoint
@@ -157,6 +161,7 @@ func callDirectly[Response, Request any](ctx context.Context, l *Link, route Rou
 // Handle registers the handler of a method that is called with Call.
 func Handle[Request, Response any](l *Link, method transport.Method, handler func(ctx context.Context, peer string, request Request) (Response, error)) {
 	transport.HandleTyped(l.endpoint, method, func(ctx context.Context, from id.Node, request Request) (response Response, err error) {
+		defer func() { err = hint.AddClusterToError(err, l.ClusterName) }()
 		if err := l.checkCaller(ctx, from); err != nil {
 			return response, err
 		}
