@@ -5,6 +5,6 @@ Found by a model that paused the writer's guest for 10 s, wrote, and failed the 
 **Cause.** The stamp was 10 s too early. Only the writer could notice that, at its next probe of the voters, and it had acknowledged by then.
 
 **Fix.** [Members check stamps](../paused-machines.md#stamps). The instants of the pause are refused for that volume before the write is stored on another machine.
-A resize of a detached volume and a salvage now confirm their clock too.
+A create, a delete, a salvage and a resize of a detached volume now confirm their clock too.
 
 **Test:** `TestWriteAfterAPauseIsInNoEarlierRestore`, `TestRecoveryDropsARecordThatOnlyThePausedMachineHasAccepted`, `TestStallsAndOneWrongMemberNeedNoVoter`.

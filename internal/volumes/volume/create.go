@@ -121,7 +121,11 @@ func (l *Lifecycle) createVolume(
 	if err != nil {
 		return Info{}, err
 	}
-	now := l.config.Clock.ReadInterval().Earliest
+	reading, err := clock.ReadConfirmed(ctx, l.config.Clock)
+	if err != nil {
+		return Info{}, err
+	}
+	now := reading.Earliest
 	volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = now, now, now
 	if source == nil && l.config.hasClusterVersion(version.Cluster2) {
 		volume.Usage = &catalog.VolumeUsage{}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
@@ -19,12 +20,16 @@ func (l *Lifecycle) Delete(ctx context.Context, request DeleteRequest) error {
 	if volume.DeletedAt != 0 {
 		return errors.Join(l.views.removeEndedViews(ctx, volume), l.fencer.resumeFence(ctx, volume))
 	}
+	now, err := clock.ReadConfirmed(ctx, l.config.Clock) // A stale reading would shorten the retention.
+	if err != nil {
+		return err
+	}
 	_, err = l.fencer.Fence(ctx, volume, func(volume *catalog.Volume) error {
 		if volume.DeletedAt != 0 {
 			return nil
 		}
 		err := checkTakeover(*volume, request.Precondition, request.Force)
-		volume.DeletedAt = l.config.Clock.ReadInterval().Latest
+		volume.DeletedAt = now.Latest
 		return err
 	})
 	return ignoreFullPool(err)

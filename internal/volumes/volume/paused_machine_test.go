@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/data/writelog"
+	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
 
@@ -96,4 +98,18 @@ func TestPauseWithoutAStaleStampLeavesAllInstantsRestorable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCommandsAfterAPauseRecordTheTrueTime(t *testing.T) {
+	f := newFixture(t, volumetest.Options{})
+	resumeAfterPause := func() clock.Timestamp {
+		f.pauseMachine(4)
+		f.Nodes[4].Clock.IsCutOff.Store(false)
+		return f.readTime()
+	}
+	start := resumeAfterPause()
+	require.GreaterOrEqual(t, f.createVolume("data", volumeBytes).CreatedAt, start)
+	start = resumeAfterPause()
+	require.NoError(t, f.manager.Delete(f.ctx, volume.DeleteRequest{Name: "data"}))
+	require.GreaterOrEqual(t, f.getRecord("data").DeletedAt, start, "the volume stays recoverable for its whole retention")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume/retention"
@@ -71,8 +72,12 @@ func (s *Snapshots) SoftDeleteSnapshot(ctx context.Context, volumeName, name str
 	if err != nil {
 		return err
 	}
+	now, err := clock.ReadConfirmed(ctx, s.config.Clock) // A stale reading would shorten the retention.
+	if err != nil {
+		return err
+	}
 	err = s.config.Catalog.UpdateSnapshot(ctx, volume.ID, name, func(snapshot *catalog.Snapshot) error {
-		snapshot.DeletedAt = cmp.Or(snapshot.DeletedAt, s.config.Clock.ReadInterval().Latest)
+		snapshot.DeletedAt = cmp.Or(snapshot.DeletedAt, now.Latest)
 		return nil
 	}, catalog.RequireVolume(volume, checkNotLeaving), catalog.RetireName(formatSnapshotPath(volumeName, name)))
 	if errors.Is(err, catalog.ErrNotFound) {
