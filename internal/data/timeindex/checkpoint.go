@@ -11,12 +11,16 @@ const (
 	levelCount = 6
 	// baseLevel holds no zero extents: a block that no level maps reads as zeros.
 	baseLevel = levelCount - 1
+	// rangesMarker is no valid size. It starts a checkpoint that has ranges.
+	rangesMarker = math.MaxUint64
 )
 
 // checkpoint is a stored state of a volume.
 type checkpoint struct {
 	sizeBytes uint64
 	levels    [levelCount]runRef
+	// ranges are replayed over levels, in order. They spare a restore or clone on a full pool the pages of a flush.
+	ranges []recordRange
 }
 
 // clearTopLevel moves the runs above the first empty level down by one, so that a flush rewrites none
@@ -32,6 +36,12 @@ func (c *checkpoint) clearTopLevel() {
 }
 
 func appendCheckpoint(output []byte, c *checkpoint) []byte {
+	if len(c.ranges) > 0 {
+		output = appendUvarints(output, rangesMarker, uint64(len(c.ranges)))
+		for _, records := range c.ranges {
+			output = append(appendUvarints(output, records.start, records.end-records.start), records.root[:]...)
+		}
+	}
 	output = appendUvarints(output, c.sizeBytes)
 	for _, run := range &c.levels {
 		if output = appendUvarints(output, run.extentCount); run.extentCount > 0 {
@@ -44,6 +54,13 @@ func appendCheckpoint(output []byte, c *checkpoint) []byte {
 
 func (d *decoder) readCheckpoint() checkpoint {
 	c := checkpoint{sizeBytes: d.readUvarint()}
+	if c.sizeBytes == rangesMarker {
+		for range d.readBounded("range count", maxRangeCount) {
+			start := d.readBounded("range start", math.MaxInt64)
+			c.ranges = append(c.ranges, recordRange{start: start, end: start + d.readBounded("range length", math.MaxUint32), root: d.readHash()})
+		}
+		c.sizeBytes = d.readBounded("size", rangesMarker-1)
+	}
 	for level := range c.levels {
 		if extentCount := d.readUvarint(); extentCount > 0 {
 			c.levels[level] = runRef{

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
+	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
@@ -42,4 +43,28 @@ func TestTrimOnAFullPoolRewritesNoRun(t *testing.T) {
 	require.Less(t, f.getStoredBytes()-previousBytes, 2*block.Size)
 	require.Len(t, f.collectGarbage(), blockCount)
 	require.True(t, f.index.NeedsTrim(f.now+1), "a later trim must drop the records")
+}
+
+func TestRestoreOnAFullPoolRefersToItsTail(t *testing.T) {
+	t.Parallel()
+	const blockCount, instantCount = 1 << 16, 20
+	f := newFixture(t, defaultGeometry, noCache)
+	f.publishChange(Change{Entries: f.makeSequentialWrites(blockCount)})
+	var instants []clock.Timestamp
+	for range instantCount {
+		f.publishChange(Change{Entries: f.makeRandomWrites(3000, blockCount)})
+		instants = append(instants, f.now)
+	}
+	expected, previousBytes := f.readImage(f.index.GetView(), blockCount), f.getStoredBytes()
+	for _, instant := range instants {
+		f.now++
+		f.publishChange(Change{RestoreTo: f.getViewAt(instant), Time: f.now, AllowsRanges: true, PutOptions: pool.PutOptions{Reserve: blockstore.IndexReserve}})
+	}
+	restoreBytes := (f.getStoredBytes() - previousBytes) / instantCount
+	t.Logf("%d bytes per restore", restoreBytes)
+	require.Less(t, restoreBytes, 2*block.Size)
+
+	f.publishChange(Change{TrimBefore: f.now, PutOptions: pool.PutOptions{Reserve: blockstore.BackgroundReserve}})
+	require.Len(t, f.collectGarbage(), blockCount)
+	requireEqualImages(t, expected, f.readImage(f.openIndex(f.index.GetRoot()).GetView(), blockCount))
 }

@@ -67,6 +67,7 @@ func (s *Store) Open(ctx context.Context, blocks Blocks, root block.Hash) (*Inde
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", root, err)
 	}
+	view.ownRange.root = root
 	index := &Index{store: s, blocks: blocks, sampler: newOverwriteSampler()}
 	index.merger.index, index.merger.budgetBytes = index, initialMergeBudget
 	index.state.Store(&indexState{hash: root, root: page, view: view})
@@ -117,7 +118,11 @@ func (x *Index) GetViewAt(ctx context.Context, instant clock.Timestamp) (*View, 
 	if instant >= state.root.timeline.summarize().lastTime {
 		return state.view, nil
 	}
-	return state.view.pages.readViewAt(ctx, state.root, instant)
+	view, err := state.view.pages.readViewAt(ctx, state.root, instant)
+	if err == nil {
+		view.ownRange.root = state.hash
+	}
+	return view, err
 }
 
 // NeedsTrim reports whether any record or event would expire if horizon were

@@ -142,6 +142,7 @@ func (m *model) publishWithAnyReserve(change Change) {
 	if m.now%2 == 0 {
 		change.PutOptions.Reserve = blockstore.IndexReserve
 	}
+	change.AllowsRanges = m.random.IntN(4) > 0
 	m.publishChange(change)
 }
 
@@ -151,7 +152,7 @@ func (m *model) switchToClone(t *rapid.T) {
 	image, sizeBytes := m.getState(instant)
 	m.steps, m.events, m.horizon = []modelStep{{sizeBytes: sizeBytes}, {image: image}}, nil, m.now
 	m.index = m.openIndex(block.Hash{})
-	m.publishChange(Change{RestoreTo: view, Time: m.now})
+	m.publishWithAnyReserve(Change{RestoreTo: view, Time: m.now})
 	require.Equal(t, expected, m.collectGarbage(sourceRoot))
 }
 

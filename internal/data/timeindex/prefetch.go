@@ -87,7 +87,7 @@ func (x *Index) EstimateRetainedData() (blockCount, storedBytes uint64) {
 	for _, run := range &root.origin.levels {
 		originCount += run.extentCount
 	}
-	originCount = min(originCount, root.origin.sizeBytes/block.Size)
+	originCount = min(originCount+countRangeRecords(root.origin.ranges), root.origin.sizeBytes/block.Size)
 	totals := root.timeline.summarize()
 	return originCount + totals.writeCount, originCount*block.Size + totals.storedBytes
 }

@@ -125,7 +125,7 @@ func (d *draft) applyChange(ctx context.Context, previous *indexState, change Ch
 	if change.RestoreTo != nil {
 		// An empty index that is restored to its own state keeps its horizon.
 		isClone := previous.hash.IsZero() && len(records) == 0 && change.RestoreTo != previous.view
-		if err := d.restoreView(ctx, change.RestoreTo, max(change.Time, d.root.timeline.summarize().lastTime), isClone); err != nil {
+		if err := d.restoreView(ctx, change, max(change.Time, d.root.timeline.summarize().lastTime), isClone); err != nil {
 			return err
 		}
 	}
@@ -149,7 +149,7 @@ func (d *draft) adoptMerge(ctx context.Context, merge *mergeResult) (err error) 
 		d.view.levels[0], err = d.editRun(ctx, top, merge.movedFromTop, modeSubtract)
 	}
 	if d.root.getTailStart() == 0 {
-		d.root.origin.levels = d.view.levels // Both are the same state, so the origin need not retain the old pages.
+		d.root.origin.levels, d.root.origin.ranges = d.view.levels, d.view.ranges // Both are the same state, so the origin need not retain the old pages.
 	}
 	return err
 }
@@ -203,24 +203,29 @@ func (d *draft) minimizeFlush(view *View) {
 	}
 }
 
-// appendCheckpoint lists the levels in the timeline. The tail must be empty.
+// appendCheckpoint lists the levels in the timeline. The tail must consist of their ranges.
 func (d *draft) appendCheckpoint(ctx context.Context, kind recordKind, instant clock.Timestamp) {
 	records := []record{{kind: kind, time: instant, checkpoint: new(d.view.checkpoint)}}
 	d.root.timeline = d.appendTimeline(ctx, d.root.timeline, records, d.store.geometry.inlineRecordBytes)
 	d.root.replayCount = 0
 }
 
-// restoreView makes source the state from instant on.
-func (d *draft) restoreView(ctx context.Context, source *View, instant clock.Timestamp, isClone bool) error {
+// restoreView makes change.RestoreTo the state from instant on.
+func (d *draft) restoreView(ctx context.Context, change Change, instant clock.Timestamp, isClone bool) error {
+	source := change.RestoreTo
 	d.view.levels, d.view.recent, d.view.older = source.levels, source.recent, source.older
 	d.view.sizeBytes = cmp.Or(d.view.sizeBytes, source.sizeBytes)
 	d.view.hasHeldData = d.view.hasHeldData || source.hasHeldData
 	d.levelsVersion++
-	d.minimizeFlush(&d.view)
-	sourceEditor := d.editor
-	sourceEditor.source = source.pages.source
-	if err := d.flushTail(ctx, sourceEditor); err != nil {
-		return err
+	if ranges, isUsable := source.listTailRanges(); isUsable && d.usesReserve && change.AllowsRanges {
+		d.view.ranges, d.root.tailCount = ranges, 0
+	} else {
+		d.minimizeFlush(&d.view)
+		sourceEditor := d.editor
+		sourceEditor.source = source.pages.source
+		if err := d.flushTail(ctx, sourceEditor); err != nil {
+			return err
+		}
 	}
 	if isClone {
 		d.root.origin, d.root.earliestTime = d.view.checkpoint, instant
@@ -235,5 +240,6 @@ func (d *draft) writeRoot(ctx context.Context) (*indexState, error) {
 	root, view := d.root, d.view
 	root.live, root.hasHeldData = view.checkpoint, view.hasHeldData
 	hash := d.writer.writePage(ctx, encodeRootPage(&root))
+	view.ownRange = recordRange{root: hash, start: root.getTailStart(), end: root.getTailStart() + root.tailCount}
 	return &indexState{hash: hash, root: &root, view: &view, levelsVersion: d.levelsVersion}, d.writer.flush(ctx)
 }

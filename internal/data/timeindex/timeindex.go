@@ -109,6 +109,9 @@ type Change struct {
 	// RestoreTo replaces the state. On an empty index it makes a clone whose
 	// history starts at Time. The root that it came from must stay pinned.
 	RestoreTo *View
+	// AllowsRanges lets a RestoreTo on a full pool refer to the stored records of its tail instead of
+	// copying them. Only readers from cluster version 3 on understand that.
+	AllowsRanges bool
 	// Expire gives up the instants within it. The index does not record them, and
 	// returns the state at one of the bounds for them, so the caller must refuse them.
 	Expire clock.OpenInterval

@@ -137,9 +137,13 @@ func (r pageReader) aggregateTimeline(ctx context.Context, timeline timelineNode
 // replayTimeline returns the view that results from applying to base the
 // records of root from position start that are stamped at or before instant.
 func (r pageReader) replayTimeline(ctx context.Context, root *rootPage, base *checkpoint, start uint64, instant clock.Timestamp) (*View, error) {
-	view := &View{pages: r, checkpoint: *base, hasHeldData: root.hasHeldData}
+	view, err := r.readCheckpointView(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	view.hasHeldData, view.ownRange = root.hasHeldData, recordRange{start: start, end: start}
 	var writes []extent
-	err := r.traverseTimeline(ctx, root.timeline, timelineVisitor{
+	err = r.traverseTimeline(ctx, root.timeline, timelineVisitor{
 		selectSubtree: func(ref *timelineRef, position uint64) bool {
 			return position+ref.recordCount > start && ref.firstTime <= instant
 		},
@@ -147,7 +151,7 @@ func (r pageReader) replayTimeline(ctx context.Context, root *rootPage, base *ch
 			switch {
 			case position < start || r.time > instant:
 			case r.isEntry():
-				writes = append(writes, r.extent)
+				writes, view.ownRange.end = append(writes, r.extent), position+1
 			case r.kind == recordResize:
 				view.sizeBytes = r.checkpoint.sizeBytes
 			}

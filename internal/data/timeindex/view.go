@@ -17,7 +17,9 @@ type View struct {
 	// recent over older is the tail: the effect of the records that levels do
 	// not include. The split spares a small publish from copying the whole tail.
 	recent, older []extent
-	hasHeldData   bool
+	// ownRange has the records of the tail that follow checkpoint.ranges. Its root is zero if they are not stored yet.
+	ownRange    recordRange
+	hasHeldData bool
 }
 
 // SizeBytes returns the size that the volume had in this state.
@@ -41,7 +43,7 @@ func (v *View) addToTail(writes []extent) {
 // flushTail moves the tail into level 0, in a view that is not yet shared.
 func (v *View) flushTail(ctx context.Context, e editor) (err error) {
 	v.levels[0], err = e.editRun(ctx, v.levels[0], overlayExtents(v.older, v.recent), modeOverlay)
-	v.recent, v.older = nil, nil
+	v.recent, v.older, v.ranges, v.ownRange = nil, nil, nil, recordRange{}
 	return err
 }
 

@@ -145,7 +145,11 @@ func (w *Walker) walkRecord(ctx context.Context, r *record, includesData bool) e
 	switch {
 	case !includesData:
 	case r.kind == recordRestore:
-		return w.walkImage(ctx, &View{pages: w.pageReader, checkpoint: *r.checkpoint})
+		view, err := w.readCheckpointView(ctx, r.checkpoint)
+		if err != nil {
+			return err
+		}
+		return w.walkImage(ctx, view)
 	case !r.extent.hash.IsZero():
 		w.visitData(r.extent.hash)
 	}
@@ -170,6 +174,16 @@ func (w *Walker) walkImage(ctx context.Context, view *View) error {
 }
 
 func (w *Walker) walkCheckpoint(ctx context.Context, c *checkpoint) error {
+	for _, records := range c.ranges {
+		w.visitPage(records.root)
+		visitSubtree := func(ref *timelineRef) bool {
+			w.visitPage(ref.hash)
+			return ref.height > 0
+		}
+		if err := w.traverseRange(ctx, records, visitSubtree, func(*record) {}); err != nil {
+			return err
+		}
+	}
 	for level, run := range &c.levels {
 		if run.isEmpty() {
 			continue

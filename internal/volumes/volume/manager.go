@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 	"github.com/varve-storage/varve/internal/volumes/volume/destage"
@@ -72,7 +73,8 @@ func NewManager(options Config) *Manager {
 	service := destage.NewService(destage.Config{
 		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader, Retention: retentionClock,
 		Log: config.Log, Scheduler: config.Scheduler, LoadBytes: config.Memory.ScaleSize(destageLoadBytes),
-		OnPoolFull: config.Space.NotePoolRefusal, Logger: config.Logger, Registerer: config.Registerer,
+		AllowsRanges: func() bool { return config.hasClusterVersion(version.Cluster3) },
+		OnPoolFull:   config.Space.NotePoolRefusal, Logger: config.Logger, Registerer: config.Registerer,
 	})
 	tasks, peers := newTaskGroup(config.Logger), &peerClient{config: config}
 	viewRecords := viewStore{catalog.NewCollection[viewRecord](config.Catalog, catalog.ViewCollection)}

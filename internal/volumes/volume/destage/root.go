@@ -45,6 +45,7 @@ func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, chang
 	if change.TrimBefore != 0 {
 		reserve = blockstore.BackgroundReserve
 	}
+	change.AllowsRanges = change.RestoreTo != nil && s.config.AllowsRanges != nil && s.config.AllowsRanges()
 	update, err := callWithReserveFallback(s, reserve, func(reserve blockstore.Reserve) (*timeindex.Update, error) {
 		change.PutOptions.Reserve = reserve
 		update, err := index.Prepare(ctx, change)

@@ -52,8 +52,10 @@ type Config struct {
 	OpenReader func(imports []id.Move) pool.Reader
 	// OnPoolFull, if set, is called when a put needs the pool's reserve. It must not block.
 	OnPoolFull func()
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// AllowsRanges, if set, returns timeindex.Change.AllowsRanges.
+	AllowsRanges func() bool
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Service holds what the publishers of one node share.

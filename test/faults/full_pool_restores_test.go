@@ -12,13 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/export/nbd"
 	"github.com/varve-storage/varve/test/e2e/harness"
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-func TestKnownIssueRestoresUseUpTheReserveOfAFullPool(t *testing.T) {
+func TestManyRestoresWorkOnAFullPool(t *testing.T) {
 	t.Parallel()
 	const blockCount, instantCount, writesPerInstant = 40 << 10, 100, 500
 	cluster := testbed.StartCluster(t, testbed.Options{NodeArguments: []string{"--capacity", "96MiB"}})
@@ -26,11 +25,13 @@ func TestKnownIssueRestoresUseUpTheReserveOfAFullPool(t *testing.T) {
 	orders := cli.CreateAndAttachVolume(t, "orders", blockCount*block.Size)
 	connection := orders.Dial(t)
 	var instants []time.Time
+	var written [instantCount][]block.Offset
 	for round := range instantCount {
 		content := bytes.Repeat([]byte{byte(round + 1)}, block.Size)
 		var writes errgroup.Group
 		for range writesPerInstant {
 			offset := block.Index(random.IntN(blockCount)).Offset()
+			written[round] = append(written[round], offset)
 			writes.Go(func() error { return connection.Write(harness.NewContext(t), offset, content) })
 		}
 		require.NoError(t, writes.Wait())
@@ -46,13 +47,18 @@ func TestKnownIssueRestoresUseUpTheReserveOfAFullPool(t *testing.T) {
 		require.ErrorIs(t, err, nbd.ErrNoSpace)
 	}
 
-	var violation error
-	for index, instant := range slices.Backward(instants) {
-		if result := cli.Execute(t, "volume", "restore", "orders", "--to", harness.FormatTime(instant)); result.ExitStatus != 0 {
-			require.Contains(t, result.Stderr, "including its reserve")
-			violation = fmt.Errorf("restore %d on a full pool: %s", len(instants)-index, result.Stderr)
-			break
+	for _, instant := range slices.Backward(instants) {
+		cli.Run(t, "volume", "restore", "orders", "--to", harness.FormatTime(instant))
+	}
+
+	const lastRound = instantCount * 3 / 4
+	cli.Run(t, "volume", "restore", "orders", "--to", harness.FormatTime(instants[lastRound]))
+	cli.Run(t, "cluster", "gc")
+	expected := make([]byte, blockCount*block.Size)
+	for round, offsets := range written[:lastRound+1] {
+		for _, offset := range offsets {
+			copy(expected[offset:], bytes.Repeat([]byte{byte(round + 1)}, block.Size))
 		}
 	}
-	testenv.ExpectFailure(t, violation)
+	cli.AttachVolume(t, "orders").RequireContent(t, 0, expected)
 }
