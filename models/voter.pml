@@ -1,5 +1,10 @@
 /*
- * Fencing of a catalog member (internal/cluster/voter/registration.go).
+ * The start of a catalog member (internal/cluster/voter). REPLACEMENT selects the second of two models.
+ */
+#ifndef REPLACEMENT
+
+/*
+ * Fencing (registration.go).
  *
  * Five processes run Raft. Process CLONE has an older disk of member 0, and starts while process 0
  * keeps running. Any pair may exchange messages or not, which covers every partition. A request and
@@ -194,3 +199,114 @@ init {
 		}
 	}
 }
+
+#else
+
+/*
+ * A cold start after voters were replaced (release.go, markers.go).
+ *
+ * Nodes 0 to 4 are the first voters. Each commit adds a voter, removes one or changes a record, and reaches any quorum.
+ * All nodes then stop. Two voters may revert to any earlier image, marker included, or lose their disks.
+ * Any number of retired nodes may lose theirs too, with or without the marker. Any set of nodes then starts.
+ * Learners, elections and declarations are left out.
+ */
+
+#define NODE_COUNT 6
+#define COMMIT_COUNT 3
+#define HAS(mask, node) ((mask) >> (node) & 1)
+#define COUNT(mask) (HAS(mask, 0) + HAS(mask, 1) + HAS(mask, 2) + HAS(mask, 3) + HAS(mask, 4) + HAS(mask, 5))
+#define FINAL_VOTERS voters[last_index]
+
+/* voters[index] is the configuration after that commit, and last_additions[index] the last commit up to it that added a voter. */
+byte voters[COMMIT_COUNT + 1] = 31;
+byte last_additions[COMMIT_COUNT + 1];
+byte last_index;
+byte log_ends[NODE_COUNT];
+
+init {
+	byte node, holders, stopped, next_node = 5, loss_count, image_index, newest_index, lost, unmarked;
+	do
+	:: atomic {
+		last_index < COMMIT_COUNT ->
+		voters[last_index + 1] = FINAL_VOTERS;
+		last_additions[last_index + 1] = last_additions[last_index];
+		if
+		:: next_node < NODE_COUNT && COUNT(FINAL_VOTERS) < 6 ->
+			voters[last_index + 1] = FINAL_VOTERS | 1 << next_node;
+			last_additions[last_index + 1] = last_index + 1;
+			next_node++
+		:: COUNT(FINAL_VOTERS) > 4 ->
+			select (node : 0 .. NODE_COUNT - 1);
+			voters[last_index + 1] = FINAL_VOTERS & ~(1 << node);
+			/* A running voter is removed only while five others run. */
+			stopped = (COUNT(FINAL_VOTERS) < 6 -> 1 << node : 0)
+		:: true
+		fi;
+		for (node : 0 .. NODE_COUNT - 1) {
+			if
+			:: HAS(FINAL_VOTERS & ~stopped, node) -> holders = holders | 1 << node
+			:: true
+			fi
+		}
+		if
+		:: COUNT(holders) != COUNT(FINAL_VOTERS) / 2 + 1 -> goto finish
+		:: else
+		fi;
+		last_index++;
+		for (node : 0 .. NODE_COUNT - 1) {
+			log_ends[node] = (HAS(holders, node) -> last_index : log_ends[node])
+		}
+		node = 0; holders = 0; stopped = 0
+	}
+	:: break
+	od;
+	atomic {
+		/* log_ends of a lost node is what its marker is derived from. */
+		for (node : 0 .. next_node - 1) {
+			if
+			:: true
+			:: !HAS(voters[0], node) -> stopped = stopped | 1 << node
+			:: loss_count < 2 && log_ends[node] > 0 ->
+				loss_count++;
+				select (image_index : 0 .. log_ends[node] - 1);
+				log_ends[node] = image_index;
+				image_index = 0
+			:: loss_count < 2 || !HAS(FINAL_VOTERS, node) ->
+				loss_count = loss_count + HAS(FINAL_VOTERS, node);
+				lost = lost | 1 << node;
+				if
+				:: unmarked = unmarked | 1 << node
+				:: true
+				fi
+			fi;
+			if
+			:: !HAS(stopped | lost, node) && log_ends[node] > newest_index -> newest_index = log_ends[node]
+			:: else
+			fi
+		}
+		for (node : 0 .. NODE_COUNT - 1) {
+			if
+			:: HAS(voters[newest_index] & stopped, node) -> goto finish
+			:: HAS(voters[newest_index] & lost, node) ->
+				if
+#ifdef SKIP_RELEASE
+				:: true
+#endif
+#ifdef TRUST_ANY_MARKER
+				:: !HAS(unmarked, node)
+#endif
+				:: !HAS(unmarked, node) && last_additions[log_ends[node]] <= newest_index
+				/* The administrator knows that no voter was added. */
+				:: !(FINAL_VOTERS & ~voters[newest_index])
+				:: else -> goto finish
+				fi
+			:: else
+			fi
+		}
+		assert(newest_index == last_index)
+	}
+finish:
+	skip
+}
+
+#endif

@@ -10,5 +10,9 @@ func TestVoterModel(t *testing.T) {
 		name:      "cold start",
 		defines:   []string{"COLD"},
 		mutations: []string{"SKIP_FENCING", "REGISTER_AFTER_SURVEY"},
+	}, {
+		name:      "cold start after a replacement",
+		defines:   []string{"REPLACEMENT"},
+		mutations: []string{"SKIP_RELEASE", "TRUST_ANY_MARKER"},
 	}})
 }

@@ -1,5 +1,7 @@
 # Non-voters of 0.1.0 at new addresses blocked a cold start
 
+Reversed by [A cold start waits for a voter without its replica](../cold-start-release.md).
+
 Found by a model testing the [wait for non-voters](older-images-and-former-voters-revive-old-catalog.md). Fixed for new IP addresses; **open** for new ports.
 
 **Symptom.** During an upgrade, the power failed and one upgraded voter lost its disk. Three non-voters of 0.1.0 returned at another IP address. The catalog waited for them, and the status said to start them.

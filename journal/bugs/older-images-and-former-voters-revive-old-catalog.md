@@ -1,5 +1,7 @@
 # Former voters and two older disks started an older catalog
 
+Reversed by [A cold start waits for a voter without its replica](../cold-start-release.md).
+
 Found by a model testing the core with older disk images. Fixed as found; **open** if the starting nodes do not know the new voters.
 
 **Symptom.** Three of five voters were replaced: two while they were down, and the third was drained and erased. After a power loss, the two other voters booted on disk images from before that,

@@ -144,6 +144,8 @@ func (v *voterService) Ready() <-chan struct{}           { return v.ready }
 func (v *voterService) ListAddresses() []string          { return v.addresses }
 func (*voterService) SetCredential(pki.Credential) error { return nil }
 
+func (*voterService) AuthorizeCreation(context.Context) error { return nil }
+
 func (*voterService) DeclareDestroyed(context.Context, id.Node, *membership.Snapshot) error {
 	return nil
 }

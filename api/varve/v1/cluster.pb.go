@@ -1298,12 +1298,13 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"ok_to_stop\x18\x01 \x01(\bR\bokToStop\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
 	"\areasons\x18\x03 \x03(\tR\areasons\x122\n" +
-	"\x15attached_volume_count\x18\x04 \x01(\x04R\x13attachedVolumeCount2\xf6\x03\n" +
+	"\x15attached_volume_count\x18\x04 \x01(\x04R\x13attachedVolumeCount2\xb7\x04\n" +
 	"\x0eClusterService\x125\n" +
 	"\x04Ping\x12\x15.varve.v1.PingRequest\x1a\x16.varve.v1.PingResponse\x12@\n" +
 	"\tGetStatus\x12\x1a.varve.v1.GetStatusRequest\x1a\x17.varve.v1.ClusterStatus\x12S\n" +
 	"\x0eCollectGarbage\x12\x1f.varve.v1.CollectGarbageRequest\x1a .varve.v1.CollectGarbageResponse\x128\n" +
-	"\x05Scrub\x12\x16.varve.v1.ScrubRequest\x1a\x17.varve.v1.ScrubResponse\x12A\n" +
+	"\x05Scrub\x12\x16.varve.v1.ScrubRequest\x1a\x17.varve.v1.ScrubResponse\x12?\n" +
+	"\rCreateCatalog\x12\x16.google.protobuf.Empty\x1a\x16.google.protobuf.Empty\x12A\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x16.google.protobuf.Empty\x12S\n" +
 	"\x0eSetMaintenance\x12\x1f.varve.v1.SetMaintenanceRequest\x1a .varve.v1.SetMaintenanceResponse\x12D\n" +
@@ -1355,18 +1356,20 @@ var file_varve_v1_cluster_proto_depIdxs = []int32{
 	2,  // 9: varve.v1.ClusterService.GetStatus:input_type -> varve.v1.GetStatusRequest
 	6,  // 10: varve.v1.ClusterService.CollectGarbage:input_type -> varve.v1.CollectGarbageRequest
 	8,  // 11: varve.v1.ClusterService.Scrub:input_type -> varve.v1.ScrubRequest
-	10, // 12: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	11, // 13: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
-	13, // 14: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
-	1,  // 15: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
-	3,  // 16: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
-	7,  // 17: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
-	9,  // 18: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
-	17, // 19: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
-	12, // 20: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
-	14, // 21: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
-	15, // [15:22] is the sub-list for method output_type
-	8,  // [8:15] is the sub-list for method input_type
+	17, // 12: varve.v1.ClusterService.CreateCatalog:input_type -> google.protobuf.Empty
+	10, // 13: varve.v1.ClusterService.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	11, // 14: varve.v1.ClusterService.SetMaintenance:input_type -> varve.v1.SetMaintenanceRequest
+	13, // 15: varve.v1.ClusterService.CheckStop:input_type -> varve.v1.CheckStopRequest
+	1,  // 16: varve.v1.ClusterService.Ping:output_type -> varve.v1.PingResponse
+	3,  // 17: varve.v1.ClusterService.GetStatus:output_type -> varve.v1.ClusterStatus
+	7,  // 18: varve.v1.ClusterService.CollectGarbage:output_type -> varve.v1.CollectGarbageResponse
+	9,  // 19: varve.v1.ClusterService.Scrub:output_type -> varve.v1.ScrubResponse
+	17, // 20: varve.v1.ClusterService.CreateCatalog:output_type -> google.protobuf.Empty
+	17, // 21: varve.v1.ClusterService.RemoveNode:output_type -> google.protobuf.Empty
+	12, // 22: varve.v1.ClusterService.SetMaintenance:output_type -> varve.v1.SetMaintenanceResponse
+	14, // 23: varve.v1.ClusterService.CheckStop:output_type -> varve.v1.CheckStopResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

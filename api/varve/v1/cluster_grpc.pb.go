@@ -24,6 +24,7 @@ const (
 	ClusterService_GetStatus_FullMethodName      = "/varve.v1.ClusterService/GetStatus"
 	ClusterService_CollectGarbage_FullMethodName = "/varve.v1.ClusterService/CollectGarbage"
 	ClusterService_Scrub_FullMethodName          = "/varve.v1.ClusterService/Scrub"
+	ClusterService_CreateCatalog_FullMethodName  = "/varve.v1.ClusterService/CreateCatalog"
 	ClusterService_RemoveNode_FullMethodName     = "/varve.v1.ClusterService/RemoveNode"
 	ClusterService_SetMaintenance_FullMethodName = "/varve.v1.ClusterService/SetMaintenance"
 	ClusterService_CheckStop_FullMethodName      = "/varve.v1.ClusterService/CheckStop"
@@ -43,6 +44,9 @@ type ClusterServiceClient interface {
 	CollectGarbage(ctx context.Context, in *CollectGarbageRequest, opts ...grpc.CallOption) (*CollectGarbageResponse, error)
 	// Scrub verifies every retained block and repairs what it can.
 	Scrub(ctx context.Context, in *ScrubRequest, opts ...grpc.CallOption) (*ScrubResponse, error)
+	// CreateCatalog lets the voters of a cluster that has never run create its catalog, whatever the age of their join file.
+	// It fails with UNAVAILABLE until a catalog runs, and with FAILED_PRECONDITION if a node knows of one that no voter has.
+	CreateCatalog(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
@@ -99,6 +103,16 @@ func (c *clusterServiceClient) Scrub(ctx context.Context, in *ScrubRequest, opts
 	return out, nil
 }
 
+func (c *clusterServiceClient) CreateCatalog(ctx context.Context, in *emptypb.Empty, opts ...grpc.CallOption) (*emptypb.Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(emptypb.Empty)
+	err := c.cc.Invoke(ctx, ClusterService_CreateCatalog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) RemoveNode(ctx context.Context, in *RemoveNodeRequest, opts ...grpc.CallOption) (*emptypb.Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(emptypb.Empty)
@@ -143,6 +157,9 @@ type ClusterServiceServer interface {
 	CollectGarbage(context.Context, *CollectGarbageRequest) (*CollectGarbageResponse, error)
 	// Scrub verifies every retained block and repairs what it can.
 	Scrub(context.Context, *ScrubRequest) (*ScrubResponse, error)
+	// CreateCatalog lets the voters of a cluster that has never run create its catalog, whatever the age of their join file.
+	// It fails with UNAVAILABLE until a catalog runs, and with FAILED_PRECONDITION if a node knows of one that no voter has.
+	CreateCatalog(context.Context, *emptypb.Empty) (*emptypb.Empty, error)
 	// RemoveNode drains a node and removes it, or declares its disk destroyed.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error)
 	// SetMaintenance postpones the replacement of nodes that are down, while no block is at risk.
@@ -170,6 +187,9 @@ func (UnimplementedClusterServiceServer) CollectGarbage(context.Context, *Collec
 }
 func (UnimplementedClusterServiceServer) Scrub(context.Context, *ScrubRequest) (*ScrubResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scrub not implemented")
+}
+func (UnimplementedClusterServiceServer) CreateCatalog(context.Context, *emptypb.Empty) (*emptypb.Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCatalog not implemented")
 }
 func (UnimplementedClusterServiceServer) RemoveNode(context.Context, *RemoveNodeRequest) (*emptypb.Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNode not implemented")
@@ -273,6 +293,24 @@ func _ClusterService_Scrub_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_CreateCatalog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(emptypb.Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).CreateCatalog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_CreateCatalog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).CreateCatalog(ctx, req.(*emptypb.Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_RemoveNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveNodeRequest)
 	if err := dec(in); err != nil {
@@ -349,6 +387,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scrub",
 			Handler:    _ClusterService_Scrub_Handler,
+		},
+		{
+			MethodName: "CreateCatalog",
+			Handler:    _ClusterService_CreateCatalog_Handler,
 		},
 		{
 			MethodName: "RemoveNode",

@@ -73,6 +73,7 @@ type nodeSettings struct {
 	MarkerDirectory     string
 	ListenAddress       string
 	InitialVoters       []string
+	InitTime            time.Time
 	Credential          pki.Credential
 	ReplacementDelay    time.Duration
 	QuotaBytes          int64
@@ -134,7 +135,7 @@ func openNode(settings nodeSettings, logOutput io.Writer) (node *testNode, err e
 		Self: self, InitialVoters: settings.InitialVoters, Directory: settings.Directory, Credential: settings.Credential,
 		PeerListener: partitionedListener{node.mux.Listen(pki.ServiceCatalogPeer), filter}, ClientListener: node.mux.Listen(pki.ServiceCatalogClient),
 		ReplacementDelay: settings.ReplacementDelay, QuotaBytes: settings.QuotaBytes, MarkerDirectory: settings.MarkerDirectory, Logger: logger,
-		LogEvictionInterval: settings.LogEvictionInterval,
+		LogEvictionInterval: settings.LogEvictionInterval, InitTime: settings.InitTime,
 	})
 	if err != nil {
 		return nil, err
@@ -199,6 +200,7 @@ func newCluster(t testing.TB, voterCount, nodeCount int, replacementDelay time.D
 		c.settings = append(c.settings, nodeSettings{
 			Name: id.Node(name), Address: address, Directory: filepath.Join(directory, name), BreakpointPath: filepath.Join(directory, "breakpoint"),
 			InitialVoters: addresses[:voterCount], Credential: credential, ReplacementDelay: replacementDelay,
+			MarkerDirectory: filepath.Join(directory, name+".markers"), InitTime: credential.GetAuthorityCreationTime(),
 		})
 	}
 	c.startObserver()
@@ -347,6 +349,14 @@ func (c *testCluster) findLeader() (index int) {
 func (c *testCluster) eraseDisks(indexes ...int) {
 	for _, index := range indexes {
 		require.NoError(c.t, os.RemoveAll(c.settings[index].Directory))
+	}
+}
+
+// reinstallMachines also erases the markers.
+func (c *testCluster) reinstallMachines(indexes ...int) {
+	c.eraseDisks(indexes...)
+	for _, index := range indexes {
+		require.NoError(c.t, os.RemoveAll(c.settings[index].MarkerDirectory))
 	}
 }
 

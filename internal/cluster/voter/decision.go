@@ -3,14 +3,12 @@ package voter
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
 	"github.com/varve-storage/varve/internal/base/defect"
-	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
@@ -30,8 +28,6 @@ type coldStart struct {
 	silentSpareMembers []member
 	// vacantVoter is a destroyed voter that the quorum needs a spare node for, or zero.
 	vacantVoter types.ID
-	// nonVoterPollers lists the processes of which one must hear from the non-voters before any member starts.
-	nonVoterPollers []catalog.Member
 	// waitingFor names the nodes that block the start, and message explains why.
 	waitingFor []string
 	message    string
@@ -46,7 +42,7 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 	}
 	if silent, text := s.describeMembers(s.listSilentMembers()); len(silent) > 0 {
 		return coldStart{waitingFor: silent, message: fmt.Sprintf(
-			"the catalog has no quorum and waits to compare logs with %s; start each, or run `varve node remove NODE --destroyed` if its disk is lost", text)}
+			"the catalog has no quorum and waits to compare logs with %s; start each, or run `varve node remove NODE --destroyed` if its disk is lost. Before that: %s", text, replacementQuestion)}
 	}
 	replicas := s.buildInventory()
 	// The voters may have committed a removal that no survivor has applied.
@@ -64,8 +60,8 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 	if plan, isComplete := s.planRegistrations(); !isComplete {
 		return plan
 	}
-	if plan, isComplete := s.planNonVoterPoll(replicas); !isComplete {
-		return plan
+	if unreleased := s.listUnreleasedMembers(replicas); len(unreleased) > 0 {
+		return s.planRelease(unreleased)
 	}
 	if len(replicas.candidates) < replicas.missingCount {
 		return s.planReseeding(replicas)
@@ -153,70 +149,4 @@ func (s *survey) findUnusedTerm() (term uint64) {
 		}
 	}
 	return term
-}
-
-// planCreation starts a new group only if every initial voter confirms that it knows of
-// no catalog, and all have staged the same backup or none.
-func (s *survey) planCreation(initialVoters []string) coldStart {
-	var silent, differing []string
-	var digest string
-	names, contentHashes := map[id.Node]bool{}, map[string]bool{}
-	for _, address := range initialVoters {
-		staged := s.reports[address].State.SeedDigest
-		contentHashes[staged[strings.IndexByte(staged, ':')+1:]] = true // This omits the seedRuleVersion of computeDigest.
-		digest = max(digest, staged)
-		names[s.reports[address].Process.Node] = true
-	}
-	for _, address := range initialVoters {
-		switch r, hasAnswered := s.reports[address]; {
-		case !hasAnswered || r.Address != address || r.Phase == PhaseStarting:
-			silent = append(silent, address)
-		case r.State.SeedDigest != digest || r.State.Configuration.isEstablished():
-			differing = append(differing, string(r.Process.Node))
-		}
-	}
-	switch {
-	case len(silent) > 0:
-		return coldStart{waitingFor: silent, message: "the catalog waits for the voters at " + strings.Join(silent, ", ") + " to start"}
-	case len(differing) > 0 && s.hasAnyLeader():
-		return coldStart{waitingFor: differing, message: "a catalog runs that was not restored from the backup that is staged here; to join it, stop this node and run " +
-			"`varve cluster restore` with that catalog's backup and peers, or to replace it, stop all nodes and restore this backup on " + strings.Join(differing, ", ")}
-	case len(differing) > 0 && len(contentHashes) == 1:
-		return coldStart{waitingFor: differing, message: formatUpgradeAdvice(differing)}
-	case len(differing) > 0:
-		return coldStart{waitingFor: differing, message: "the restore waits for `varve cluster restore` with the same backup on " + strings.Join(differing, ", ")}
-	case len(names) < len(initialVoters):
-		return coldStart{waitingFor: initialVoters, message: "two of the voters have the same name; give each its own with --name"}
-	case digest == "" && s.catalogID != "":
-		return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("nodes hold data of catalog %s, but no voter has a replica of it; "+
-			"mount or bring back the voters' disks, and only if those are gone for good, restore a backup", s.catalogID)}
-	}
-	for _, endpoint := range slices.Sorted(maps.Keys(s.reports)) {
-		if r := s.reports[endpoint]; digest == "" && r.StartMarker != "" {
-			return coldStart{waitingFor: initialVoters, message: fmt.Sprintf("the cluster has run before (node %s has the file %s), but no voter has a replica of its catalog; "+
-				"mount or bring back the voters' disks, and only if those are gone for good, restore a backup or create another cluster with `varve cluster init`", r.Process.Node, r.StartMarker)}
-		}
-	}
-	return coldStart{starters: initialVoters, message: "the voters are creating the catalog"}
-}
-
-func formatUpgradeAdvice(names []string) string {
-	return "a restore needs one release on all voters; stop " + strings.Join(names, ", ") + ", upgrade them, and run `varve cluster restore` there again"
-}
-
-// addCreationObstacles makes plan name the voters that cannot do their part of it. It keeps plan.starters.
-func (s *survey) addCreationObstacles(plan coldStart, initialVoters []string) coldStart {
-	var outdated []string
-	for _, address := range initialVoters {
-		r := s.reports[address]
-		if !r.StatesIdentity && strings.Contains(r.State.SeedDigest, ":") { // Release 0.1.0 refuses what a later one has staged.
-			outdated = append(outdated, string(r.Process.Node))
-		} else if r.StartFailure != "" && len(plan.starters) > 0 {
-			plan.message += fmt.Sprintf("; %s cannot start: %s", r.Process.Node, r.StartFailure)
-		}
-	}
-	if len(outdated) > 0 {
-		plan.waitingFor, plan.message = outdated, formatUpgradeAdvice(outdated)
-	}
-	return plan
 }

@@ -123,31 +123,22 @@ func (s *Service) fetchReportWithin(ctx context.Context, address string, timeout
 
 // recordCaller notes where a polling process is, and that its catalog exists.
 func (s *Service) recordCaller(request *http.Request) {
-	caller, isPresent := parseIdentity(request.Header)
-	if !isPresent && s.acceptsLegacyPeers() {
-		s.recordLegacyCaller(request.RemoteAddr)
-	}
+	caller, _ := parseIdentity(request.Header)
 	ownID := s.GetCatalogID()
 	if areDifferentCatalogs(caller.CatalogID, ownID) {
 		return
 	}
 	isNewCatalog := caller.CatalogID != "" && ownID == ""
 	if isNewCatalog {
-		s.postponeCreation()
+		s.creation.postponeCreation()
 	}
 	if caller.IsMember || isNewCatalog {
 		s.addresses.addHints(caller.Address, request.RemoteAddr)
 	}
-	node, isListed := s.getNodes().GetNode(caller.Process.Node)
-	if isListed {
-		s.recordCallerAddress(node.Name, caller.Address)
-	}
-	if isListed && !node.Up && node.Address != caller.Address {
+	if node, isListed := s.getNodes().GetNode(caller.Process.Node); isListed && !node.Up && node.Address != caller.Address {
 		s.movedNodes.addHints(caller.Address, request.RemoteAddr)
 	}
 }
-
-func (s *Service) postponeCreation() { s.earliestCreation.Store(new(time.Now().Add(creationDelay))) }
 
 // announceCatalog polls the initial voters' addresses that no member has any more. Reimaged
 // machines there know only of each other, and would create a second catalog.
@@ -184,10 +175,6 @@ func (s *Service) followPeers(ctx context.Context, running *server) {
 				return
 			}
 			s.registerForColdStart(plan)
-			s.pollNonVoters(ctx, result, plan)
-		}
-		if running.etcd.Lead() != 0 {
-			s.recordNonVoterPoll(false, nil)
 		}
 		newest := s.getState().Configuration
 		if running.isRemovedIn(newest) {

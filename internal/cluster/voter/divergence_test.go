@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"context"
-	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -12,25 +10,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 )
 
-// startOlderCatalog is startFormerVoters with new voters that join after the former ones have stopped.
+// startOlderCatalog is startFormerVoters with an administrator who releases the reinstalled voter, although it was replaced.
 func startOlderCatalog(t *testing.T, laterCommitCount int) *testCluster {
+	c := startFormerVoters(t, laterCommitCount, (*testCluster).reinstallMachines)
+	c.releaseReplicas(2)
+	return c
+}
+
+// startFormerVoters replaces voters 3 and 4 while they are down, and voter 2, with nodes that 3 and 4 have never seen. It creates a volume
+// and makes laterCommitCount commits. After a stop of all nodes, it starts voters 0 and 1 on earlier disks, 2 after erase, and 3 and 4 on their own.
+func startFormerVoters(t *testing.T, laterCommitCount int, erase func(*testCluster, ...int)) *testCluster {
 	c := newCluster(t, 5, 8, time.Hour)
 	c.startNodes(0, 1, 2, 3, 4)
 	c.waitUntilUp(0, 1, 2, 3, 4, 8)
 	require.NoError(t, c.agent.SetState(c.ctx, c.settings[8].Name, membership.Draining))
 	c.waitForVoters(0, 1, 2, 3, 4)
-	c.startFormerVoters(laterCommitCount, 5, 6, 7)
-	return c
-}
-
-// startFormerVoters replaces voter 2, and voters 3 and 4 while they are down, creates a volume and makes laterCommitCount commits. After a stop
-// of all nodes, it starts voters 0 and 1 on earlier disks, 2 on an empty one, and 3 and 4 on their own. lateIndexes join once 3 and 4 are down.
-func (c *testCluster) startFormerVoters(laterCommitCount int, lateIndexes ...int) {
 	c.waitUntilRedundant()
 	c.killNodes(0, 1)
 	revertDisks := c.copyDisks(0, 1)
@@ -38,8 +36,8 @@ func (c *testCluster) startFormerVoters(laterCommitCount int, lateIndexes ...int
 	c.waitUntilUp(0, 1)
 	c.waitUntilRedundant()
 	c.killNodes(3, 4)
-	c.startNodes(lateIndexes...)
-	c.waitUntilUp(lateIndexes...)
+	c.startNodes(5, 6, 7)
+	c.waitUntilUp(5, 6, 7)
 	for _, index := range []int{2, 3, 4} {
 		require.NoError(c.t, c.agent.SetState(c.ctx, c.settings[index].Name, membership.Draining))
 	}
@@ -54,32 +52,11 @@ func (c *testCluster) startFormerVoters(laterCommitCount int, lateIndexes ...int
 	}
 	c.killNodes(0, 1, 2, 5, 6, 7)
 	c.stopObserver()
-	c.eraseDisks(2, 8)
+	erase(c, 2, 8)
 	revertDisks()
 	c.startNodes(0, 1, 2, 3, 4)
 	c.startObserver()
-}
-
-func TestFormerVotersAndOlderDisksWaitForTheKnownNodes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 5, 8, time.Hour)
-	c.waitUntilViewsAreSaved(3, 4)
-	c.startFormerVoters(0)
-	c.waitUntilBlockedBy(5, 6, 7)
-	c.startNodes(5, 6, 7)
-	c.requireVolumes("later")
-}
-
-func TestKnownIssueFormerVotersAndOlderDisksStartAnOlderCatalog(t *testing.T) {
-	t.Parallel()
-	c := startOlderCatalog(t, 0)
-	ctx, cancel := context.WithTimeout(c.ctx, testTimeout)
-	defer cancel()
-	var violation error
-	if volumes, err := c.catalog.ListVolumes(ctx); err == nil && len(volumes) == 0 {
-		violation = errors.New("the catalog answers without a committed volume")
-	}
-	testenv.ExpectFailure(t, violation)
+	return c
 }
 
 func TestVoterKeepsAReplicaThatTheRunningCatalogLacks(t *testing.T) {

@@ -3,7 +3,6 @@ package voter
 import (
 	"errors"
 	"io"
-	"net/http"
 	"os"
 	"time"
 
@@ -75,7 +74,7 @@ func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
 	}
 	if s.fault.isGivenUp = isGivenUp; isGivenUp {
 		s.config.Logger.Warn("the catalog starts without this node's faulty replica", "error", s.buildReport().StartFailure)
-		s.setWaiting(replicaSummary{})
+		s.setWaiting(replicaSummary{isReleased: true})
 	} else {
 		s.setPhase(PhaseStarting, 0)
 	}
@@ -107,13 +106,4 @@ func (s *Service) findOwnLogEnd() *logPosition {
 		return position
 	}
 	return findLogEnd(directory)
-}
-
-// serveRelease lets the cold start proceed without this node's faulty replica.
-func (s *Service) serveRelease(writer http.ResponseWriter, _ *http.Request) {
-	if !s.awaitsRelease.Load() {
-		http.Error(writer, "the catalog does not wait for a faulty replica of this node", http.StatusConflict)
-		return
-	}
-	s.isReplicaReleased.Store(true)
 }

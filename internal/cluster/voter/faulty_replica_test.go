@@ -116,7 +116,7 @@ func TestFaultyReplicasDoNotCoverEachOthersLogs(t *testing.T) {
 	}
 	var services []*Service
 	for _, voter := range state.Configuration.Members {
-		service := &Service{config: Config{Self: membership.Node{Name: voter.Process.Node, Address: voter.Address}, Logger: slog.New(slog.DiscardHandler)}, state: state}
+		service := &Service{markers: openMarkerStore(Config{}), config: Config{Self: membership.Node{Name: voter.Process.Node, Address: voter.Address}, Logger: slog.New(slog.DiscardHandler)}, state: state}
 		service.config.GetDirectoryCatalogID = func() id.Catalog { return "" }
 		service.setWaiting(replicaSummary{log: &logPosition{MemberID: voter.ID, Term: 2, Index: 10}})
 		services = append(services, service)

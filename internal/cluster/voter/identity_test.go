@@ -40,7 +40,7 @@ func TestIntactDisksReturnOneByOneAfterBootWithoutThem(t *testing.T) {
 	c.stopObserver()
 	c.killNodes(0, 1, 2)
 	mountDisks := []func(){c.copyDisks(0), c.copyDisks(1), c.copyDisks(2)}
-	c.eraseDisks(0, 1, 2, 3)
+	c.reinstallMachines(0, 1, 2, 3)
 	c.startObserver()
 	c.startNodes(0, 1, 2)
 	c.waitUntilUp(0, 1, 2)
@@ -80,7 +80,7 @@ func TestReimagedInitialVotersJoinTheCatalogThatRetiredThem(t *testing.T) {
 	}
 	c.waitForVoters(3, 4, 5)
 	c.killNodes(0, 1, 2)
-	c.eraseDisks(0, 1, 2)
+	c.reinstallMachines(0, 1, 2)
 
 	// The remaining voters get a join file without the retired addresses.
 	c.killNodes(3, 4, 5)

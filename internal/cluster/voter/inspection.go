@@ -48,6 +48,8 @@ type replicaSummary struct {
 	database      databaseSummary
 	log           *logPosition
 	configuration configuration
+	// isReleased means that a cold start may proceed without the replica.
+	isReleased bool
 }
 
 var errDamagedReplica = errors.New("the replica is damaged")
@@ -143,7 +145,7 @@ func readLog(directory string, appliedIndex uint64) (*logPosition, logContent, e
 		last := entries[len(entries)-1]
 		position.Term, position.Index = last.GetTerm(), last.GetIndex()
 	}
-	if position.Index < appliedIndex { // etcd syncs an entry before it applies it.
+	if position.Index < appliedIndex { // applyGate lets etcd apply only synced entries.
 		return nil, logContent{}, fmt.Errorf("the log ends at index %d, before the database at %d", position.Index, appliedIndex)
 	}
 	return position, content, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/cindex"
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -31,6 +32,8 @@ type logStorage struct {
 	storage.Storage
 	log       *wal.WAL
 	directory string
+	clusterID types.ID
+	markers   *markerStore
 	failure   *failureHandler
 	halt      func()
 	// snapshotIndex is the index of the last snapshot that etcd has tried to save.
@@ -49,11 +52,11 @@ type logStorage struct {
 
 // replaceLogStorage must precede the start of the member. It stops etcd's allocation
 // of segments, which never retries after an error, and deletes the spare one at a stop.
-func (s *server) replaceLogStorage(directory string) {
+func (s *server) replaceLogStorage(directory string, markers *markerStore) {
 	original := getPrivateField[storage.Storage](s.etcd, "r", "storage")
 	s.log = &logStorage{
 		Storage: *original, log: *getPrivateField[*wal.WAL](*original, "w"), directory: directory, failure: s.failure, halt: func() { s.halt() },
-		spares: make(chan *fileutil.LockedFile, 1), spareErrors: make(chan error, 1),
+		clusterID: s.etcd.Cluster().ID(), markers: markers, spares: make(chan *fileutil.LockedFile, 1), spareErrors: make(chan error, 1),
 	}
 	done, errs := getPrivateField[chan struct{}](s.log.log, "fp", "donec"), getPrivateField[chan error](s.log.log, "fp", "errc")
 	close(*done)
@@ -62,7 +65,7 @@ func (s *server) replaceLogStorage(directory string) {
 	*done, *errs, *getPrivateField[chan *fileutil.LockedFile](s.log.log, "fp", "filec") = make(chan struct{}), s.log.spareErrors, s.log.spares
 	*original = s.log
 	indexer := getPrivateField[cindex.ConsistentIndexer](s.etcd, "consistIndex")
-	*indexer = snapshotTrigger{*indexer, s}
+	*indexer = applyGate{snapshotTrigger{*indexer, s}, s}
 }
 
 // renewSpare allocates the next segment, if that is missing.
@@ -117,7 +120,7 @@ func (l *logStorage) Save(state *raftpb.HardState, entries []*raftpb.Entry) erro
 		if len(l.spareErrors) == 0 { // Otherwise renewSpare retries.
 			_ = l.supplySpare()
 		}
-		if err := l.cutBeforeOverflow(entries); err != nil {
+		if err := errors.Join(l.markers.recordEntries(l.clusterID, entries), l.cutBeforeOverflow(entries)); err != nil {
 			return err
 		}
 		l.savedBytes.Add(estimateEncodedBytes(entries))
@@ -135,6 +138,10 @@ func (l *logStorage) SaveSnap(snapshot *raftpb.Snapshot) error {
 	metadata := snapshot.GetMetadata()
 	l.snapshotIndex.Store(metadata.GetIndex())
 	return l.runUnlessFailed(func() error {
+		position := logPosition{ClusterID: l.clusterID, Term: metadata.GetTerm(), Index: metadata.GetIndex()}
+		if err := l.markers.recordSnapshot(position, metadata.GetConfState()); err != nil {
+			return err
+		}
 		return l.log.SaveSnapshot(&walpb.Snapshot{Index: metadata.Index, Term: metadata.Term, ConfState: metadata.GetConfState()})
 	})
 }

@@ -32,6 +32,7 @@ const (
 	digestPath          = "/varve/v1/digest"
 	leadershipPath      = "/varve/v1/leadership"
 	releasePath         = "/varve/v1/release"
+	creationPath        = "/varve/v1/creation"
 	destroyedPath       = "/varve/v1/destroyed"
 	divergencePath      = "/varve/v1/divergence"
 
@@ -90,6 +91,7 @@ func (s *Service) newPeerHandler() http.Handler {
 		}
 	})
 	mux.HandleFunc("POST "+releasePath, s.serveRelease)
+	mux.HandleFunc("POST "+creationPath, s.creation.serveAuthorization)
 	mux.HandleFunc("POST "+divergencePath, s.serveDivergence)
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		switch running := s.running.Load(); {
@@ -194,7 +196,8 @@ func (s *Service) buildReport() report {
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
 		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(), DivergedNode: s.getDivergedNode(),
-		AwaitsNonVoters: !s.hasPolledNonVoters, SilentNonVoters: s.silentNonVoters,
+		IsReplicaReleased: s.replica.isReleased, LastAddition: s.markers.getLastAddition(),
+		HasFreshJoinFile: s.creation.hasFreshJoinFile(), IsCreationAuthorized: s.creation.isAuthorized(),
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)
 	if running := s.running.Load(); running != nil {

@@ -56,19 +56,21 @@ func init() {
 
 // server is one run of this node's etcd member.
 type server struct {
-	etcd        *etcdserver.EtcdServer
-	raftNode    raft.Node
-	raftTicker  *time.Ticker
-	incarnation clock.Timestamp
-	quotaBytes  int64
-	peerHandler http.Handler
-	grpcServer  *grpc.Server
-	clients     *handoffListener
-	heartbeats  heartbeatRelay
-	streams     streamTracker
-	peers       *rafthttp.Transport
-	log         *logStorage
-	failure     *failureHandler
+	etcd       *etcdserver.EtcdServer
+	raftNode   raft.Node
+	raftTicker *time.Ticker
+	// savedEntries receives each entry after its sync.
+	savedEntries *raft.MemoryStorage
+	incarnation  clock.Timestamp
+	quotaBytes   int64
+	peerHandler  http.Handler
+	grpcServer   *grpc.Server
+	clients      *handoffListener
+	heartbeats   heartbeatRelay
+	streams      streamTracker
+	peers        *rafthttp.Transport
+	log          *logStorage
+	failure      *failureHandler
 	// firstSnapshotIndex is the index of the Raft snapshot that the member started from.
 	firstSnapshotIndex     uint64
 	hasCaughtUp, isStalled atomic.Bool
@@ -137,9 +139,9 @@ func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.
 		etcd: etcd, incarnation: incarnation, quotaBytes: s.config.QuotaBytes, firstSnapshotIndex: firstSnapshot.GetIndex(),
 		raftNode: *getPrivateField[raft.Node](etcd, "r", "Node"), raftTicker: *getPrivateField[*time.Ticker](etcd, "r", "ticker"),
 		clients: newHandoffListener(s.config.ClientListener.Addr()), streams: streamTracker{counts: map[types.ID]int{}},
-		verificationRequests: make(chan struct{}, 1), failure: failure,
+		verificationRequests: make(chan struct{}, 1), failure: failure, savedEntries: *getPrivateField[*raft.MemoryStorage](etcd, "r", "raftStorage"),
 	}
-	running.replaceLogStorage(replicaDirectory)
+	running.replaceLogStorage(replicaDirectory, s.markers)
 	running.installFaultGuards()
 	if view != nil {
 		err = errors.Join(view.redirectLog(running.log.log), view.redirectDatabase(etcd))

@@ -18,18 +18,22 @@ import (
 
 // delaySyncs adds delay to every sync of the running processes of some nodes.
 func (c *testCluster) delaySyncs(delay time.Duration, indexes ...int) {
-	testenv.RequireRoot(c.t)
 	for _, index := range indexes {
-		pid := c.processes[index].Process.Pid
-		tracer := exec.CommandContext(c.ctx, testenv.RequireProgram(c.t, "strace"), "--follow-forks", "--attach", fmt.Sprint(pid),
-			"--trace", "fsync,fdatasync", "--inject", fmt.Sprintf("fsync,fdatasync:delay_exit=%dms", delay.Milliseconds()))
-		require.NoError(c.t, tracer.Start())
-		c.t.Cleanup(func() { _ = tracer.Wait() }) // The end of the test kills the tracer.
-		c.waitUntil("the tracer is attached", func() bool {
-			status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-			return err == nil && !strings.Contains(string(status), "TracerPid:\t0\n")
-		})
+		c.attachTracer(index, "--trace", "fsync,fdatasync", "--inject", fmt.Sprintf("fsync,fdatasync:delay_exit=%dms", delay.Milliseconds()))
 	}
+}
+
+// attachTracer runs strace with arguments on the process of the node at index.
+func (c *testCluster) attachTracer(index int, arguments ...string) {
+	testenv.RequireRoot(c.t)
+	pid := c.processes[index].Process.Pid
+	tracer := exec.CommandContext(c.ctx, testenv.RequireProgram(c.t, "strace"), append(arguments, "--follow-forks", "--attach", fmt.Sprint(pid))...)
+	require.NoError(c.t, tracer.Start())
+	c.t.Cleanup(func() { _ = tracer.Wait() }) // The end of the test kills the tracer.
+	c.waitUntil("the tracer is attached", func() bool {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		return err == nil && !strings.Contains(string(status), "TracerPid:\t0\n")
+	})
 }
 
 func TestLeaderIsReplacedAndRejoinsWhenSyncsExceedTheElectionTimeout(t *testing.T) {

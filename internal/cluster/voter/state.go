@@ -84,7 +84,7 @@ func (s *Service) adoptCatalogID(catalogID id.Catalog) {
 		state.CatalogID = catalogID
 		return true
 	})
-	s.saveStartMarker()
+	s.markers.saveStartMarker()
 }
 
 func (s *Service) recordDestroyed(processes []catalog.Member) error {

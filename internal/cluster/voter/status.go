@@ -28,7 +28,7 @@ type Status struct {
 	WaitingFor []string
 	// Answering names the nodes that have answered while the catalog is unavailable, at any address.
 	Answering []id.Node
-	// Faulty names the running nodes whose faulty replicas block a cold start until DeclareDestroyed gives them up.
+	// Faulty names the running nodes whose faulty or lost replicas block a cold start until DeclareDestroyed gives them up.
 	Faulty []id.Node
 	// Message explains why the catalog is unavailable, and what to do.
 	Message string
@@ -62,10 +62,8 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 	}
 	plan := result.planColdStart(s.config.InitialVoters)
 	status.WaitingFor, status.Message = plan.waitingFor, plan.message
-	for _, r := range result.reports {
-		if r.AwaitsRelease {
-			status.Faulty = append(status.Faulty, r.Process.Node)
-		}
+	for _, r := range result.listReleasableReports() {
+		status.Faulty = append(status.Faulty, r.Process.Node)
 	}
 	status.Answering = s.listAnsweringNodes(ctx, result, nil, pollTimeout)
 	return status
@@ -152,8 +150,8 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 	for retryCount := 0; len(result.reports) == 1 && retryCount < maxPollRetryCount; retryCount++ {
 		result = s.pollVoters(ctx, false)
 	}
-	for _, r := range result.reports {
-		if r.Process.Node == name && r.AwaitsRelease {
+	for _, r := range result.listReleasableReports() {
+		if r.Process.Node == name {
 			return s.callPeer(ctx, http.MethodPost, r.endpoint, releasePath, nil, func(io.Reader) error { return nil })
 		}
 	}
@@ -167,13 +165,6 @@ func (s *Service) DeclareDestroyed(ctx context.Context, name id.Node, nodes *mem
 			processes, addresses = append(processes, m.Process), append(addresses, m.Address)
 		} else if reply, hasAnswered := result.findReport(m); hasAnswered {
 			recipients = append(recipients, reply.endpoint)
-		}
-	}
-	for _, r := range result.reports { // The view of a voter may have another process of the node.
-		for _, process := range r.SilentNonVoters {
-			if process.Node == name {
-				processes = append(processes, process)
-			}
 		}
 	}
 	// An overloaded node misses a poll.

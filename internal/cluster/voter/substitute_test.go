@@ -264,6 +264,7 @@ func TestColdStartIncludesALearnerThatHasRunAsAVoter(t *testing.T) {
 	state.Configuration.Members[4].IsLearner = true
 	reports[4].State, reports[4].ReplicaMembers = state, listMemberIDs(state.Configuration.Members)
 	reports[0].Log, reports[4].Log = nil, &logPosition{MemberID: newMember(0).ID, Index: 2}
+	reports[0].IsReplicaReleased = true
 	plan := newSurvey(reports...).planColdStart(listAddresses(state.Configuration.Members))
 	require.Len(t, plan.starters, 3)
 	require.Equal(t, newMember(0).ID, plan.memberIDs["4"])

@@ -363,7 +363,6 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	}
 	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
 		s.registerForColdStart(plan)
-		s.pollNonVoters(ctx, result, plan)
 	}
 	if err != nil {
 		return nil, err
@@ -373,7 +372,7 @@ func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*serv
 	if isAssigned && !isStarter && plan.seedSource != "" {
 		return nil, s.reseedReplica(ctx, plan.seedSource, result.newest, memberID)
 	}
-	if !isStarter || isCreation && own.State.SeedDigest == "" && time.Now().Before(*s.earliestCreation.Load()) {
+	if !isStarter || isCreation && own.State.SeedDigest == "" && s.creation.isPostponed() {
 		return nil, errors.New(plan.message)
 	}
 	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
@@ -431,6 +430,9 @@ func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report, membe
 
 func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	err = prepareForWrites(etcdConfig.DataDir, s.databaseBytes)
+	if err == nil {
+		err = s.markers.recordLog(etcdConfig.DataDir)
+	}
 	if err == nil {
 		running, err = s.startServer(etcdConfig, incarnation, bounds)
 		if s.hasLeakedFiles = err != nil; err == nil {

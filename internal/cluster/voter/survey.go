@@ -69,10 +69,13 @@ type report struct {
 	DivergedNode id.Node `json:",omitempty"`
 	// AwaitsRelease means that the replica is faulty, and may have commits that the intact quorum lacks.
 	AwaitsRelease bool `json:",omitempty"`
-	// AwaitsNonVoters means that too few non-voters have answered this process for a cold start with a lost replica.
-	// SilentNonVoters lists some of the others. Earlier releases send neither, and do not wait.
-	AwaitsNonVoters bool             `json:",omitempty"`
-	SilentNonVoters []catalog.Member `json:",omitempty"`
+	// IsReplicaReleased means that a cold start may proceed without the replica.
+	IsReplicaReleased bool `json:",omitempty"`
+	// LastAddition is memberMarker.LastAddition, or nil without that marker.
+	LastAddition *logPosition `json:",omitempty"`
+	// HasFreshJoinFile and IsCreationAuthorized are the state of the creationGate.
+	HasFreshJoinFile     bool `json:",omitempty"`
+	IsCreationAuthorized bool `json:",omitempty"`
 	// StartMarker is the path of the start marker that the process found at its start, or empty.
 	StartMarker string `json:",omitempty"`
 }

@@ -179,13 +179,16 @@ func TestLeaderReplacesItsCorruptReplica(t *testing.T) {
 func TestVotersWithoutTheirDisksCreateNoSecondCatalog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 3, time.Hour)
-	c.settings[1].MarkerDirectory = t.TempDir()
+	for _, index := range []int{0, 2} { // One marker suffices.
+		c.settings[index].MarkerDirectory = ""
+	}
 	c.formCatalog()
 	c.createVolume("original")
 	c.stopObserver()
 	c.killNodes(0, 1, 2)
 	mountDisks := c.copyDisks(0, 1, 2)
 	c.eraseDisks(0, 1, 2, 3)
+	c.reinstallMachines(3)
 	c.startObserver()
 	c.startNodes(0, 1, 2)
 	c.waitForStatusMessage("the cluster has run before")

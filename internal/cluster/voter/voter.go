@@ -8,7 +8,9 @@
 //     on a copy of their state that includes it or, without space for that, on its own replica in a later term.
 //   - Without a quorum, a voter starts only after hearing from every member that is not
 //     declared destroyed, and only as part of a minimal quorum that includes the most
-//     complete log. That log's vote is then necessary for any election. If a replica is lost, it also hears from the non-voters.
+//     complete log. That log's vote is then necessary for any election.
+//   - A member without its replica counts as silent, until an administrator releases it or its marker proves that it has helped to add no unknown member.
+//   - Empty voters create a catalog only within CreationWindow of `varve cluster init` or of an administrator's request.
 //   - Two lost machines never cost a commit or the quorum, at any step of a replacement. A cold start
 //     then runs the learner's replica as a voter, or gives a lost voter or a spare node a copy of a survivor's database.
 //   - A member serves clients and copies only while its records equal those of the largest group of running voters.
@@ -57,8 +59,10 @@ type Config struct {
 	// InitialVoters lists the addresses that create the catalog. Later it only sets the
 	// number of voters and helps to find the current ones.
 	InitialVoters []string
-	Directory     string
-	// MarkerDirectory holds the start marker, and is on another disk than Directory. If it is empty, there is no marker.
+	// InitTime is when `varve cluster init` wrote the join file.
+	InitTime  time.Time
+	Directory string
+	// MarkerDirectory holds the markers, and is on another disk than Directory. If it is empty, there are none.
 	MarkerDirectory string
 	// GetDirectoryCatalogID returns the catalog that the node's other data belongs to, or the empty ID. It may be nil.
 	GetDirectoryCatalogID func() id.Catalog
@@ -93,14 +97,15 @@ type Service struct {
 	monitor *membership.Monitor
 	members atomic.Pointer[membership.View]
 
+	markers  *markerStore
+	creation creationGate
 	// startMarker is the result of findStartMarker in Open.
 	startMarker string
 	addresses   addressBook
 	// movedNodes has the addresses from which known nodes have polled this one, if they differ from the registered ones.
 	movedNodes addressBook
 	// isSearching means that the last poll found no leader and missed members.
-	isSearching      atomic.Bool
-	earliestCreation atomic.Pointer[time.Time]
+	isSearching atomic.Bool
 	// awaitsRelease means that a cold start waits for this node's faulty replica, and isReplicaReleased that an administrator has given that up.
 	awaitsRelease, isReplicaReleased atomic.Bool
 	// isReplicaFaulty is report.IsReplicaFaulty.
@@ -121,7 +126,6 @@ type Service struct {
 	// startFailure is the error that keeps the member from starting, or empty.
 	startFailure string
 	fencingState
-	nonVoterState
 }
 
 // Open loads the last known voters. It does not use the network.
@@ -140,7 +144,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		config: config, ready: make(chan struct{}), becameMember: make(chan struct{}, 1), discoveryRequests: make(chan struct{}, 1), phase: PhaseStarting,
 		addresses: addressBook{hints: map[string]time.Time{}}, movedNodes: addressBook{hints: map[string]time.Time{}},
-		nonVoterState: nonVoterState{callerAddresses: map[id.Node]string{}},
+		markers: openMarkerStore(config), creation: creationGate{initTime: config.InitTime},
 	}
 	s.registrationsContext, s.cancelRegistrationsContext = context.WithCancel(context.Background())
 	s.markReady = sync.OnceFunc(func() { close(s.ready) })
@@ -161,8 +165,10 @@ func Open(config Config) (*Service, error) {
 	if err := s.SetCredential(config.Credential); err != nil {
 		return nil, err
 	}
-	s.saveStartMarker()
-	s.startMarker = s.findStartMarker()
+	if s.GetCatalogID() != "" {
+		s.markers.saveStartMarker()
+	}
+	s.startMarker = s.markers.findStartMarker()
 	s.registerMetrics()
 	return s, nil
 }
@@ -173,7 +179,7 @@ func Open(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members membership.View) error {
 	s.monitor = membership.NewMonitor(metadata)
 	s.members.Store(&members)
-	s.postponeCreation()
+	s.creation.postponeCreation()
 	defer s.serveListeners()()
 	manager := &manager{
 		service: s, catalog: metadata, members: members, registry: membership.NewRegistry(metadata),

@@ -13,13 +13,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/testenv"
-	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/base/retry"
+	"github.com/varve-storage/varve/internal/base/testenv"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
 // limitResource sets the soft limit of resource in the node processes at indexes, until restore is called.

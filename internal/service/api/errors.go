@@ -33,6 +33,7 @@ var errorCodes = []struct {
 	{codes.PermissionDenied, []error{volume.ErrShortensRetention, volume.ErrDestroysInstant}},
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
+		voter.ErrCreationRefused,
 		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed, gc.ErrPaused,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 		volume.ErrBackupIncomplete,

@@ -3,13 +3,18 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"path/filepath"
 	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/pki"
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/clocksync"
 	"github.com/varve-storage/varve/internal/cluster/membership"
@@ -20,6 +25,7 @@ import (
 func (p *process) openCatalog() (err error) {
 	p.voters, err = p.environment.OpenVoters(voter.Config{
 		Self: p.self, InitialVoters: p.join.Voters, Directory: p.getDataPath(catalogDirectoryName), Credential: p.join.Credential,
+		InitTime:              p.join.Credential.GetAuthorityCreationTime(),
 		MarkerDirectory:       cmp.Or(p.options.MarkerDirectory, filepath.Dir(p.options.JoinPath)),
 		GetDirectoryCatalogID: p.directories.GetCatalogID,
 		PeerListener:          p.mux.Listen(pki.ServiceCatalogPeer, pki.RoleNode),
@@ -94,6 +100,17 @@ func (p *process) followRevocations() <-chan struct{} {
 		})
 	})
 	return loaded
+}
+
+// CreateCatalog waits up to creationTimeout, so that a client does not repeat it, and add an audit record, for each poll.
+func (s *clusterService) CreateCatalog(ctx context.Context, _ *emptypb.Empty) (*emptypb.Empty, error) {
+	const creationTimeout, pollInterval = 10 * time.Second, 250 * time.Millisecond
+	for start := time.Now(); ; {
+		err := s.voters.AuthorizeCreation(ctx)
+		if !errors.Is(err, catalog.ErrUnavailable) || time.Since(start) > creationTimeout || retry.Sleep(ctx, pollInterval) != nil {
+			return &emptypb.Empty{}, err
+		}
+	}
 }
 
 func (p *process) reportDisplacedReplicas(result *report) {

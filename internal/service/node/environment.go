@@ -76,6 +76,7 @@ type Voters interface {
 	GetCatalogID() id.Catalog
 	RequestDiscovery()
 	GetStatus(ctx context.Context) voter.Status
+	AuthorizeCreation(ctx context.Context) error
 	DeclareDestroyed(ctx context.Context, name id.Node, nodes *membership.Snapshot) error
 	SetCredential(credential pki.Credential) error
 }

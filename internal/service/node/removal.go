@@ -87,6 +87,9 @@ func addReleaseCommand(cluster *varvev1.ClusterStatus, faultyVoters ...id.Node) 
 		cluster.ReleaseCommand = fmt.Sprintf("varve node remove %s --destroyed --cluster %s", strings.Join(missing, " "), cluster.Cluster)
 		summary = fmt.Sprintf("if %s cannot be started and all other disks are intact, release every waiting recovery with `%s`",
 			strings.Join(missing, " and "), cluster.ReleaseCommand)
+		if !cluster.CatalogAvailable {
+			summary += "; if voters were replaced by nodes that this status does not list, start those instead"
+		}
 	}
 	cluster.Problems = append(cluster.Problems, summary)
 }

@@ -18,6 +18,7 @@ func newClusterCommand(app *application) *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Set up, inspect and maintain a cluster"}
 	command.AddCommand(
 		newClusterInitCommand(app),
+		newClusterCreateCommand(app),
 		newClusterStatusCommand(app),
 		newClusterRefreshCommand(app),
 		newClusterGCCommand(app),

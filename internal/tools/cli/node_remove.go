@@ -29,7 +29,9 @@ func newNodeRemoveCommand(app *application) *cobra.Command {
 endpoints of the --config file remain, it is refreshed as by "cluster refresh".
 
 --destroyed takes several nodes, and declares their disks gone for good. That releases every recovery
-that waits for them, also while the catalog is down. If a node starts after all, it joins again.`,
+that waits for them, also while the catalog is down. If a node starts after all, it joins again.
+Of a running voter that the catalog waits for, it gives up only the replica. While the catalog is down,
+first make sure that no voter was replaced by a node that is down too: an older catalog could start.`,
 		Example: "  varve node remove n6\n  varve node remove n3 n4 --destroyed",
 		Args:    acceptNames(cobra.MinimumNArgs(1)),
 	}
