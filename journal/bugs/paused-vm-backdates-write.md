@@ -7,4 +7,5 @@ Found by a model that paused the writer's guest for 10 s, wrote, and failed the 
 **Fix.** [Members check stamps](../paused-machines.md#stamps). The instants of the pause are refused for that volume before the write is stored on another machine.
 A create, a delete, a salvage and a resize of a detached volume now confirm their clock too.
 
-**Test:** `TestWriteAfterAPauseIsInNoEarlierRestore`, `TestRecoveryDropsARecordThatOnlyThePausedMachineHasAccepted`, `TestStallsAndOneWrongMemberNeedNoVoter`.
+**Test:** `TestWriteAfterAPauseIsInNoEarlierRestore`, `TestRecoveryDropsARecordThatOnlyThePausedMachineHasAccepted`, `TestStallsAndOneWrongMemberNeedNoVoter`,
+and `TestPausedMachineMisordersNoWrite` with real processes.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -133,5 +134,17 @@ func (c *Clock) WaitUntilFollowed(nodes ...*Node) {
 			reported := clock.FromTime(response.GetTime().AsTime())
 			return err == nil && earliest <= reported && reported <= c.Read().Time
 		})
+	}
+}
+
+// PauseMachine stops the process and the clocks of a node that is no voter, as a hypervisor does.
+func (c *Clock) PauseMachine(node *Node) (resume func()) {
+	c.cluster.SignalNodes(syscall.SIGSTOP, node)
+	start := time.Now()
+	return func() {
+		pause := time.Since(start)
+		node.clocks.monotonic.nanoseconds.Add(-int64(pause))
+		c.addOffset(node.clocks.wall, -pause)
+		c.cluster.SignalNodes(syscall.SIGCONT, node)
 	}
 }
