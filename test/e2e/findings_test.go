@@ -36,7 +36,10 @@ func listGroupFindings(t *testing.T, cluster *harness.Cluster) (result groupFind
 func waitForEncryptionWarning(t *testing.T, cluster *harness.Cluster, expectedCount int) (node string) {
 	harness.WaitUntil(t, fmt.Sprintf("the status reports %d encrypted volumes", expectedCount), func() bool {
 		actualCount := 0
-		var status struct{ Warnings []string }
+		var status struct {
+			Warnings []string
+			Volumes  []string `json:"possibly_encrypted_volumes"`
+		}
 		cluster.RunJSON(t, &status, "cluster", "status")
 		for _, warning := range status.Warnings {
 			if strings.Contains(warning, "possible encryption") {
@@ -44,7 +47,7 @@ func waitForEncryptionWarning(t *testing.T, cluster *harness.Cluster, expectedCo
 				require.NoError(t, err)
 			}
 		}
-		return actualCount == expectedCount
+		return actualCount == expectedCount && len(status.Volumes) == expectedCount
 	})
 	return strings.TrimSuffix(node, ":")
 }

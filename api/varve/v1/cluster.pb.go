@@ -244,8 +244,10 @@ type ClusterStatus struct {
 	LogBytes uint64 `protobuf:"varint,24,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// True while the writes of some or all volumes fail for lack of space. A warning says which.
 	WritesRefused bool `protobuf:"varint,25,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The volumes with an open finding of possible encryption, earliest first. A warning summarizes them.
+	PossiblyEncryptedVolumes []string `protobuf:"bytes,31,rep,name=possibly_encrypted_volumes,json=possiblyEncryptedVolumes,proto3" json:"possibly_encrypted_volumes,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -430,6 +432,13 @@ func (x *ClusterStatus) GetWritesRefused() bool {
 		return x.WritesRefused
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetPossiblyEncryptedVolumes() []string {
+	if x != nil {
+		return x.PossiblyEncryptedVolumes
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -1211,7 +1220,7 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tendpoints\x18\x06 \x03(\tR\tendpoints\x128\n" +
 	"\x18remaining_endpoint_count\x18\a \x01(\x04R\x16remainingEndpointCount\"\x12\n" +
-	"\x10GetStatusRequest\"\x99\a\n" +
+	"\x10GetStatusRequest\"\xd7\a\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\ahealthy\x18\x02 \x01(\bR\ahealthy\x12\x1a\n" +
@@ -1236,7 +1245,8 @@ const file_varve_v1_cluster_proto_rawDesc = "" +
 	"\x11placement_version\x18\x12 \x01(\x04R\x10placementVersion\x12'\n" +
 	"\x0fcluster_version\x18\x13 \x01(\x04R\x0eclusterVersion\x12\x1b\n" +
 	"\tlog_bytes\x18\x18 \x01(\x04R\blogBytes\x12%\n" +
-	"\x0ewrites_refused\x18\x19 \x01(\bR\rwritesRefused\"\xf6\x04\n" +
+	"\x0ewrites_refused\x18\x19 \x01(\bR\rwritesRefused\x12<\n" +
+	"\x1apossibly_encrypted_volumes\x18\x1f \x03(\tR\x18possiblyEncryptedVolumes\"\xf6\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -133,6 +133,25 @@ func (c *Client) ListAllMoves(ctx context.Context, request *varvev1.ListMovesReq
 	})
 }
 
+// MoveLister is the part of Client that FindDeparture uses.
+type MoveLister interface {
+	ListAllMoves(context.Context, *varvev1.ListMovesRequest) ([]*varvev1.Move, error)
+}
+
+// FindDeparture returns the last move of the volume called name if that has taken it to another cluster, and nil otherwise or after an error.
+func FindDeparture(ctx context.Context, cluster MoveLister, name string) *varvev1.Move {
+	moves, _ := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{Volume: name, IncludeClosed: true}) // Callers only add to an error with it.
+	moves = slices.DeleteFunc(moves, func(move *varvev1.Move) bool { return move.Volume != name || move.ImportedTime == nil })
+	if len(moves) == 0 {
+		return nil
+	}
+	last := slices.MaxFunc(moves, func(a, b *varvev1.Move) int { return a.ImportedTime.AsTime().Compare(b.ImportedTime.AsTime()) })
+	if last.Direction != "outgoing" {
+		return nil
+	}
+	return last
+}
+
 func listMoveIDs(moves []*varvev1.Move) []string {
 	moveIDs := make([]string, len(moves))
 	for index, move := range moves {

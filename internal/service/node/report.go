@@ -40,6 +40,8 @@ type report struct {
 	Waits                        []recoveryWait
 	// UnreachablePeers has the cause for each node that is up, but to which this node cannot connect.
 	UnreachablePeers map[id.Node]string
+	// EncryptedVolumes is set by the node that scans the volumes.
+	EncryptedVolumes []string `cbor:",omitempty"`
 	// Problems make the cluster unhealthy; Warnings do not.
 	Problems, Warnings []string
 }
@@ -77,6 +79,7 @@ func (p *process) buildReport() report {
 	result.Warnings = append(result.Warnings, p.expiringCredentials.ListWarnings(time.Now())...)
 	result.Warnings = append(result.Warnings, p.listJoinFileWarnings()...)
 	result.Warnings = append(result.Warnings, p.findings.ListWarnings()...)
+	result.EncryptedVolumes = p.findings.ListEncryptedVolumes()
 	result.Warnings = append(result.Warnings, p.moves.ListWarnings()...)
 	for _, wait := range p.log.ListWaits() {
 		result.Waits = append(result.Waits, recoveryWait{Volume: wait.VolumeName, Nodes: wait.Nodes, IsShort: time.Since(wait.Since) < datapath.RequestStallTimeout})

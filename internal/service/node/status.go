@@ -163,6 +163,9 @@ func (o *observation) addNodeStatus(status *varvev1.ClusterStatus, node membersh
 	for _, warning := range report.Warnings {
 		addFinding(&status.Warnings, "node %s: %s", node.Name, warning)
 	}
+	if len(report.EncryptedVolumes) > len(status.PossiblyEncryptedVolumes) { // Two nodes scan for a moment after a failover.
+		status.PossiblyEncryptedVolumes = report.EncryptedVolumes
+	}
 	for _, wait := range report.Waits {
 		o.addLogWait(status, node.Name, wait)
 	}

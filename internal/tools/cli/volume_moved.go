@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/service/client"
 )
 
@@ -25,12 +23,9 @@ func explainMovedVolume(ctx context.Context, cluster *client.Client, err error) 
 	if match == nil {
 		return err
 	}
-	name := match[1]
-	moves, _ := cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{Volume: name, IncludeClosed: true}) // err is correct without the addition.
-	moves = slices.DeleteFunc(moves, func(move *varvev1.Move) bool { return move.Volume != name || move.ImportedTime == nil })
-	if len(moves) == 0 || moves[len(moves)-1].Direction != "outgoing" {
+	move := client.FindDeparture(ctx, cluster, match[1])
+	if move == nil {
 		return err
 	}
-	move := moves[len(moves)-1]
 	return fmt.Errorf("%w. It moved to cluster %q at %s; use --cluster %s", err, move.Peer, formatTime(move.ImportedTime), move.Peer)
 }

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,8 +23,9 @@ var screenshotDirectory = flag.String("screenshots", "", "write screenshots to t
 
 // browserPage is the page of a cluster in headless Chromium.
 type browserPage struct {
-	t   *testing.T
-	ctx context.Context
+	t      *testing.T
+	ctx    context.Context
+	server *httptest.Server
 }
 
 func openPage(t *testing.T, clusters ...Cluster) browserPage {
@@ -41,7 +43,7 @@ func openPage(t *testing.T, clusters ...Cluster) browserPage {
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)
-	page := browserPage{t, ctx}
+	page := browserPage{t, ctx, server}
 	page.runActions(chromedp.EmulateViewport(1280, 900), chromedp.Navigate(server.URL+path))
 	return page
 }
@@ -218,4 +220,46 @@ func TestVolumesAreFilteredBySelectorAndSortedByUsage(t *testing.T) {
 	page.waitForText("#volumes", "No matching volumes")
 	page.runActions(chromedp.SendKeys("#filter", ",="))
 	page.waitForText("#volumes-error", "invalid label")
+}
+
+func TestEndOfTheServerSaysNothingAboutTheClusters(t *testing.T) {
+	west := newFakeCluster()
+	west.name = "west"
+	page := openPage(t, newFakeCluster(), west)
+	page.waitForText("#clusters", "west healthy")
+	page.server.Close()
+	page.waitForText("#health", "unknown")
+	page.waitForText("#clusters", "west unknown")
+	page.waitForText("#status-error", "varve ui has ended")
+	page.saveScreenshot("ended")
+}
+
+func TestEncryptionMarksTheClusterAndTheVolume(t *testing.T) {
+	cluster := newFakeCluster()
+	cluster.isAttacked.Store(true)
+	page := openPage(t, cluster)
+	page.waitForText("#health.danger", "possible encryption")
+	page.waitForText("#volumes tr:nth-child(2)", "orders-07000 possible encryption")
+
+	cluster.mutex.Lock() // It blocks the history.
+	unlock := sync.OnceFunc(cluster.mutex.Unlock)
+	defer unlock()
+	page.runActions(chromedp.Click("#volumes tr:nth-child(2) a"))
+	page.waitForText("#timeline-loading:not([hidden])", "Loading")
+	page.saveScreenshot("loading")
+	unlock()
+	page.waitForText("#timeline-loading[hidden]", "Loading")
+	page.runActions(chromedp.SendKeys("#filter", "prod-test"))
+	page.waitForText("#volume-count", "of 8,000")
+}
+
+func TestMovedVolumeLinksToItsCluster(t *testing.T) {
+	west := newFakeCluster()
+	west.name = "west"
+	page := openPage(t, newFakeCluster(), west)
+	page.evaluateText(`location.hash = "volume=search"`)
+	page.waitForText("#departure", "moved to cluster west")
+	page.saveScreenshot("moved")
+	page.runActions(chromedp.Navigate(page.evaluateText(`document.querySelector("#departure a").href`)))
+	page.waitForText(".finding", "restore search --cluster west")
 }

@@ -18,6 +18,7 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/hint"
+	"github.com/varve-storage/varve/internal/service/client"
 	"github.com/varve-storage/varve/internal/volumes/anomaly"
 )
 
@@ -32,7 +33,7 @@ type Cluster interface {
 	anomaly.Source
 	GetStatus(context.Context, *varvev1.GetStatusRequest, ...grpc.CallOption) (*varvev1.ClusterStatus, error)
 	ListAllVolumes(context.Context, *varvev1.ListVolumesRequest) ([]*varvev1.Volume, error)
-	ListAllMoves(context.Context, *varvev1.ListMovesRequest) ([]*varvev1.Move, error)
+	client.MoveLister
 }
 
 type queryFunc func(ctx context.Context, cluster Cluster, parameters url.Values) (any, error)
@@ -74,6 +75,7 @@ func (c monitoredCluster) GetHistory(ctx context.Context, request *varvev1.GetHi
 
 // writeResponse writes result as JSON, or err as plain text.
 func writeResponse(w http.ResponseWriter, clusterName string, result any, err error) {
+	w.Header().Set("Varve-Query", "answered") // The page distinguishes this from the 404 of a later server on the same port.
 	outcome := status.Convert(err)
 	message := hint.AddCluster(outcome.Message(), clusterName)
 	switch outcome.Code() {
@@ -121,6 +123,7 @@ func listMoves(ctx context.Context, cluster Cluster, _ url.Values) (any, error) 
 }
 
 // getHistory takes a GetHistoryRequest, as JSON, in the parameter "request", and selects its step.
+// For a volume that has left the cluster, it returns that move.
 func getHistory(ctx context.Context, cluster Cluster, parameters url.Values) (any, error) {
 	request := &varvev1.GetHistoryRequest{}
 	if err := protojson.Unmarshal([]byte(parameters.Get("request")), request); err != nil {
@@ -129,6 +132,11 @@ func getHistory(ctx context.Context, cluster Cluster, parameters url.Values) (an
 	// A request for a single bucket returns the retained part of the interval.
 	request.Step = durationpb.New(math.MaxInt64)
 	retained, err := cluster.GetHistory(ctx, request)
+	if status.Code(err) == codes.NotFound {
+		if move := client.FindDeparture(ctx, cluster, request.Name); move != nil {
+			return map[string]jsonMessage{"departure": {move}}, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -33,9 +33,9 @@ const (
 type fakeCluster struct {
 	anomalytest.Source
 	// mutex guards the loads and events.
-	mutex                                                   sync.RWMutex
-	name                                                    string
-	isUnreachable, hasDownNode, lacksCatalog, isMoveAborted atomic.Bool
+	mutex                                                               sync.RWMutex
+	name                                                                string
+	isUnreachable, hasDownNode, lacksCatalog, isMoveAborted, isAttacked atomic.Bool
 }
 
 func newFakeCluster() *fakeCluster {
@@ -66,6 +66,9 @@ func (c *fakeCluster) GetHistory(ctx context.Context, request *varvev1.GetHistor
 	if c.isUnreachable.Load() {
 		return nil, status.Error(codes.Unavailable, markup)
 	}
+	if request.Name == "search" && c.name == "east" {
+		return nil, status.Error(codes.NotFound, "not found")
+	}
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.Source.GetHistory(ctx, request)
@@ -82,8 +85,11 @@ func (c *fakeCluster) GetStatus(context.Context, *varvev1.GetStatusRequest, ...g
 	for index := range 5 {
 		result.Nodes = append(result.Nodes, &varvev1.NodeStatus{
 			Name: fmt.Sprint("east-", index), Zone: fmt.Sprint("rack-", index), State: "up", Version: "0.2.0",
-			AttachedVolumeCount: 2400, PhysicalBytes: 2 << 40, CapacityBytes: 8 << 40,
+			AttachedVolumeCount: 2400, PhysicalBytes: 3 << 39, LogBytes: 1 << 39, CapacityBytes: 8 << 40,
 		})
+	}
+	if c.isAttacked.Load() {
+		result.PossiblyEncryptedVolumes = []string{"orders-07000"}
 	}
 	if c.hasDownNode.Load() {
 		result.Healthy, result.Nodes[4] = false, &varvev1.NodeStatus{Name: "east-4", State: "down", AttachedVolumeCount: 2400}
@@ -114,7 +120,7 @@ func (c *fakeCluster) ListAllMoves(_ context.Context, request *varvev1.ListMoves
 		}}, nil
 	}
 	return []*varvev1.Move{{
-		Volume: "search", Direction: "outgoing", Peer: "west", State: "hydrating",
+		Volume: "search", Direction: "outgoing", Peer: "west", State: "hydrating", ImportedTime: anomalytest.NewTimestamp(0),
 		CompletedFraction: 0.62, BytesPerSecond: 900 << 20, RemainingTime: durationpb.New(84 * time.Second),
 	}}, nil
 }

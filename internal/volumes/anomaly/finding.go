@@ -30,7 +30,7 @@ var kinds = map[Kind]struct {
 }{
 	KindPossibleEncryption: {2, "Incompressible data replaced existing blocks, as when files are encrypted."},
 	KindIncompressibleData: {1, "Mostly new blocks: encrypted copies of files, or archives or media."},
-	KindWriteBurst:         {0, "The rate of mostly compressible writes jumped, as in a checkpoint or bulk load."},
+	KindWriteBurst:         {0, "The write rate jumped, as in a checkpoint or bulk load."},
 }
 
 // Time is an instant that prints and encodes as RFC 3339 UTC with nine fractional digits.

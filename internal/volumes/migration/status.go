@@ -29,16 +29,21 @@ type Status struct {
 // EstimateCompletion returns how far the warm-up or the hydration is. remaining is zero if it is unknown.
 func (s Status) EstimateCompletion() (fraction float64, remaining time.Duration) {
 	doneCount, totalCount := s.Progress.HydratedBlockCount, s.Move.BlockCount
+	// The walk follows the hot set and passes its blocks again, so they fill a share of what it has left.
+	warmedShare := min(float64(s.Progress.WarmedDataCount)/float64(max(totalCount, 1)), 1)
 	switch state := s.Move.State; {
 	case state == registry.Releasing, state == registry.Completed, !state.IsImported() && s.Progress.IsWarm:
 		return 1, 0
 	case !state.IsImported():
-		doneCount, totalCount = s.Progress.WarmedBlockCount, s.Progress.HotBlockCount
+		doneCount, totalCount, warmedShare = s.Progress.WarmedBlockCount, s.Progress.HotBlockCount, 0
+	case doneCount == 0: // BlocksPerSecond is still that of the hot set.
+		doneCount, warmedShare = s.Progress.WarmedDataCount, 0
 	}
 	if rate := s.Progress.BlocksPerSecond; rate >= 1 && totalCount > doneCount {
 		remaining = time.Duration(min(float64(totalCount-doneCount)/rate+1, 1e9)) * time.Second
 	}
-	return min(float64(doneCount)/float64(max(totalCount, 1)), maxEstimatedFraction), remaining
+	fraction = float64(doneCount) / float64(max(totalCount, 1))
+	return min(warmedShare+(1-warmedShare)*fraction, maxEstimatedFraction), remaining
 }
 
 // GetStatuses adds the reports to moves. A destination that does not answer shows as Progress.Failure.

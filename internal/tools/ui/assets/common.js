@@ -25,8 +25,17 @@ export function renderTable(id, headings, rows, emptyText) {
 // selectedCluster is empty for the first cluster.
 export const selectedCluster = new URLSearchParams(location.search).get("cluster") ?? "";
 
+// DisconnectedError means that the page's own server has not answered, which says nothing about a cluster.
+export class DisconnectedError extends Error {
+  message = "varve ui has ended or cannot be reached. Start it again, and open the URL that it prints.";
+}
+
+export const createVolumeLink = (cluster, volume, ...children) =>
+  createElement("a", { href: `?${new URLSearchParams({ cluster })}#${new URLSearchParams({ volume })}` }, ...children);
+
 export async function fetchJSON(name, parameters, signal) {
-  const response = await fetch(`api/${name}?${new URLSearchParams({ cluster: selectedCluster, ...parameters })}`, { signal });
+  const response = await fetch(`api/${name}?${new URLSearchParams({ cluster: selectedCluster, ...parameters })}`, { signal }).catch(() => undefined);
+  if (!response?.headers.has("Varve-Query")) throw new DisconnectedError();
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }
@@ -36,7 +45,7 @@ export async function runQuery(name, { parameters, signal, renderResult, handleE
   const [{ value, reason }] = await Promise.allSettled([fetchJSON(name, parameters, signal)]);
   if (signal?.aborted) return;
   getElement(`${name}-error`).textContent = reason ? `Cannot update the ${name}: ${reason.message}` : "";
-  if (reason) handleError?.();
+  if (reason) handleError?.(reason);
   else renderResult(value);
 }
 

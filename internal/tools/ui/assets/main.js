@@ -1,32 +1,43 @@
 // The list of clusters, the status of the selected one, and its moves.
 
 import {
-  createBadge, createElement, createNote, fetchJSON, formatBytes, formatCount, formatDuration, formatShare, formatTime, getElement,
-  renderTable, repeatWhileVisible, runQuery, selectedCluster,
+  createBadge, createElement, createNote, DisconnectedError, fetchJSON, formatBytes, formatCount, formatDuration, formatShare, formatTime,
+  getElement, renderTable, repeatWhileVisible, runQuery, selectedCluster,
 } from "./common.js";
 import { startTimeline } from "./timeline.js";
-import { startVolumeList } from "./volumes.js";
+import { markEncryptedVolumes, startVolumeList } from "./volumes.js";
 
 // lastNodes are the nodes of the last status.
 let lastNodes = [];
 
-// renderHealth shows an unreachable cluster if status is undefined.
-function renderHealth(badge, status) {
-  const text = status?.healthy ? "healthy" : status ? "not healthy" : "unreachable";
-  Object.assign(badge, { textContent: text, className: `badge ${status?.healthy ? "success" : "danger"}` });
+// describeHealth returns the text and class of a badge for a status, or for the error of its query.
+function describeHealth(status) {
+  if (status instanceof Error) return status instanceof DisconnectedError ? ["unknown", "warning"] : ["unreachable", "danger"];
+  const health = status.healthy ? "healthy" : "not healthy";
+  if (status.possibly_encrypted_volumes.length) return [`possible encryption · ${health}`, "danger"];
+  return [health, status.healthy ? "success" : "danger"];
 }
+
+function renderHealth(badge, status) {
+  const [text, className] = describeHealth(status);
+  Object.assign(badge, { textContent: text, className: `badge ${className}` });
+}
+
+// formatDiskBytes accepts the status of a cluster or a node.
+const formatDiskBytes = (status) => formatBytes(Number(status.physical_bytes) + Number(status.log_bytes));
 
 const renderNodes = (rows) => renderTable("nodes", ["Name", "State", "Zone", "Attached", "Disk"], rows, "No nodes");
 
 function renderStatus(status) {
   renderHealth(getElement("health"), status);
+  markEncryptedVolumes(status.possibly_encrypted_volumes);
   const isUp = (node) => node.state === "up";
   const totals = {
     "Nodes up": `${status.nodes.filter(isUp).length} of ${status.nodes.length}`,
     "Volumes": status.catalog_available ? formatCount(status.volume_count) : "unknown",
     "Logical size": status.catalog_available ? formatBytes(status.logical_bytes) : "unknown",
     "Unique data": formatBytes(status.unique_bytes),
-    "On disk": formatBytes(status.physical_bytes),
+    "On disk": formatDiskBytes(status),
   };
   getElement("totals").replaceChildren(...Object.entries(totals).map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
@@ -39,12 +50,12 @@ function renderStatus(status) {
   renderNodes(status.nodes.toSorted((a, b) => isUp(a) - isUp(b)).map((node) => [
     node.name, createBadge(node.state, isUp(node) ? "success" : "danger"), node.zone,
     node.version || status.catalog_available ? formatCount(node.attached_volume_count) : createNote("unknown"),
-    node.capacity_bytes > 0 ? `${formatBytes(node.physical_bytes)} of ${formatBytes(node.capacity_bytes)}` : "",
+    node.capacity_bytes > 0 ? `${formatDiskBytes(node)} of ${formatBytes(node.capacity_bytes)}` : "",
   ]));
 }
 
-function clearStatus() {
-  renderHealth(getElement("health"));
+function clearStatus(error) {
+  renderHealth(getElement("health"), error);
   getElement("totals").replaceChildren();
   getElement("problems").replaceChildren();
   renderNodes(lastNodes.map((node) => [node.name, createBadge("unknown", "warning"), node.zone, "", ""]));
@@ -69,7 +80,7 @@ function renderMoves({ moves }) {
 
 function createClusterLink(name) {
   const badge = createBadge("connecting", "");
-  repeatWhileVisible(5, async () => renderHealth(badge, await fetchJSON("status", { cluster: name }).catch(() => undefined)));
+  repeatWhileVisible(5, async () => renderHealth(badge, await fetchJSON("status", { cluster: name }).catch((error) => error)));
   return createElement("a", { href: `?${new URLSearchParams({ cluster: name })}` }, `${name} `, badge);
 }
 

@@ -2,7 +2,7 @@
 
 import { drawChart, isDragging } from "./chart.js";
 import {
-  createBadge, createElement, createNote, formatDuration, formatTime, getElement, renderTable, repeatWhileVisible, runQuery,
+  createBadge, createElement, createNote, createVolumeLink, formatDuration, formatTime, getElement, renderTable, repeatWhileVisible, runQuery,
 } from "./common.js";
 
 const minIntervalMilliseconds = 1000;
@@ -85,9 +85,19 @@ function renderTimeline() {
   renderTable("events", ["Time", "Event", "Detail"], history.events.map((event) => [event.time, event.kind, event.detail]), "No events");
 }
 
+function setLoading(isLoading) {
+  getElement("timeline-content").ariaBusy = isLoading;
+  getElement("timeline-loading").hidden = !isLoading;
+}
+
+// setTimeline shows the history in response, or the move with which the volume has left. Without a response, it shows neither.
 function setTimeline(response) {
-  current = response;
-  getElement("timeline-content").ariaBusy = false;
+  const move = response?.departure;
+  getElement("departure").replaceChildren(...(move ? [
+    `This volume moved to cluster ${move.peer} at ${formatTime(move.imported_time)}. `, createVolumeLink(move.peer, move.volume, "Open its history there"),
+  ] : []));
+  current = move ? undefined : response;
+  setLoading(false);
   renderTimeline();
 }
 
@@ -97,7 +107,7 @@ async function fetchTimeline() {
   const { volume, from, to } = getSelection();
   if (!volume) return;
   const request = JSON.stringify({ name: volume, from: from && new Date(Number(from)), to: to && new Date(Number(to)) });
-  await runQuery("history", { parameters: { request }, signal: pendingRequest.signal, renderResult: setTimeline, handleError: setTimeline });
+  await runQuery("history", { parameters: { request }, signal: pendingRequest.signal, renderResult: setTimeline, handleError: () => setTimeline() });
 }
 
 function loadTimeline() {
@@ -108,7 +118,7 @@ function loadTimeline() {
     setTimeline(undefined); // The restore commands of another volume must not stay visible.
     scrollTo(0, 0);
   }
-  getElement("timeline-content").ariaBusy = true;
+  setLoading(true);
   fetchTimeline();
 }
 

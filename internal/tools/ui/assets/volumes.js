@@ -8,7 +8,9 @@ const pageSize = 12;
 const typingDelayMilliseconds = 250;
 const sortHeadings = { name: "Name", size_bytes: "Size", live_bytes: "Live", history_bytes: "History", written_bytes_per_second: "Writes" };
 
-let volumes = [];
+// volumes is undefined until the first response.
+let volumes;
+let encryptedNames = new Set();
 let pageIndex = 0;
 let sortField = "name";
 let requestedSelector = "";
@@ -22,7 +24,8 @@ function parseFilter() {
   return { selector: words.filter(isSelector).join(","), terms: words.filter((word) => !isSelector(word)) };
 }
 
-const matchesTerm = (volume, term) => `${volume.name} ${volume.attached_node}`.includes(term.toLowerCase()) || Object.hasOwn(volume.labels, term);
+const matchesTerm = (volume, term) =>
+  [volume.name, volume.attached_node, ...Object.values(volume.labels)].join(" ").toLowerCase().includes(term.toLowerCase()) || Object.hasOwn(volume.labels, term);
 
 function createSortButton([field, heading]) {
   const button = createElement("button", { "data-sort": field, "aria-pressed": field === sortField }, heading);
@@ -34,16 +37,19 @@ function createSortButton([field, heading]) {
 }
 
 const createRow = (volume) => [
-  createElement("a", { href: `#${new URLSearchParams({ volume: volume.name })}` }, volume.name),
+  createElement("span", {}, createElement("a", { href: `#${new URLSearchParams({ volume: volume.name })}` }, volume.name),
+    ...(encryptedNames.has(volume.name) ? [" ", createBadge("possible encryption", "danger")] : [])),
   ...[volume.size_bytes, volume.live_bytes, volume.history_bytes].map(formatBytes), `${formatBytes(volume.written_bytes_per_second)}/s`,
   volume.attached_node || createNote("detached"), volume.hold ? createBadge("hold", "warning") : formatDuration(parseFloat(volume.retention)),
   createNote(Object.entries(volume.labels).map((label) => label.join("=")).join(" ")),
 ];
 
 function renderPage(requestedIndex) {
+  if (!volumes) return;
   const { terms } = parseFilter();
   const matches = volumes.filter((volume) => terms.every((term) => matchesTerm(volume, term)));
-  if (sortField !== "name") matches.sort((a, b) => b[sortField] - a[sortField]);
+  const getSortKey = (volume) => (sortField === "name" ? encryptedNames.has(volume.name) : volume[sortField]);
+  matches.sort((a, b) => getSortKey(b) - getSortKey(a));
   const lastPageIndex = Math.max(Math.ceil(matches.length / pageSize) - 1, 0);
   pageIndex = Math.min(requestedIndex, lastPageIndex);
   const offset = pageIndex * pageSize;
@@ -63,6 +69,13 @@ function loadVolumes() {
     renderPage(pageIndex);
   };
   return runQuery("volumes", { parameters: { selector: requestedSelector }, signal: pendingRequest.signal, renderResult });
+}
+
+// markEncryptedVolumes gives the named volumes a badge, and puts them first in the order by name.
+export function markEncryptedVolumes(names) {
+  if (names.join() === [...encryptedNames].join()) return;
+  encryptedNames = new Set(names);
+  renderPage(pageIndex);
 }
 
 export function startVolumeList() {

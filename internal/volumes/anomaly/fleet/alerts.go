@@ -48,6 +48,14 @@ func (s resultSet) listAffectedVolumes(kind anomaly.Kind, now clock.Timestamp) (
 	return volumes
 }
 
+// ListEncryptedVolumes returns the names of the volumes that may have been encrypted, earliest first. It does no I/O.
+func (m *Monitor) ListEncryptedVolumes() (names []string) {
+	for _, affected := range m.getResults().listAffectedVolumes(anomaly.KindPossibleEncryption, m.config.Clock.ReadInterval().Earliest) {
+		names = append(names, affected.name)
+	}
+	return names
+}
+
 // ListWarnings returns at most one warning, for all volumes that may have been encrypted. It does no I/O.
 func (m *Monitor) ListWarnings() []string {
 	results := m.getResults()

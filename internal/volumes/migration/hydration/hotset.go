@@ -30,8 +30,11 @@ func (j *job) storeHotSet(ctx context.Context, view *timeindex.View) error {
 			}
 		}
 	}
-	return j.storeRanges(ctx, view, remaining, func(blockCount int) {
-		j.updateProgress(func(progress *registry.Progress) { progress.WarmedBlockCount += uint64(blockCount) })
+	return j.storeRanges(ctx, view, remaining, func(blockCount, dataCount int) {
+		j.updateProgress(func(progress *registry.Progress) {
+			progress.WarmedBlockCount += uint64(blockCount)
+			progress.WarmedDataCount += uint64(dataCount)
+		})
 	})
 }
 
@@ -47,21 +50,22 @@ func (j *job) storeRecentWrites(ctx context.Context, view *timeindex.View) error
 			return yield(timeindex.Range{First: first, End: first + block.Index(count)})
 		})
 	}
-	err = j.storeRanges(ctx, view, changed, func(int) {})
+	err = j.storeRanges(ctx, view, changed, func(int, int) {})
 	return cmp.Or(err, diffErr)
 }
 
 // storeRanges stores the data of ranges with PriorityHot, and reports each stored batch in order.
-func (j *job) storeRanges(ctx context.Context, view *timeindex.View, ranges iter.Seq[timeindex.Range], report func(blockCount int)) error {
+func (j *job) storeRanges(ctx context.Context, view *timeindex.View, ranges iter.Seq[timeindex.Range], report func(blockCount, dataCount int)) error {
 	return runPipeline(ctx, func(p *pipeline) error {
 		startBatch := func(batch []timeindex.Range, blockCount int) {
+			dataCount := 0
 			p.startBatch(func(ctx context.Context) error {
 				hashes, err := view.ListHashes(ctx, batch)
-				if err == nil {
+				if dataCount = len(hashes); err == nil {
 					_, err = j.storeBlocks(ctx, gateway.PriorityHot, hashes)
 				}
 				return err
-			}, func() { report(blockCount) })
+			}, func() { report(blockCount, dataCount) })
 		}
 		var batch []timeindex.Range
 		blockCount := 0

@@ -169,6 +169,8 @@ type Progress struct {
 	IsWarm bool
 	// HotBlockCount is the size of the hot set, of which the first WarmedBlockCount blocks are stored.
 	HotBlockCount, WarmedBlockCount uint64
+	// WarmedDataCount is the part of WarmedBlockCount that is not zero. The walk counts those blocks again.
+	WarmedDataCount uint64 `cbor:",omitempty"`
 	// HydratedBlockCount is comparable to Proposal.BlockCount.
 	HydratedBlockCount uint64
 	// PulledBytes crossed the link for the warm-up and the hydration.

@@ -31,6 +31,9 @@ type admissionQueue struct {
 	refusal  error
 	throttle throttle
 	bulk     bulkGate
+	// closedGate has last stopped a write, if hasClosedGate is set. An empty queue has none.
+	closedGate    gate
+	hasClosedGate bool
 }
 
 // ticket is one write on its way through the gates.
@@ -163,6 +166,7 @@ func (q *admissionQueue) addTicket(added ticket) *ticket {
 
 func (q *admissionQueue) removeTicket(removed *ticket) {
 	q.tickets = slices.DeleteFunc(q.tickets, func(t *ticket) bool { return t == removed })
+	q.hasClosedGate = q.hasClosedGate && len(q.tickets) > 0
 	q.wakeFirstTicket()
 }
 
@@ -203,6 +207,7 @@ func (q *admissionQueue) passGates(t *ticket, end gate) (time.Duration, error) {
 			q.space.recordRefusal(t, err)
 		}
 		if delay > 0 || err != nil {
+			q.closedGate, q.hasClosedGate = t.nextGate, err == nil
 			return delay, err
 		}
 	}
@@ -227,8 +232,7 @@ func (q *admissionQueue) waitForGates(t *ticket, end gate) error {
 			}
 			changed, granted = q.watchChanges(), t.watchGrant()
 		}
-		// A write behind others waits for the same reason as the first.
-		reason, start := first.nextGate, time.Now()
+		reason, start := q.getWaitReason(), time.Now()
 		t.hasWaited = true
 		q.mutex.Unlock()
 		q.stager.dispatchWrites()
@@ -251,6 +255,14 @@ func (q *admissionQueue) waitForGates(t *ticket, end gate) error {
 			return context.Cause(q.ctx)
 		}
 	}
+}
+
+// getWaitReason returns the gate behind which the queue has formed. The first ticket may not have tried any gate yet.
+func (q *admissionQueue) getWaitReason() gate {
+	if !q.hasClosedGate {
+		return gateEarlierPayload
+	}
+	return q.closedGate
 }
 
 func startTimeout(delay time.Duration) <-chan time.Time {
