@@ -1,9 +1,13 @@
-# Reads fail while three nodes run without their extra disks (open)
+# Reads failed while three nodes ran without their extra disks
 
-Found by a model testing missing disks. Three of five nodes restarted before their extra disks were mounted. A writer on another node got EIO for some reads, which wait if those nodes stay down. After a restart with the disks, all bytes were right.
+Three of five nodes restarted before their extra disks were mounted. A writer on another node got EIO for some reads, which wait if those nodes stay down.
 
-**Cause.** `engine.checkAbsence` delays "not found" only for disks that the block store has opened. For a disk that is missing at the start, `searchBlocks` returns `ErrNotFound` with `ErrUnreadableDisk` at once.
+**Cause.** A search returned `ErrNotFound` together with `ErrUnreadableDisk`. Six callers had to know that this was no proof, and the read path did not. Only the scrub knew that a delisted node can have the last copy.
 
-**Why it is open.** A retry in `searchBlocks` would also block the callers that act on that error, such as the merge of a catalog restore and the gateway of a move. With dead disks it would wait until an operator restarts the nodes, and hide the error that says so. A fix needs a bounded wait for the reads of clients alone, and was not attempted.
+**Fix.** `search.concludeAttempt` alone decides: present, absent (`ErrNotFound`, now always a proof) or unknown (`UnknownError`, which names the silent holders, those without a disk, and the unlisted nodes). While it is unknown, a get waits, or ends with `ErrProbablyAbsent` if its caller accepts that. `ErrUnreadableDisk`, `ConvertIncompleteSearch` and the callers' own rules are gone.
 
-**Test:** `TestKnownIssueGetDoesNotWaitForDisksThatWereMissingAtTheStart` expects its failure.
+**Rejected.** A bounded wait for clients alone, as first planned, keeps both meanings of `ErrNotFound`, and fails a read that a later mount would serve.
+
+**Cost.** A block that is really lost gives an I/O error only once no holder of its partition lacks a disk. The scrub, which must end, still counts such a block as lost.
+
+**Tests.** `TestGetWaitsForDisksThatWereMissingAtTheStart` was the known-issue test. `TestAbsenceIsUnknownWhileADiskOrAnUnlistedNodeMayHaveTheBlock`.

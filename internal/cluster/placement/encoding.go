@@ -68,6 +68,8 @@ type storedTable struct {
 	SuspendedSlots map[id.Node]SortedSet[uint32]
 
 	IsZoneLimitRelaxed bool `cbor:",omitempty"`
+	// Successors is the result of encodeSuccessors. A release that drops it only keeps former holders listed for longer.
+	Successors []byte `cbor:",omitempty"`
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -80,6 +82,7 @@ func (t *Table) MarshalBinary() ([]byte, error) {
 		SuspendedSlots: t.suspendedSlots,
 
 		IsZoneLimitRelaxed: t.isZoneLimitRelaxed,
+		Successors:         t.encodeSuccessors(),
 	}
 	storedIndexes := make([]NodeIndex, len(t.nodes))
 	for index, node := range t.nodes {
@@ -121,7 +124,7 @@ func (t *Table) UnmarshalBinary(encoded []byte) error {
 	}
 	*t = *buildTable(stored.Version, stored.Nodes, rows)
 	t.suspendedSlots, t.isZoneLimitRelaxed = stored.SuspendedSlots, stored.IsZoneLimitRelaxed
-	return nil
+	return t.decodeSuccessors(stored.Successors)
 }
 
 func (s *storedTable) getIndexBits() int { return bits.Len(uint(len(s.Nodes) - 1)) }

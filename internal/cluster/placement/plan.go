@@ -55,6 +55,7 @@ func (t *Table) Reassign(nodes []Node, suspended []id.Node) (*Table, error) {
 	}
 	next := buildTable(t.Version+1, nodes, rows)
 	next.suspendedSlots, next.isZoneLimitRelaxed = t.collectOwnerSlots(suspended), t.isZoneLimitRelaxed
+	next.inheritSuccessors(t, func(_ id.Partition, former id.Node) bool { return slices.Contains(suspended, former) })
 	return next, nil
 }
 

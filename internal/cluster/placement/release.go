@@ -32,6 +32,8 @@ func PublishRelease(ctx context.Context, store *catalog.Catalog, author id.Node,
 // releases, keyed by author, allow it to drop.
 func (t *Table) delistReleased(releases map[id.Node]Release) *Table {
 	rows := make([][]id.Node, t.GetPartitionCount())
+	// A full owner may have had holders of different tables confirm the blocks of a holder that it releases.
+	isReleasedByOwners := make([]bool, len(rows))
 	for partition := range id.Partition(len(rows)) {
 		holders := t.ListHolders(partition)
 		rows[partition] = holders[:t.targetCount]
@@ -40,12 +42,17 @@ func (t *Table) delistReleased(releases map[id.Node]Release) *Table {
 				release := releases[author]
 				return release.Version != t.Version || !release.Partitions[former].contains(partition)
 			}
-			if isRequiredBy(former) && slices.ContainsFunc(holders[:OwnerCount], isRequiredBy) {
+			switch {
+			case !isRequiredBy(former):
+			case slices.ContainsFunc(holders[:OwnerCount], isRequiredBy):
 				rows[partition] = append(rows[partition], former)
+			default:
+				isReleasedByOwners[partition] = true
 			}
 		}
 	}
 	next := buildTable(t.Version+1, t.listTargetNodes(), rows)
 	next.suspendedSlots, next.isZoneLimitRelaxed = t.suspendedSlots, t.isZoneLimitRelaxed
+	next.inheritSuccessors(t, func(partition id.Partition, _ id.Node) bool { return !isReleasedByOwners[partition] })
 	return next
 }

@@ -54,6 +54,8 @@ type Table struct {
 	// The holders of partition p are holders[offsets[p]:offsets[p+1]].
 	holders []NodeIndex
 	offsets []uint32
+	// successorMasks is nil or parallel to holders. A former holder has a bit for the slot of each holder for which AreSuccessive is true.
+	successorMasks []uint64
 	// isFormerOnly marks the nodes that are listed only as former holders.
 	isFormerOnly []bool
 	// suspendedSlots has the owner slots of each node that was excluded for being

@@ -58,7 +58,8 @@ type Client struct {
 	newestFanOut atomic.Pointer[fanOut]
 	putLanes     putLanes
 
-	localGets getLatencies
+	localGets    getLatencies
+	listUnlisted atomic.Pointer[func() []id.Node]
 
 	generationMutex sync.Mutex
 	generation      id.Generation

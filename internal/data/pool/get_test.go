@@ -3,7 +3,6 @@ package pool_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
@@ -136,20 +134,28 @@ func TestNotFoundRequiresEveryHolderThatIsNotDestroyed(t *testing.T) {
 	require.ErrorIs(t, err, pool.ErrNotFound)
 }
 
-func TestNotFoundNamesAHolderWithAnUnreadableDisk(t *testing.T) {
-	f, holders := newSinglePartitionFixture(t)
-	for _, hasUnreadableDisk := range []bool{true, false} {
-		f.GetNode(holders[4]).HasUnreadableDisk.Store(hasUnreadableDisk)
-		_, err := f.GetNode(holders[0]).Client.Get(f.ctx, block.Hash{1}, pool.GetOptions{})
-		require.ErrorIs(t, err, pool.ErrNotFound)
-		require.Equal(t, hasUnreadableDisk, errors.Is(err, pool.ErrUnreadableDisk))
-		if hasUnreadableDisk {
-			require.ErrorContains(t, err, "node "+string(holders[4]))
+func TestAbsenceIsUnknownWhileADiskOrAnUnlistedNodeMayHaveTheBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, holders := newSinglePartitionFixture(t)
+		client := f.GetNode(holders[0]).Client
+		requireUnknown := func(expected string) {
+			_, err := client.Get(newTimeoutContext(t, time.Minute), block.Hash{1}, pool.GetOptions{})
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.ErrorContains(t, err, expected)
+			_, err = client.Get(f.ctx, block.Hash{1}, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
+			require.ErrorIs(t, err, pool.ErrProbablyAbsent)
+			require.NotErrorIs(t, err, pool.ErrNotFound)
 		}
-	}
+		f.GetNode(holders[4]).HasUnreadableDisk.Store(true)
+		requireUnknown("restart nodes [" + string(holders[4]))
+		f.GetNode(holders[4]).HasUnreadableDisk.Store(false)
+		require.ErrorIs(t, client.Locate(f.ctx, block.Hash{1}, time.Second, nil), pool.ErrNotFound)
+		client.SetUnlistedSource(func() []id.Node { return []id.Node{"n9"} })
+		requireUnknown("nodes [n9] may have the last copy")
+	})
 }
 
-func TestKnownIssueGetDoesNotWaitForDisksThatWereMissingAtTheStart(t *testing.T) {
+func TestGetWaitsForDisksThatWereMissingAtTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, holders := newSinglePartitionFixture(t)
 		blocks := f.putBlocks(holders[4], 1, 1)
@@ -159,15 +165,9 @@ func TestKnownIssueGetDoesNotWaitForDisksThatWereMissingAtTheStart(t *testing.T)
 		}
 		// A store is opened without the directory of a missing disk.
 		f.hooks.Store(&storeHooks{beforeGet: func(id.Node) error { return blockstore.ErrNotFound }})
-		_, violation := f.GetNode(holders[4]).Client.Get(newTimeoutContext(t, time.Minute), blocks[0].Hash, pool.GetOptions{})
-		if errors.Is(violation, context.DeadlineExceeded) {
-			violation = nil
-		} else {
-			require.ErrorIs(t, violation, pool.ErrUnreadableDisk)
-		}
-		f.hooks.Store(&storeHooks{})
-		f.requireReadable(holders[4], blocks)
-		testenv.ExpectFailure(t, violation)
+		time.AfterFunc(time.Minute, func() { f.hooks.Store(&storeHooks{}) })
+		_, err := f.GetNode(holders[4]).Client.Get(t.Context(), blocks[0].Hash, pool.GetOptions{})
+		require.NoError(t, err)
 	})
 }
 

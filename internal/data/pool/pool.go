@@ -11,7 +11,7 @@
 //     reports a table as installed only after the puts of older tables ended.
 //   - A spare receives a copy only if an owner is down, fails, or lags behind its peers.
 //   - A get returns only content that matches its hash.
-//   - A get returns ErrNotFound only after every holder has answered, in an
+//   - A get returns ErrNotFound only after every holder has searched all its disks, in an
 //     order that cannot miss a block that is being handed off.
 package pool
 
@@ -27,17 +27,15 @@ import (
 )
 
 var (
-	// ErrNotFound reports that no holder has an intact copy of a block.
+	// ErrNotFound reports that no disk has an intact copy of a block.
 	ErrNotFound = errors.New("block not found")
-	// ErrUnreadableDisk accompanies ErrNotFound if a holder has not searched all its disks, so that the block can return.
-	ErrUnreadableDisk = errors.New("a missing or unreadable disk may have it")
 	// ErrFull reports that too few holders of a block have space for it.
 	ErrFull = errors.New("block pool is full")
 	// ErrUnavailable reports that too few holders of a block are reachable. Only PutOptions.FailsFast causes it.
 	ErrUnavailable = errors.New("too few holders are available")
 )
 
-// Reader gets blocks by hash. While a holder that may have the only copy of a
+// Reader gets blocks by hash. While a node or disk that may have the only copy of a
 // block is unreachable, a get waits until its context ends. See also GetOptions.AbsenceCheck.
 type Reader interface {
 	// Get returns the verified content of a block. The caller must not modify it.

@@ -3,8 +3,6 @@ package pool
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +11,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/defect"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
@@ -34,10 +31,9 @@ type search struct {
 	remaining    []int // Indexes into hashes.
 	deliver      deliverFunc
 	roundTimeout time.Duration
-	// unanswered has the indexes that each holder left open in the last failed round.
-	unanswered map[id.Node][]int
-	// incompleteHolder is a holder that has answered with incompleteSearchMarker, if any.
-	incompleteHolder id.Node
+	// unanswered has the indexes that each holder left open in the last round, and incomplete
+	// those for which it has answered with incompleteSearchMarker in the last attempt.
+	unanswered, incomplete map[id.Node][]int
 }
 
 type searchReply struct {
@@ -46,32 +42,33 @@ type searchReply struct {
 	err    error
 }
 
-func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes []int, options GetOptions, deliver deliverFunc) error {
+func (c *Client) newSearch(hashes []block.Hash, indexes []int, deliver deliverFunc) *search {
 	c.metrics.searchedBlocks.Add(float64(len(indexes)))
-	s := &search{client: c, hashes: hashes, remaining: indexes, deliver: deliver, roundTimeout: minSearchRoundTimeout}
-	roundCount := 2
-	if defect.IsEnabled(defect.SearchOneRound) {
-		roundCount = 1
-	}
+	return &search{client: c, hashes: hashes, remaining: indexes, deliver: deliver, roundTimeout: minSearchRoundTimeout}
+}
+
+func (c *Client) searchBlocks(ctx context.Context, hashes []block.Hash, indexes []int, options GetOptions, deliver deliverFunc) error {
+	s := c.newSearch(hashes, indexes, deliver)
 	return retry.UntilSuccess(ctx, func() error {
-		routing := c.router.getRouting()
-		for range roundCount {
-			if err := s.runRound(ctx, routing); err != nil {
-				if position := slices.IndexFunc(s.remaining, s.isProbablyAbsent); position >= 0 && ctx.Err() == nil && options.CanEndWait(ctx) {
-					return retry.Permanent(fmt.Errorf("%w: %s, %s", ErrProbablyAbsent, hashes[s.remaining[position]], err.Error()))
-				}
-				return fmt.Errorf("get block %s: %w", hashes[s.remaining[0]], err)
+		err := s.runAttempt(ctx)
+		if unknown, isUnknown := errors.AsType[*UnknownError](err); isUnknown {
+			if err = options.endWait(ctx, unknown); err == nil {
+				return unknown
 			}
-			if len(s.remaining) == 0 {
-				return nil
-			}
-		}
-		err := fmt.Errorf("%w: %s", ErrNotFound, hashes[s.remaining[0]])
-		if s.incompleteHolder != "" {
-			err = fmt.Errorf("%w; %w: restart node %s with that disk or, if it is lost, with another one or without its --extra-disk", err, ErrUnreadableDisk, s.incompleteHolder)
 		}
 		return retry.Permanent(err)
 	})
+}
+
+// runAttempt has the results of Client.Locate.
+func (s *search) runAttempt(ctx context.Context) error {
+	routing := s.client.router.getRouting()
+	s.incomplete = map[id.Node][]int{}
+	err := s.runRound(ctx, routing)
+	if err == nil && len(s.remaining) > 0 && !defect.IsEnabled(defect.SearchOneRound) {
+		err = s.runRound(ctx, routing)
+	}
+	return s.concludeAttempt(err)
 }
 
 // runRound returns nil once all blocks are delivered or all holders have answered.
@@ -79,6 +76,7 @@ func (s *search) runRound(ctx context.Context, routing *routing) error {
 	ctx, cancel := context.WithTimeout(ctx, s.roundTimeout)
 	defer cancel()
 	unanswered := s.groupByHolder(routing)
+	s.unanswered = unanswered
 	replies := make(chan searchReply, len(unanswered))
 	for holder, indexes := range unanswered {
 		request := searchRequest{Version: routing.table.Version}
@@ -109,25 +107,10 @@ func (s *search) runRound(ctx context.Context, routing *routing) error {
 			failure = reply.err
 		}
 	}
-	if failure == nil {
-		return nil
-	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	if failure != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		s.roundTimeout = min(2*s.roundTimeout, maxSearchRoundTimeout)
 	}
-	s.unanswered = unanswered
-	// Only the text is kept, since the round's timeout is not the caller's.
-	return fmt.Errorf("waiting for nodes %v: %s", slices.Sorted(maps.Keys(unanswered)), failure.Error())
-}
-
-func (s *search) isProbablyAbsent(index int) bool {
-	holderCount := 0
-	for _, indexes := range s.unanswered {
-		if slices.Contains(indexes, index) {
-			holderCount++
-		}
-	}
-	return holderCount < placement.OwnerCount
+	return failure
 }
 
 func (s *search) groupByHolder(routing *routing) map[id.Node][]int {
@@ -158,7 +141,7 @@ func (s *search) deliverReply(reply searchReply, indexes []int) error {
 		}
 	}
 	if len(reply.blocks) > 0 && reply.blocks[0] == incompleteSearchMarker {
-		s.incompleteHolder = reply.holder
+		s.incomplete[reply.holder] = indexes
 	}
 	return nil
 }

@@ -216,7 +216,7 @@ func (s *Service) resolveIfRepaired(ctx context.Context, record catalog.Record[[
 // listAwaitedNodes returns the delisted nodes that are down and not destroyed, if losses may have
 // cost a block all its copies. Their disks still have the blocks that they held.
 func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
-	if !mayLackAllCopies(nil, losses) {
+	if len(losses) < placement.OwnerCount {
 		return nil
 	}
 	for _, node := range v.members.ListNodes() {
@@ -225,6 +225,13 @@ func (v *view) listAwaitedNodes(losses []id.Node) (names []id.Node) {
 		}
 	}
 	return names
+}
+
+func (s *Service) listAwaitedNodes() []id.Node {
+	if current := s.backlog.getView(); current != nil {
+		return current.listAwaitedNodes(s.diskLosses.getRecord().Value)
+	}
+	return nil
 }
 
 // checkRetainedBlocks walks all roots. It succeeds once a conclusive result is part of this node's status.

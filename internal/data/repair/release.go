@@ -62,13 +62,12 @@ func (s *Service) prepareRelease(ctx context.Context) (placement.Release, error)
 	release := placement.Release{Version: current.table.Version, Partitions: map[id.Node]placement.SortedSet[id.Partition]{}}
 	var destroyed []id.Node
 	for _, partition := range partitions {
-		holders := current.listHolders(partition)
-		for _, name := range listReleasable(holders, s.self, losses) {
+		for _, name := range current.listReleasable(partition, s.self, losses) {
 			if name == s.self && !mayReleaseSelf {
 				continue
 			}
 			release.Partitions[name] = append(release.Partitions[name], partition)
-			if name != s.self && mayLackAllCopies(holders, losses) && !slices.Contains(losses, name) {
+			if name != s.self && current.mayLackAllCopies(partition, losses) && !slices.Contains(losses, name) {
 				destroyed = append(destroyed, name)
 			}
 		}
@@ -120,11 +119,12 @@ func (b *backlog) isPullDelegated(partition id.Partition) bool {
 }
 
 // listReleasable returns the former holders that self may release once it has no work for the partition.
-func listReleasable(holders []holder, self id.Node, losses []id.Node) (releasable []id.Node) {
+func (v *view) listReleasable(partition id.Partition, self id.Node, losses []id.Node) (releasable []id.Node) {
+	holders := v.listHolders(partition)
 	switch selfRole := findHolder(holders, self).role; {
 	case selfRole == roleFormer:
 		return []id.Node{self}
-	case selfRole != roleOwner || dependsOnDownHolder(holders, losses):
+	case selfRole != roleOwner || v.dependsOnDownHolder(partition, losses):
 		return nil
 	}
 	for _, candidate := range holders {
@@ -137,26 +137,40 @@ func listReleasable(holders []holder, self id.Node, losses []id.Node) (releasabl
 
 // mayLackAllCopies reports whether the holders that are down and the nodes in losses may have had all
 // copies of a block. Every node in losses counts, because it may have been delisted since its loss.
-func mayLackAllCopies(holders []holder, losses []id.Node) bool {
-	nodeCount := len(losses)
-	for _, candidate := range holders {
+func (v *view) mayLackAllCopies(partition id.Partition, losses []id.Node) bool {
+	var downSlots []int
+	for slot, candidate := range v.listHolders(partition) {
 		if candidate.isDown() && !slices.Contains(losses, candidate.name) {
-			nodeCount++
+			downSlots = append(downSlots, slot)
 		}
 	}
-	return nodeCount >= placement.OwnerCount
+	return v.hasContemporaries(partition, downSlots, placement.OwnerCount-len(losses))
+}
+
+// hasContemporaries reports whether count of the holders in slots may have been targets of one table.
+func (v *view) hasContemporaries(partition id.Partition, slots []int, count int) bool {
+	if count <= 0 {
+		return true
+	}
+	for index, slot := range slots {
+		others := slices.DeleteFunc(slices.Clone(slots[index+1:]), func(other int) bool { return v.table.AreSuccessive(partition, slot, other) })
+		if v.hasContemporaries(partition, others, count-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // dependsOnDownHolder reports whether a holder that can return may have the last copy of a block.
-func dependsOnDownHolder(holders []holder, losses []id.Node) bool {
-	return slices.ContainsFunc(holders, holder.mayReturn) && mayLackAllCopies(holders, losses)
+func (v *view) dependsOnDownHolder(partition id.Partition, losses []id.Node) bool {
+	return slices.ContainsFunc(v.listHolders(partition), holder.mayReturn) && v.mayLackAllCopies(partition, losses)
 }
 
 // isReleaseBlockedBy reports whether only losses keep a former holder of some partition listed.
 func (v *view) isReleaseBlockedBy(losses []id.Node) bool {
 	for partition := range id.Partition(v.table.GetPartitionCount()) {
 		holders := v.listHolders(partition)
-		if slices.ContainsFunc(holders, holder.isUnreachableFormer) && dependsOnDownHolder(holders, losses) && !dependsOnDownHolder(holders, nil) {
+		if slices.ContainsFunc(holders, holder.isUnreachableFormer) && v.dependsOnDownHolder(partition, losses) && !v.dependsOnDownHolder(partition, nil) {
 			return true
 		}
 	}

@@ -213,21 +213,19 @@ func (c *rootChecker) readMissingBlock(ctx context.Context, hash block.Hash, del
 	if slices.ContainsFunc(holders, holder.mayReturn) {
 		return retry.Permanent(errUnavailableBlock)
 	}
-	getContext, cancel := context.WithTimeout(ctx, readAttemptTimeout)
-	defer cancel()
-	err := c.config.Client.GetMany(getContext, []block.Hash{hash}, pool.GetOptions{IsBackground: true}, deliver)
-	switch {
-	case errors.Is(err, pool.ErrNotFound) && len(current.listAwaitedNodes(c.diskLosses.getRecord().Value)) > 0:
-		return retry.Permanent(errUnavailableBlock)
-	case errors.Is(err, pool.ErrNotFound):
+	err := c.config.Client.Locate(ctx, hash, readAttemptTimeout, func(content []byte) { deliver(0, content) })
+	switch unknown, isUnknown := errors.AsType[*pool.UnknownError](err); {
+	case !isUnknown:
 		return retry.Permanent(err)
-	case err != nil:
+	case len(unknown.SilentHolders) > 0:
 		_, _ = c.countCopies(ctx, []block.Hash{hash}) // It updates unreachableHolders.
-		if slices.ContainsFunc(holders, c.isUnreachable) {
-			return retry.Permanent(errUnavailableBlock)
+		if !slices.ContainsFunc(holders, c.isUnreachable) {
+			return err
 		}
+	case len(unknown.UnlistedNodes) == 0: // A disk may stay unreadable, so its blocks count as lost until a scrub finds them.
+		return retry.Permanent(fmt.Errorf("%w: %s", pool.ErrNotFound, err.Error()))
 	}
-	return err
+	return retry.Permanent(errUnavailableBlock)
 }
 
 type unreadablePageError struct {

@@ -13,8 +13,8 @@
 //     sends it no puts, and then found the partition empty. After a loss it also waits until the pool
 //     is repaired and, while it has an unreadable disk, until no retained block is missing.
 //   - An owner releases an unreachable former holder only after it has copied
-//     from all reachable holders under such a table, and only if the unreachable
-//     holders and the nodes with unresolved losses are at most two, or all unreachable
+//     from all reachable holders under such a table, and only if the unreachable holders
+//     that shared a table and the nodes with unresolved losses are at most two, or all unreachable
 //     ones are destroyed. A holder that may have the last copy thus stays listed.
 //   - A node whose disks are older than it left them keeps the pool unhealthy until it has scrubbed them.
 //   - A partition is degraded from any event that may have cost a copy until
@@ -149,6 +149,7 @@ func NewService(config Config) *Service {
 		s.copyLocks[index] = semaphore.NewWeighted(1)
 	}
 	s.registerMetrics()
+	config.Client.SetUnlistedSource(s.listAwaitedNodes)
 	config.Server.ObserveSparePuts(s.backlog.addSparePuts)
 	transport.HandleTyped(config.Endpoint, compareMethod, s.handleCompare)
 	transport.HandleTyped(config.Endpoint, offerMethod, s.handleOffer)

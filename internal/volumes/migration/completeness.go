@@ -55,17 +55,9 @@ func (m *merger) removeCollectedRoots(ctx context.Context, manifest registry.Man
 func (m *merger) isRootStored(ctx context.Context, root block.Hash) (bool, error) {
 	_, err := m.Pool.Get(ctx, root, pool.GetOptions{AbsenceCheck: pool.AcceptAbsence})
 	if errors.Is(err, pool.ErrNotFound) {
-		return false, m.confirmAbsence(err)
+		return false, m.straysErr
 	}
 	return err == nil, err
-}
-
-// confirmAbsence returns nil if getErr, a pool.ErrNotFound, proves that no disk has the block.
-func (m *merger) confirmAbsence(getErr error) error {
-	if errors.Is(getErr, pool.ErrUnreadableDisk) {
-		return pool.ConvertIncompleteSearch(getErr)
-	}
-	return m.straysErr
 }
 
 // findIncompleteRoot returns a root of manifest that retains a block which this cluster and the sources of imports lack, or zero.
@@ -94,7 +86,7 @@ func (m *merger) findIncompleteRoot(ctx context.Context, manifest registry.Manif
 		checkBatch()
 		switch err := cmp.Or(context.Cause(ctx), walkErr); {
 		case errors.Is(err, pool.ErrNotFound):
-			return root, m.confirmAbsence(err)
+			return root, m.straysErr
 		case err != nil:
 			return block.Hash{}, err
 		}

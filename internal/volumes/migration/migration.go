@@ -64,7 +64,7 @@ type Config struct {
 	MeasurePool func(context.Context) PoolUsage
 	// CheckNoStrays fails while Pool may report a stored block as absent.
 	CheckNoStrays func(context.Context) error
-	// ListNodesWithUnreadableDisks returns the nodes that can cause pool.ErrUnreadableDisk.
+	// ListNodesWithUnreadableDisks returns the nodes for whose disks a get may wait.
 	ListNodesWithUnreadableDisks func(context.Context) []id.Node
 	// WaitUntilLossesAreChecked, if set, waits while Pool may have lost blocks that a hydration has pulled.
 	WaitUntilLossesAreChecked func(context.Context) error

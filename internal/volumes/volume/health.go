@@ -28,8 +28,8 @@ type Health struct {
 	MisdirectedLogs []string
 	// UnfinishedRestores describes each restore that has left its volumes at two instants, and a catalog restore that nodes have not reached.
 	UnfinishedRestores []error
-
-	volumes []catalog.Volume
+	// Records has all volumes, also the deleted ones.
+	Records []catalog.Volume
 }
 
 // Problem is a reason why the log of a volume is not healthy.
@@ -53,7 +53,7 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 	volumes, err := m.config.Catalog.ListVolumes(ctx)
 	members := m.config.Members.GetSnapshot()
 	health := Health{AttachmentCounts: map[id.Node]int{}, UsageByName: map[string]Usage{}, ClusterHold: state.Hold, UnfinishedRestores: checkRestorePlans(plans, volumes)}
-	health.volumes = volumes
+	health.Records = volumes
 	for _, volume := range volumes {
 		health.UsageByName[volume.Name] = m.getUsage(volume)
 		if volume.DeletedAt == 0 {

@@ -12,7 +12,7 @@ import (
 func (h *Health) ListStopObstacles(names []id.Node) []Problem {
 	isUnnamed := func(name id.Node) bool { return !slices.Contains(names, name) }
 	obstacles := slices.DeleteFunc(slices.Clone(h.Problems), func(problem Problem) bool { return !slices.ContainsFunc(problem.Nodes, isUnnamed) })
-	for _, volume := range h.volumes {
+	for _, volume := range h.Records {
 		if stopped := writelog.FindQuorumLoss(volume, names); stopped != nil {
 			obstacles = append(obstacles, Problem{Volume: volume.Name, Description: "a segment of its log would lose its quorum", Nodes: stopped})
 		}

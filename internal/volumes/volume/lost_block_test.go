@@ -2,7 +2,6 @@ package volume_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -100,7 +99,7 @@ func TestPartialWriteKeepsAPatchOnAnUnreadableDisk(t *testing.T) {
 	var getCount atomic.Int32
 	f.Pool.SetHooks(pooltest.Hooks{BeforeGet: func(_ context.Context, hash block.Hash, _ pool.GetOptions) error {
 		if hash == patchHash && getCount.Add(1) <= 4 { // An attempt to destage gets the patch twice.
-			return errors.Join(pool.ErrNotFound, pool.ErrUnreadableDisk)
+			return pool.ErrProbablyAbsent
 		}
 		return nil
 	}})

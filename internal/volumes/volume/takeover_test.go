@@ -48,7 +48,7 @@ func TestLogOfADeadWriterIsPublishedWithoutACommand(t *testing.T) {
 	require.Equal(t, target.attachment.Epoch, f.getRecord("data").Epoch)
 	health, err := f.manager.GetHealth(f.ctx)
 	require.NoError(t, err)
-	require.Equal(t, volume.Health{VolumeCount: 1, LogicalBytes: volumeBytes, AttachmentCounts: map[id.Node]int{"node0": 1}, UsageByName: health.UsageByName}, health)
+	require.Equal(t, volume.Health{VolumeCount: 1, LogicalBytes: volumeBytes, AttachmentCounts: map[id.Node]int{"node0": 1}, UsageByName: health.UsageByName, Records: health.Records}, health)
 	f.detachVolume("data")
 	f.attachVolume("data", 2).requireData(10, generateBlock(1))
 }

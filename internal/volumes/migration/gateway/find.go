@@ -70,8 +70,8 @@ func (g *Gateway) serveFind(ctx context.Context, peer string, request pullReques
 	}
 	// Only a get asks every holder. It comes last, because an earlier move may have ended since the count.
 	for _, hash := range candidates {
-		_, err := g.config.Pool.Get(ctx, hash, pool.GetOptions{IsBackground: true})
-		if err = pool.ConvertIncompleteSearch(err); errors.Is(err, pool.ErrNotFound) {
+		_, err := g.config.Pool.Get(ctx, hash, pool.GetOptions{IsBackground: true, AbsenceCheck: pool.AcceptAbsence})
+		if errors.Is(err, pool.ErrNotFound) {
 			absent = append(absent, hash)
 		} else if err != nil {
 			return nil, err

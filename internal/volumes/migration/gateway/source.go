@@ -61,7 +61,7 @@ func (g *Gateway) servePull(ctx context.Context, peer string, request pullReques
 func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []block.Hash, priority Priority) ([]block.Encoded, error) {
 	options := pool.GetOptions{IsBackground: priority != PriorityDemand, AbsenceCheck: pool.AcceptAbsence}
 	reply := make([]block.Encoded, len(hashes))
-	err := pool.ConvertIncompleteSearch(g.readEncoded(ctx, move, hashes, options, reply))
+	err := g.readEncoded(ctx, move, hashes, options, reply)
 	if errors.Is(err, pool.ErrNotFound) {
 		// One absent block ends a get, so the others are read separately.
 		err = nil
@@ -69,7 +69,7 @@ func (g *Gateway) readForPeer(ctx context.Context, move registry.Move, hashes []
 			if reply[index] != nil {
 				continue
 			}
-			if err = pool.ConvertIncompleteSearch(g.readEncoded(ctx, move, hashes[index:index+1], options, reply[index:])); errors.Is(err, pool.ErrNotFound) {
+			if err = g.readEncoded(ctx, move, hashes[index:index+1], options, reply[index:]); errors.Is(err, pool.ErrNotFound) {
 				err = nil
 			}
 		}

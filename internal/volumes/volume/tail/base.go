@@ -151,7 +151,7 @@ func (i Image) patchLostBases(ctx context.Context, bases []blockBase) (err error
 			continue
 		}
 		readError = base.readError
-		if base.state.patch, err = i.collectPatch(ctx, base); errors.Is(err, pool.ErrNotFound) && !errors.Is(err, pool.ErrUnreadableDisk) {
+		if base.state.patch, err = i.collectPatch(ctx, base); errors.Is(err, pool.ErrNotFound) {
 			base.state.patch, base.state.hasLostPatch, patchError = newPatch().addSources(base.sources), true, err
 		} else if err != nil {
 			return err

@@ -1,0 +1,16 @@
+# A zone whose nodes died a second apart stayed unhealthy after its repair
+
+Ten of 33 nodes were killed a second apart. No partition was degraded 150 s later, but the dead nodes stayed listed and the cluster unhealthy.
+
+**Cause.** Their down timeouts expire one by one, so each table replaces a dead holder by another node of that zone, which is dead too or about to be. A partition thus collected three holders that were down, and the owners never release those: they might have all copies of a block.
+
+**Fix.** They cannot, unless they were targets of one table. The table now records, for each suspended former holder, the holders that joined after it left, and a release waits only for three that were contemporaries. A release by the owners clears the partition's records, because a full owner may have counted holders of different tables.
+
+| Rejected | Why |
+| --- | --- |
+| Give no new slot to a node that is down | It does not help when the next node dies after it got the slot. |
+| Assume that a node which was down when it got a slot has no copy | "Down" is a hint. A node that is cut off from the catalog still confirms puts. |
+| Keep the history of tables in the owners' memory | One restart or skipped table would leave the partition stuck. |
+| A walk of all roots | It takes half a day at full size. |
+
+**Tests.** `TestZoneWhoseNodesDieOneAfterAnotherIsRepaired` never converges without the records. `TestSuccessiveHoldersWereNeverTargetsOfOneTable`.
