@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -165,4 +166,22 @@ func TestFindUserSeesLoopDeviceWhoseBackingPathIsNotVisible(t *testing.T) {
 	require.NoError(t, os.WriteFile("/"+stacked.Label, nil, 0o600))
 	defer func() { require.NoError(t, os.Remove("/"+stacked.Label)) }()
 	requireUser(t, s)
+}
+
+func TestFindUserNamesMountInOtherNamespace(t *testing.T) {
+	s, backend, mountPath := newTestSet(t), newTestBackend(), t.TempDir()
+	path, err := s.Attach(t.Context(), testKey, backend, block.SectorSize512)
+	require.NoError(t, err)
+	require.NoError(t, exec.CommandContext(t.Context(), testenv.RequireProgram(t, "mkfs.ext4"), "-q", path).Run())
+	// The shell unmounts when its input ends.
+	command := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-ec", `mount "$0" "$1"; echo; read -r line || umount "$1"`, path, mountPath)
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, command.Start()))
+	defer func() { require.NoError(t, errors.Join(input.Close(), command.Wait())) }()
+	require.NoError(t, getError(output.Read(make([]byte, 1))))
+
+	user, err := s.FindUser(t.Context(), testKey)
+	require.NoError(t, err)
+	require.Contains(t, user, fmt.Sprintf("is mounted at %s in the mount namespace of process %d (sh)", mountPath, command.Process.Pid))
 }

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -17,30 +15,14 @@ import (
 
 // arrivals are the volumes that claims may have to adopt, by NAMESPACE/NAME of the claim.
 type arrivals struct {
-	// startTime precedes the reads.
-	startTime time.Time
 	// moves have not been imported yet.
 	moves   map[string]*varvev1.Move
 	volumes map[string][]*varvev1.Volume
 }
 
-// arrivalLister lets concurrent calls share one listing of all volumes.
-type arrivalLister struct {
-	turn *semaphore.Weighted
-	last arrivals
-}
-
-// listArrivals returns a listing that has started after the call. The caller must not modify it.
+// listArrivals reads all volumes, so concurrent calls share it through s.arrivals.
 func (s *controllerService) listArrivals(ctx context.Context) (arrivals, error) {
-	callTime := time.Now()
-	if err := s.arrivals.turn.Acquire(ctx, 1); err != nil {
-		return arrivals{}, err
-	}
-	defer s.arrivals.turn.Release(1)
-	if s.arrivals.last.startTime.After(callTime) {
-		return s.arrivals.last, nil
-	}
-	result := arrivals{startTime: time.Now(), moves: map[string]*varvev1.Move{}, volumes: map[string][]*varvev1.Volume{}}
+	result := arrivals{moves: map[string]*varvev1.Move{}, volumes: map[string][]*varvev1.Volume{}}
 	// In this order, one of the listings has a volume that is imported between them.
 	moves, err := s.Cluster.ListAllMoves(ctx, &varvev1.ListMovesRequest{OmitProgress: true})
 	if err != nil {
@@ -61,7 +43,6 @@ func (s *controllerService) listArrivals(ctx context.Context) (arrivals, error) 
 			result.volumes[reference.String()] = append(result.volumes[reference.String()], volume)
 		}
 	}
-	s.arrivals.last = result
 	return result, nil
 }
 
@@ -70,7 +51,7 @@ func (s *controllerService) findVolumeToAdopt(ctx context.Context, request provi
 	if request.claimObject == nil || request.adoption == adoptNever {
 		return nil, nil
 	}
-	arrived, err := s.listArrivals(ctx)
+	arrived, err := s.arrivals.Read(ctx, s.listArrivals)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
+	"github.com/varve-storage/varve/internal/base/coalesce"
 	"github.com/varve-storage/varve/internal/base/paging"
 )
 
@@ -20,7 +21,7 @@ const pageTokenPrefix = "after:"
 type controllerService struct {
 	spec.UnimplementedControllerServer
 	*driver
-	arrivals arrivalLister
+	arrivals coalesce.Reader[arrivals]
 }
 
 func (s *controllerService) ControllerGetCapabilities(context.Context, *spec.ControllerGetCapabilitiesRequest) (*spec.ControllerGetCapabilitiesResponse, error) {

@@ -24,7 +24,6 @@ import (
 	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -93,7 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		tasks.Go(func() { service.releaseUnusedVolumes(ctx) })
 	}
 	if d.ServesController {
-		spec.RegisterControllerServer(server, &controllerService{driver: d, arrivals: arrivalLister{turn: semaphore.NewWeighted(1)}})
+		spec.RegisterControllerServer(server, &controllerService{driver: d})
 		if d.Kubernetes != nil {
 			tasks.Go(func() { d.runRollbacks(ctx) })
 			tasks.Go(func() { d.trackBindings(ctx) })

@@ -27,10 +27,14 @@ func Mount() (connection int, root *os.File, err error) {
 	if err != nil {
 		return -1, nil, fmt.Errorf("open /dev/fuse: %w", err)
 	}
+	timeoutSeconds, err := selectRequestTimeout(os.DirFS(sysctlDirectory)) // The open has loaded the module that has these settings.
+	if err != nil {
+		return -1, nil, errors.Join(err, unix.Close(connection))
+	}
 	if root, err = createDetachedMount(connection); err != nil {
 		return -1, nil, errors.Join(fmt.Errorf("mount FUSE: %w", err), unix.Close(connection))
 	}
-	if err := negotiateFeatures(connection); err != nil {
+	if err := negotiateFeatures(connection, timeoutSeconds); err != nil {
 		return -1, nil, errors.Join(err, root.Close(), unix.Close(connection))
 	}
 	return connection, root, nil

@@ -55,7 +55,7 @@ var (
 )
 
 // negotiateFeatures answers FUSE_INIT, which the kernel queues during the mount.
-func negotiateFeatures(connection int) error {
+func negotiateFeatures(connection int, timeoutSeconds uint16) error {
 	buffer := make([]byte, 8192) // FUSE_MIN_READ_BUFFER
 	length, err := unix.Read(connection, buffer)
 	if err != nil {
@@ -67,7 +67,8 @@ func negotiateFeatures(connection int) error {
 	}
 	return writeMessage(connection, request.Unique, 0, encodeMessage(&fuse.InitOut{
 		Major: protocolMajor, Minor: protocolMinor,
-		Flags:         fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_ASYNC_DIO | fuse.CAP_MAX_PAGES | fuse.CAP_WRITEBACK_CACHE,
+		Flags:  fuse.CAP_ASYNC_READ | fuse.CAP_BIG_WRITES | fuse.CAP_ASYNC_DIO | fuse.CAP_MAX_PAGES | fuse.CAP_WRITEBACK_CACHE | fuse.CAP_INIT_EXT,
+		Flags2: uint32(request.Flags64() & fuse.CAP_REQUEST_TIMEOUT >> 32), RequestTimeout: timeoutSeconds,
 		MaxBackground: maxRequestsInFlight, CongestionThreshold: maxRequestsInFlight,
 		MaxWrite: maxTransferSize, MaxPages: uint16(maxTransferSize / os.Getpagesize()),
 	}))

@@ -23,7 +23,7 @@ const (
 	operationReconnect operation = "reconnect"
 	operationDrain     operation = "drain"
 	operationResize    operation = "resize"
-	operationFindUser  operation = "inspect"
+	operationInspect   operation = "inspect"
 	operationReplay    operation = "replay"
 	operationRemove    operation = "remove"
 	// operationDeleteWhenClosed is for a removed loop device. The kernel does the same for an NBD device.
@@ -35,6 +35,8 @@ const (
 	operationQueryDisconnected operation = "query-disconnected"
 	// operationQueryBacking is for controlRequest.LoopPaths, and has no Device.
 	operationQueryBacking operation = "query-backing"
+	// operationScanMachine prints a machineScan. Its Device only names the caller in an error.
+	operationScanMachine operation = "scan-machine"
 )
 
 // controlRequest is the input of the child process, which is always the same binary as its parent.
@@ -44,7 +46,8 @@ type controlRequest struct {
 	SizeBytes  uint64
 	ReadOnly   bool
 	FileSystem FileSystem
-	LoopPaths  []string `json:",omitempty"`
+	LoopPaths  []string    `json:",omitempty"`
+	Stack      deviceStack `json:",omitzero"`
 }
 
 func (r controlRequest) formatArguments() []string {
@@ -96,11 +99,6 @@ func (d Device) CompleteSetup(ctx context.Context) error {
 func (d Device) RestoreResendInterval(ctx context.Context) error {
 	_, err := runChild(ctx, controlRequest{Device: d, Operation: operationSetResendInterval})
 	return err
-}
-
-// FindUser describes what uses the device. If nothing does, it writes back the device's page cache and returns "".
-func (d Device) FindUser(ctx context.Context) (string, error) {
-	return runChild(ctx, controlRequest{Device: d, Operation: operationFindUser})
 }
 
 // Remove disconnects the device, if it exists. Its name stays taken while it is open.
@@ -182,21 +180,23 @@ func RunControl(ctx context.Context, encodedRequest string, stdout io.Writer) er
 		return request.deleteLoopNodeWhenClosed(ctx)
 	case request.Operation == operationQueryBacking:
 		return queryBackingNumbers(request.LoopPaths, stdout)
+	case request.Operation == operationScanMachine:
+		scan, err := scanMachine(ctx)
+		return errors.Join(err, json.NewEncoder(stdout).Encode(scan))
 	case request.Operation == operationQueryDisconnected:
 		isDisconnected, err := request.queryDisconnected()
 		fmt.Fprint(stdout, isDisconnected)
 		return err
-	case isMissing && (request.Operation == operationRemove || request.Operation == operationFindUser):
+	case isMissing && (request.Operation == operationRemove || request.Operation == operationInspect):
 		return nil
 	case isMissing:
 		return fmt.Errorf("device has label %q, expected %q", request.readLabel(), request.Label)
-	case request.Operation == operationFindUser:
-		user, err := request.findUser(ctx)
+	case request.Operation == operationInspect:
+		result, err := request.inspectDevice(request.Stack)
 		if err != nil && !request.Exists() { // A concurrent detach has removed it.
 			return nil
 		}
-		fmt.Fprint(stdout, user)
-		return err
+		return errors.Join(err, json.NewEncoder(stdout).Encode(result))
 	case request.Operation == operationReplay:
 		output, err := request.replayJournal()
 		fmt.Fprint(stdout, output)

@@ -31,9 +31,9 @@ var ownBackingPathPattern = regexp.MustCompile(`^/varve\d+-[0-9a-f]{16}-`)
 // deviceStack is a device and the loop devices that are backed by it, directly or through each other.
 // A loop device holds its backing file in no process, and not exclusively.
 type deviceStack struct {
-	paths []string
-	// numbers also has those of all partitions.
-	numbers []uint64
+	Paths []string
+	// Numbers also has those of all partitions.
+	Numbers []uint64
 }
 
 // readBackingNumbers maps the path of each loop device to the number of its backing file, or to 0 if that is no block device.
@@ -106,24 +106,23 @@ func waitWithTimeout(wait func()) {
 	<-ctx.Done()
 }
 
-func (d Device) readStack(ctx context.Context) (stack deviceStack, _ error) {
-	backingNumbers, err := readBackingNumbers(ctx)
-	stack.paths = []string{d.GetPath()}
-	for index := 0; index < len(stack.paths); index++ {
-		partitionPaths, _ := filepath.Glob(stack.paths[index] + "p*") // The pattern is valid.
-		for _, path := range append(partitionPaths, stack.paths[index]) {
+// buildStack takes the result of readBackingNumbers.
+func (d Device) buildStack(backingNumbers map[string]uint64) deviceStack {
+	stack := deviceStack{Paths: []string{d.GetPath()}}
+	for index := 0; index < len(stack.Paths); index++ {
+		partitionPaths, _ := filepath.Glob(stack.Paths[index] + "p*") // The pattern is valid.
+		for _, path := range append(partitionPaths, stack.Paths[index]) {
 			if number := readDeviceNumber(path); number != 0 {
-				stack.numbers = append(stack.numbers, number)
+				stack.Numbers = append(stack.Numbers, number)
 			}
 		}
 		for loopPath, number := range backingNumbers {
-			if slices.Contains(stack.numbers, number) {
-				stack.paths = append(stack.paths, loopPath)
-				delete(backingNumbers, loopPath)
+			if slices.Contains(stack.Numbers, number) && !slices.Contains(stack.Paths, loopPath) {
+				stack.Paths = append(stack.Paths, loopPath)
 			}
 		}
 	}
-	return stack, err
+	return stack
 }
 
 // readCachedDeviceNumber is readDeviceNumber for an open file's path, whose lookup must not wait for a file server.
@@ -148,7 +147,7 @@ func readCachedDeviceNumber(path string) uint64 {
 
 // isClaimed reports whether a device of the stack is mounted in any namespace, or open exclusively.
 func (s deviceStack) isClaimed() (bool, error) {
-	for index, path := range s.paths {
+	for index, path := range s.Paths {
 		err := useDescriptor(path, os.O_RDONLY|unix.O_EXCL, func(int) error { return nil })
 		if errors.Is(err, unix.EBUSY) {
 			return true, nil

@@ -2,33 +2,101 @@ package kernel
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/varve-storage/varve/internal/base/coalesce"
 )
 
-var udevProcessNames = []string{"systemd-udevd", "(udev-worker)", "udevd"}
+// rescanDelay is the duration of a write-back from which the search for users is repeated after it.
+const rescanDelay = 100 * time.Millisecond
 
-// findUser sees mounts in all namespaces, but open files only in this PID namespace. A loop device
-// on the device counts only if it has a user, because the kubelet keeps one on each raw block volume.
-func (d Device) findUser(ctx context.Context) (user string, err error) {
-	stack, err := d.readStack(ctx)
-	if err != nil {
-		return "", err
-	}
+// machineScan is the part of the search for users that is the same for all devices.
+type machineScan struct {
+	// BackingNumbers is the result of readBackingNumbers, and OpenDevices that of listOpenDevices.
+	BackingNumbers map[string]uint64
+	OpenDevices    map[uint64]string
+}
+
+// machineScans lets the detaches of a drain share their walks over all processes.
+var machineScans coalesce.Reader[machineScan]
+
+// inspection is the output of operationInspect.
+type inspection struct {
+	User string
+	// HasWaited means that the write-back took at least rescanDelay.
+	HasWaited bool
+}
+
+// FindUser describes what uses the device. If nothing does, it writes back the device's page cache and returns "".
+// It sees mounts in all namespaces, but open files only in this PID namespace. A loop device on the
+// device counts only if it has a user, because the kubelet keeps one on each raw block volume.
+func (d Device) FindUser(ctx context.Context) (string, error) {
 	// This precedes the open, which waits while the resize of a loop device does.
-	if user, err = d.findVisibleUser(stack); user != "" || err != nil {
+	stack, user, err := d.findVisibleUser(ctx)
+	if user != "" || err != nil {
 		return user, err
 	}
+	result, err := queryChild[inspection](ctx, controlRequest{Device: d, Operation: operationInspect, Stack: stack})
+	if err == nil && result.User == "" && result.HasWaited {
+		_, result.User, err = d.findVisibleUser(ctx)
+	}
+	return result.User, err
+}
+
+// findVisibleUser searches the mounts and processes of this process's namespaces. It does not open the device.
+func (d Device) findVisibleUser(ctx context.Context) (stack deviceStack, user string, _ error) {
+	if !d.Exists() {
+		return stack, "", nil
+	}
+	mounts, _ := procfs.GetMounts() // The exclusive open finds a mount too.
+	if path := d.buildStack(nil).findMount(mounts); path != "" {
+		return stack, "mounted at " + path, nil
+	}
+	scan, err := machineScans.Read(ctx, func(ctx context.Context) (machineScan, error) {
+		return queryChild[machineScan](ctx, controlRequest{Device: d, Operation: operationScanMachine})
+	})
+	stack = d.buildStack(scan.BackingNumbers)
+	if path := stack.findMount(mounts); path != "" {
+		return stack, "mounted at " + path, nil
+	}
+	// A program can reach the device under any path, such as a bind mount or a container's own device file.
+	for _, number := range stack.Numbers {
+		if process := scan.OpenDevices[number]; process != "" {
+			return stack, "open in " + process, nil
+		}
+	}
+	return stack, "", err
+}
+
+func queryChild[Result any](ctx context.Context, request controlRequest) (result Result, _ error) {
+	output, err := runChild(ctx, request)
+	if err == nil && output != "" {
+		err = json.Unmarshal([]byte(output), &result)
+	}
+	return result, err
+}
+
+func scanMachine(ctx context.Context) (machineScan, error) {
+	backingNumbers, backingErr := readBackingNumbers(ctx)
+	openDevices, err := listOpenDevices()
+	return machineScan{BackingNumbers: backingNumbers, OpenDevices: openDevices}, errors.Join(backingErr, err)
+}
+
+// inspectDevice looks for an exclusive user of stack, and otherwise writes back the device's page cache.
+func (d Device) inspectDevice(stack deviceStack) (result inspection, _ error) {
+	start := time.Now()
 	// This descriptor keeps the close of an exclusive one from being the last, which would wait for the write-back.
-	err = useDescriptor(d.GetPath(), os.O_RDONLY, func(descriptor int) (err error) {
+	err := useDescriptor(d.GetPath(), os.O_RDONLY, func(descriptor int) error {
 		if isClaimed, err := stack.isClaimed(); isClaimed {
-			user = "mounted or opened exclusively"
+			result.User = stack.describeClaim()
 			return nil
 		} else if err != nil {
 			return err
@@ -37,77 +105,41 @@ func (d Device) findUser(ctx context.Context) (user string, err error) {
 		if err := unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT); err != nil {
 			return fmt.Errorf("write back the page cache: %w", err)
 		}
-		if stack, err = d.readStack(ctx); err == nil {
-			user, err = d.findVisibleUser(stack)
-		}
-		return err
+		result.HasWaited = time.Since(start) >= rescanDelay
+		return nil
 	})
-	return user, err
+	return result, err
 }
 
-// findVisibleUser searches the mounts and processes of this process's namespaces. It does not open the device.
-func (d Device) findVisibleUser(stack deviceStack) (string, error) {
-	// A program can reach the device under any path, such as a bind mount or a container's own device file.
-	deviceNumbers := stack.numbers
-	mounts, _ := procfs.GetMounts() // The exclusive open finds a mount too.
+// findMount returns the first mount point of a device of the stack, or "".
+func (s deviceStack) findMount(mounts []*procfs.MountInfo) string {
+	var numbers []string
+	for _, number := range s.Numbers {
+		numbers = append(numbers, fmt.Sprintf("%d:%d", unix.Major(number), unix.Minor(number)))
+	}
 	for _, mount := range mounts {
-		if slices.ContainsFunc(deviceNumbers, func(number uint64) bool {
-			return mount.MajorMinorVer == fmt.Sprintf("%d:%d", unix.Major(number), unix.Minor(number))
-		}) || mount.Source == d.GetPath() {
-			return "mounted at " + mount.MountPoint, nil
+		if slices.Contains(numbers, mount.MajorMinorVer) || mount.Source == s.Paths[0] {
+			return mount.MountPoint
 		}
 	}
-	processes, err := procfs.AllProcs()
+	return ""
+}
+
+// describeClaim names a mount in another mount namespace, if a visible process is in that one.
+func (s deviceStack) describeClaim() string {
+	processes, _ := procfs.AllProcs() // They only improve the message.
+	isVisited := map[string]bool{}
 	for _, process := range processes {
-		thread, paths := listOpenFiles(process)
-		if slices.ContainsFunc(paths, func(path string) bool { return slices.Contains(deviceNumbers, readDeviceNumber(path)) }) && isWorkload(thread) {
-			name, _ := process.Comm() // The name only improves the message.
-			return fmt.Sprintf("open in process %d (%s)", process.PID, name), nil
-		}
-	}
-	return "", err
-}
-
-// readDeviceNumber returns 0 unless path is a block device. It uses cached attributes, because the file's server may hang.
-func readDeviceNumber(path string) uint64 {
-	var attributes unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &attributes) != nil || attributes.Mode&unix.S_IFMT != unix.S_IFBLK {
-		return 0
-	}
-	return unix.Mkdev(attributes.Rdev_major, attributes.Rdev_minor)
-}
-
-// listOpenFiles returns the links in /proc to the open and mapped files of process. They belong to its first thread that has
-// any, because the main thread may have exited. A process that has exited or cannot be inspected yields none.
-func listOpenFiles(process procfs.Proc) (thread procfs.Proc, paths []string) {
-	threads, _ := procfs.AllThreads(process.PID)
-	for _, listed := range threads {
-		thread, err := procfs.NewProc(listed.PID)
-		if err != nil {
+		namespace, err := os.Readlink(fmt.Sprintf("%s/%d/ns/mnt", procfs.DefaultMountPoint, process.PID))
+		if err != nil || isVisited[namespace] {
 			continue
 		}
-		directory := filepath.Join(procfs.DefaultMountPoint, strconv.Itoa(thread.PID))
-		descriptors, _ := thread.FileDescriptors()
-		for _, descriptor := range descriptors {
-			paths = append(paths, fmt.Sprintf("%s/fd/%d", directory, descriptor))
+		mounts, err := process.MountInfo()
+		if path := s.findMount(mounts); path != "" {
+			return fmt.Sprintf("mounted at %s in the mount namespace of %s (`nsenter --mount --target %d` enters it)", path, describeProcess(process), process.PID)
 		}
-		mappings, _ := thread.ProcMaps()
-		for index, mapping := range mappings {
-			if mapping.Inode != 0 && (index == 0 || mapping.Inode != mappings[index-1].Inode || mapping.Dev != mappings[index-1].Dev) {
-				paths = append(paths, fmt.Sprintf("%s/map_files/%x-%x", directory, mapping.StartAddr, mapping.EndAddr))
-			}
-		}
-		if len(paths) > 0 {
-			return thread, paths
-		}
+		isVisited[namespace] = err == nil
 	}
-	return process, nil
-}
-
-// isWorkload excludes udev, which probes a device briefly after each change, and the child processes of runChild.
-func isWorkload(thread procfs.Proc) bool {
-	name, err := thread.Comm()
-	arguments, _ := thread.CmdLine()
-	isControl := len(arguments) == 4 && arguments[1] == "device" && arguments[2] == "control"
-	return err == nil && len(arguments) > 0 && !isControl && !slices.Contains(udevProcessNames, name)
+	return "mounted or opened exclusively where the node cannot see it, as by device-mapper, a process of another PID namespace, " +
+		"a lazy unmount, or a file system that was unmounted while frozen"
 }
