@@ -43,7 +43,7 @@ Writeback throttling halves the depth of buffered writes while no read is faster
 had kept it, which was wrong: its reads were below the target. Both drivers now get no throttling and the scheduler `none`. For kernel NBD that is inferred from the loop device.
 
 The loop driver sends one discard at a time and nothing else meanwhile, so I expected the mount option `discard` to stall commits. After the deletion of 500 scattered files, the longest
-commit was 18 to 22 ms on ext4 (20 to 26 without the option), and 27 to 47 ms on XFS (16 to 27). The option stays.
+commit was 18 to 22 ms on ext4 (20 to 26 without the option), and 27 to 47 ms on XFS (16 to 27). The option stays. (Reversed for XFS by [the stall of 10,000 discards](bugs/xfs-discard-stalls-commits.md).)
 
 A volatile write cache was not tried. It could overlap the steps of an `fsync`, but restores and reads are promised for every completed write.
 

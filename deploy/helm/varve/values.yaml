@@ -74,7 +74,7 @@ storageClasses:
     # sectorSize: 4096
     reclaimPolicy: Delete
     isDefault: false
-    # Without discard, deleted files keep their blocks in the pool.
+    # Without discard, deleted files keep their blocks in the pool. For XFS, the driver trims instead of passing it to the kernel.
     mountOptions: [discard]
 
 # Snapshots need the VolumeSnapshot CRDs and the snapshot controller. They are on if the CRDs are installed.

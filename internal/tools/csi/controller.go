@@ -61,7 +61,8 @@ func (s *controllerService) DeleteVolume(ctx context.Context, request *spec.Dele
 }
 
 func (s *controllerService) ControllerExpandVolume(ctx context.Context, request *spec.ControllerExpandVolumeRequest) (*spec.ControllerExpandVolumeResponse, error) {
-	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireField("capacity_range", request.CapacityRange)); err != nil {
+	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireField("capacity_range", request.CapacityRange),
+		s.checkOptionalCapability(request.VolumeCapability)); err != nil {
 		return nil, err
 	}
 	volume, err := s.getVolume(ctx, request.VolumeId)
@@ -93,11 +94,16 @@ func (s *controllerService) ValidateVolumeCapabilities(
 	if err := cmp.Or(requireField("volume_id", request.VolumeId), requireField("volume_capabilities", len(request.VolumeCapabilities))); err != nil {
 		return nil, err
 	}
-	if _, err := s.getVolume(ctx, request.VolumeId); err != nil {
+	volume, err := s.getVolume(ctx, request.VolumeId)
+	if err != nil {
 		return nil, err
 	}
 	for _, capability := range request.VolumeCapabilities {
-		if _, err := s.parseCapability(capability, codes.FailedPrecondition); status.Code(err) == codes.FailedPrecondition {
+		filesystem, err := s.parseCapability(capability, codes.FailedPrecondition)
+		if minBytes := filesystemProfiles[filesystem].minSizeBytes; volume.SizeBytes < minBytes {
+			err = status.Errorf(codes.FailedPrecondition, "%s needs %d bytes, and volume %q has %d", filesystem, minBytes, volume.Name, volume.SizeBytes)
+		}
+		if status.Code(err) == codes.FailedPrecondition {
 			return &spec.ValidateVolumeCapabilitiesResponse{Message: status.Convert(err).Message()}, nil
 		} else if err != nil {
 			return nil, err

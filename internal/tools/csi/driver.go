@@ -24,6 +24,7 @@ import (
 	"time"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -87,7 +88,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	server := grpc.NewServer(grpc.UnaryInterceptor(d.logCall))
 	spec.RegisterIdentityServer(server, &identityService{driver: d})
 	if d.Node != "" {
-		service := &nodeService{driver: d, mounter: mount.NewWithoutSystemd(""), lifetime: ctx}
+		service := &nodeService{driver: d, mounter: mount.NewWithoutSystemd(""), lifetime: ctx, trimLimiter: rate.NewLimiter(maxTrimBatchRate, 1)}
+		service.resumeTrimming()
 		spec.RegisterNodeServer(server, service)
 		tasks.Go(func() { service.releaseUnusedVolumes(ctx) })
 	}
@@ -124,26 +126,29 @@ func (d *driver) logCall(ctx context.Context, request any, info *grpc.UnaryServe
 	return nil, client.AddClusterToStatus(err, d.ClusterName)
 }
 
-// lockKey fails if another call for key is in progress, as after a timeout of the caller. It
-// waits for a release, because the caller has not started that and does not expect it.
-func (d *driver) lockKey(key string) (unlock func(), err error) {
-	if holder, isBusy := d.busyKeys.Load(key); isBusy && holder.(keyHolder).isRelease {
+// lockKey fails if another call for key is in progress, as after a timeout of the caller.
+func (d *driver) lockKey(key string) (unlock func(), err error) { return d.lockKeyAs(key, false) }
+
+// lockKeyAs is lockKey for a holder with isAwaited.
+func (d *driver) lockKeyAs(key string, isAwaited bool) (unlock func(), err error) {
+	if holder, isBusy := d.busyKeys.Load(key); isBusy && holder.(keyHolder).isAwaited {
 		select {
 		case <-holder.(keyHolder).done:
 		case <-time.After(cleanupTimeout):
 		}
 	}
-	return d.tryLockKey(key, false)
+	return d.tryLockKey(key, isAwaited)
 }
 
 // keyHolder is a value of driver.busyKeys.
 type keyHolder struct {
-	isRelease bool
+	// isAwaited makes lockKey wait, because its caller does not expect this holder: a release, or an attempt to grow.
+	isAwaited bool
 	done      chan struct{}
 }
 
-func (d *driver) tryLockKey(key string, isRelease bool) (unlock func(), err error) {
-	holder := keyHolder{isRelease: isRelease, done: make(chan struct{})}
+func (d *driver) tryLockKey(key string, isAwaited bool) (unlock func(), err error) {
+	holder := keyHolder{isAwaited: isAwaited, done: make(chan struct{})}
 	if _, isBusy := d.busyKeys.LoadOrStore(key, holder); isBusy {
 		return nil, status.Errorf(codes.Aborted, "another operation on %q is in progress", key)
 	}

@@ -60,7 +60,7 @@ var errNeedsCheck = errors.New("ext4 has recorded an error, as on a full pool, a
 // growToDevice grows a mounted file system, if it is smaller than its device.
 func (f Filesystem) growToDevice(ctx context.Context, devicePath, mountPath string) error {
 	if f == xfs {
-		if err := waitUntilXFSCanGrow(ctx, devicePath, mountPath); err != nil {
+		if err := checkXFSCanGrow(devicePath, mountPath); err != nil {
 			return err
 		}
 		return runProgram(ctx, "xfs_growfs", "-d", mountPath)

@@ -8,15 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
-// failureProbeTimeout bounds the wait of hasFailed for a file system that is frozen or waits for its device.
-const failureProbeTimeout = 5 * time.Second
+// probeTimeout bounds a call to a file system that may be frozen or wait for its device.
+const probeTimeout = 5 * time.Second
 
 // getStagedPath returns the mount point in a staging directory. The driver owns it, because only
 // removing a mount point ends the copies of a mount in the private namespaces of containers.
@@ -30,6 +29,8 @@ type volumeMount struct {
 	devicePath   string
 	deviceNumber uint64
 	isReadOnly   bool
+	// restrictions has values of restrictionFlags.
+	restrictions uint64
 	// hasReadOnlySuperblock is true if the kernel has made the superblock read-only, as it does after an error.
 	hasReadOnlySuperblock bool
 	// otherPaths are the other mount points of the same source.
@@ -46,21 +47,15 @@ func (m *volumeMount) hasFailed() bool {
 	if m.hasReadOnlySuperblock {
 		return true
 	}
-	result := make(chan error, 1)
-	go func() {
+	err := callWithTimeout(func() error { // A failed file system answers without I/O.
 		const attribute = "trusted.varve.probe"
 		_, err := unix.Getxattr(m.path, attribute, nil)
 		if len(m.otherPaths) == 0 {
 			err = unix.Removexattr(m.path, attribute)
 		}
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS)
-	case <-time.After(failureProbeTimeout): // A failed file system answers without I/O.
-		return false
-	}
+		return err
+	})
+	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EROFS)
 }
 
 type mountTable []*mountinfo.Info
@@ -89,10 +84,11 @@ func (table mountTable) findMount(path string) (*volumeMount, error) {
 		return nil, nil
 	}
 	entry := table[index]
+	flags, superblockFlags := splitMountFlags(entry.Options), splitMountFlags(entry.VFSOptions)
 	found := &volumeMount{
 		path: path, filesystem: Filesystem(entry.FSType), devicePath: entry.Source,
-		deviceNumber: unix.Mkdev(uint32(entry.Major), uint32(entry.Minor)), isReadOnly: hasReadOnlyOption(entry.Options),
-		hasReadOnlySuperblock: hasReadOnlyOption(entry.VFSOptions) || slices.Contains(strings.Split(entry.VFSOptions, ","), "emergency_ro"),
+		deviceNumber: unix.Mkdev(uint32(entry.Major), uint32(entry.Minor)), isReadOnly: flags.isReadOnly(), restrictions: flags.getRestrictions(),
+		hasReadOnlySuperblock: superblockFlags.isReadOnly() || slices.Contains(superblockFlags, "emergency_ro"),
 	}
 	for _, other := range table {
 		if other.Mountpoint != path && other.Major == entry.Major && other.Minor == entry.Minor && other.Root == entry.Root {
@@ -107,12 +103,8 @@ func (table mountTable) findMount(path string) (*volumeMount, error) {
 	return found, err
 }
 
-func hasReadOnlyOption(options ...string) bool {
-	return slices.Contains(strings.Split(strings.Join(options, ","), ","), "ro")
-}
-
-// createBindMount sets the read-only flag before it attaches the mount, because a remount does not propagate to other namespaces.
-func createBindMount(sourcePath, targetPath string, filesystem Filesystem, isReadOnly bool) error {
+// createBindMount sets restrictions before it attaches the mount, because a remount does not propagate to other namespaces.
+func createBindMount(sourcePath, targetPath string, filesystem Filesystem, restrictions uint64) error {
 	if err := createMountPoint(targetPath, filesystem); err != nil {
 		return err
 	}
@@ -120,8 +112,8 @@ func createBindMount(sourcePath, targetPath string, filesystem Filesystem, isRea
 	if err != nil {
 		return &fs.PathError{Op: "open_tree", Path: sourcePath, Err: err}
 	}
-	if isReadOnly {
-		err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})
+	if restrictions != 0 {
+		err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: restrictions})
 	}
 	if err == nil {
 		err = unix.MoveMount(tree, "", unix.AT_FDCWD, targetPath, unix.MOVE_MOUNT_F_EMPTY_PATH)
@@ -136,12 +128,55 @@ func createBindMount(sourcePath, targetPath string, filesystem Filesystem, isRea
 func (s *nodeService) removeMount(path string) error {
 	mounted, err := findMount(path)
 	if mounted != nil {
+		s.thawIfLastUser(mounted)
+	}
+	s.stopTrimming(path)
+	if mounted != nil {
 		err = s.mounter.Unmount(mounted.path)
 	}
 	if err != nil {
 		return err
 	}
 	return ignoreNotExist(os.Remove(path))
+}
+
+// thawIfLastUser ends a freeze that a workload has left, unless another target still has the file system. The freeze would
+// block the next workload. After the last unmount it would keep the device busy, with no path left to end it.
+func (s *nodeService) thawIfLastUser(mounted *volumeMount) {
+	if mounted.filesystem == rawBlock || len(mounted.otherPaths) > 1 {
+		return
+	}
+	// The staged mount is used if there is one, so that a call that waits does not keep a target busy.
+	path := mounted.path
+	if len(mounted.otherPaths) == 1 {
+		if path = mounted.otherPaths[0]; path != getStagedPath(filepath.Dir(path)) {
+			return
+		}
+	}
+	err := callWithTimeout(func() error {
+		directory, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(callIoctl(directory, ioctlThaw, nil), directory.Close())
+	})
+	if err == nil {
+		s.Logger.Warn("thawed a file system that a workload left frozen", "path", path)
+	} else if !errors.Is(err, unix.EINVAL) { // It is not frozen.
+		s.Logger.Debug("cannot check whether a file system is frozen", "path", path, "error", err)
+	}
+}
+
+// callWithTimeout leaves call running after probeTimeout.
+func callWithTimeout(call func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(probeTimeout):
+		return os.ErrDeadlineExceeded
+	}
 }
 
 // createMountPoint creates a directory, or an empty file for a raw block device.

@@ -3,13 +3,18 @@ package csi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"k8s.io/mount-utils"
+
+	"github.com/varve-storage/varve/internal/base/retry"
 )
 
 type nodeService struct {
@@ -18,6 +23,9 @@ type nodeService struct {
 	mounter mount.Interface
 	// lifetime ends when the driver stops.
 	lifetime context.Context
+	// trimTasks has a trimTask for each staged path that is trimmed. They share trimLimiter.
+	trimTasks   sync.Map
+	trimLimiter *rate.Limiter
 }
 
 func (s *nodeService) NodeGetInfo(context.Context, *spec.NodeGetInfoRequest) (*spec.NodeGetInfoResponse, error) {
@@ -39,8 +47,8 @@ func (s *nodeService) NodeGetCapabilities(context.Context, *spec.NodeGetCapabili
 	return response, nil
 }
 
-func (s *nodeService) NodeGetVolumeStats(_ context.Context, request *spec.NodeGetVolumeStatsRequest) (*spec.NodeGetVolumeStatsResponse, error) {
-	mounted, err := requireMount(request.VolumeId, request.VolumePath)
+func (s *nodeService) NodeGetVolumeStats(ctx context.Context, request *spec.NodeGetVolumeStatsRequest) (*spec.NodeGetVolumeStatsResponse, error) {
+	mounted, err := s.requireMount(ctx, request.VolumeId, request.VolumePath)
 	if err != nil {
 		return nil, err
 	}
@@ -62,13 +70,31 @@ func (s *nodeService) NodeGetVolumeStats(_ context.Context, request *spec.NodeGe
 }
 
 // NodeExpandVolume grows the file system. The device has grown in ControllerExpandVolume.
-func (s *nodeService) NodeExpandVolume(_ context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
-	unlock, err := s.lockKey(request.VolumeId)
+// While XFS cannot grow yet, the call waits without the volume's lock.
+func (s *nodeService) NodeExpandVolume(ctx context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
+	if err := s.checkOptionalCapability(request.VolumeCapability); err != nil {
+		return nil, err
+	}
+	for isRetry := false; ; isRetry = true {
+		response, err := s.expandFilesystem(ctx, request)
+		switch {
+		case errors.Is(err, errNeedsCheck):
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		case !errors.Is(err, errGrowthPending) && (!isRetry || status.Code(err) != codes.Aborted):
+			return response, err
+		case retry.Sleep(ctx, pollInterval) != nil, s.lifetime.Err() != nil:
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
+}
+
+func (s *nodeService) expandFilesystem(ctx context.Context, request *spec.NodeExpandVolumeRequest) (*spec.NodeExpandVolumeResponse, error) {
+	unlock, err := s.lockKeyAs(request.VolumeId, true)
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	mounted, err := requireMount(request.VolumeId, request.VolumePath)
+	mounted, err := s.requireMount(ctx, request.VolumeId, request.VolumePath)
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +116,8 @@ func (s *nodeService) NodeExpandVolume(_ context.Context, request *spec.NodeExpa
 	return &spec.NodeExpandVolumeResponse{CapacityBytes: sizeBytes}, err
 }
 
-// requireMount returns the mount at volumePath, which is a target path or a staging path.
-func requireMount(volumeID, volumePath string) (*volumeMount, error) {
+// requireMount returns the mount of a volume at volumePath, which is a target path or a staging path.
+func (s *nodeService) requireMount(ctx context.Context, volumeID, volumePath string) (*volumeMount, error) {
 	if err := cmp.Or(requireField("volume_id", volumeID), requireField("volume_path", volumePath)); err != nil {
 		return nil, err
 	}
@@ -99,8 +125,23 @@ func requireMount(volumeID, volumePath string) (*volumeMount, error) {
 	if err == nil && mounted == nil {
 		mounted, err = findMount(getStagedPath(volumePath))
 	}
-	if err == nil && mounted == nil {
-		err = status.Errorf(codes.NotFound, "volume %q is not mounted at volume_path %s", volumeID, volumePath)
+	isOwner := false
+	if err == nil && mounted != nil {
+		isOwner, err = s.ownsMount(ctx, volumeID, mounted)
+	}
+	if err == nil && !isOwner {
+		err = status.Errorf(codes.NotFound, "volume %.300q is not mounted at volume_path %s", volumeID, volumePath)
 	}
 	return mounted, err
+}
+
+// ownsMount asks the cluster only about a volume without a record, as release 0.1.0 has staged it.
+func (s *nodeService) ownsMount(ctx context.Context, volumeID string, mounted *volumeMount) (bool, error) {
+	record, err := s.loadStagingRecord(volumeID)
+	if err != nil {
+		volume, err := s.getVolume(ctx, volumeID)
+		return volume.GetAttachedNode() == string(s.Node), err
+	}
+	staged, err := findMount(getStagedPath(record.StagingDirectory))
+	return staged != nil && staged.deviceNumber == mounted.deviceNumber, err
 }

@@ -114,7 +114,7 @@ func (s *controllerService) provisionVolume(ctx context.Context, request provisi
 }
 
 func checkCompatible(existing *varvev1.Volume, request provisionRequest) error {
-	isCompatible := isInRange(existing.SizeBytes, request.capacity) &&
+	isCompatible := isInRange(existing.SizeBytes, request.capacity) && (request.source != nil || existing.SizeBytes >= request.minSizeBytes) &&
 		(request.retention == nil || request.retention.AsDuration() == existing.Retention.AsDuration())
 	// A copy keeps the sector size of its source, and release 0.1.0 reports none.
 	sectorSize := cmp.Or(block.SectorSize(existing.SectorSize), block.SectorSize4096)

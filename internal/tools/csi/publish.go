@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	spec "github.com/container-storage-interface/spec/lib/go/csi"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -25,7 +26,7 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *spec.NodeP
 		return nil, err
 	}
 	defer unlock()
-	staged, err := findStagedMount(request, filesystem)
+	staged, err := s.findStagedMount(ctx, request, filesystem)
 	if err != nil {
 		return nil, err
 	}
@@ -33,13 +34,19 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *spec.NodeP
 }
 
 // findStagedMount returns nil for a volume that was staged and that the driver has since unmounted by itself.
-func findStagedMount(request *spec.NodePublishVolumeRequest, filesystem Filesystem) (*volumeMount, error) {
+func (s *nodeService) findStagedMount(ctx context.Context, request *spec.NodePublishVolumeRequest, filesystem Filesystem) (*volumeMount, error) {
 	staged, err := findMount(getStagedPath(request.StagingTargetPath))
 	if err != nil || staged != nil && staged.filesystem == filesystem {
 		return staged, err
 	}
 	if _, err := os.Stat(getRestageMarkerPath(request.StagingTargetPath)); err == nil && staged == nil {
 		return nil, nil
+	}
+	if published, _ := findMount(request.TargetPath); published != nil && published.filesystem != filesystem {
+		return nil, status.Errorf(codes.AlreadyExists, "target_path %s is a mount with another volume_capability", request.TargetPath)
+	}
+	if _, err := s.getVolume(ctx, request.VolumeId); status.Code(err) == codes.NotFound && request.StagingTargetPath != "" {
+		return nil, err
 	}
 	return nil, status.Errorf(codes.FailedPrecondition, "volume %q is not staged with this volume_capability at staging_target_path %q",
 		request.VolumeId, request.StagingTargetPath)
@@ -61,20 +68,23 @@ func (s *nodeService) publishVolume(ctx context.Context, request *spec.NodePubli
 		return err
 	}
 	mode := request.VolumeCapability.AccessMode.Mode
-	isReadOnly := request.Readonly || staged.isReadOnly || mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY
+	restrictions := staged.restrictions | getMountFlags(request.VolumeCapability).getRestrictions()
+	if request.Readonly || mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_READER_ONLY {
+		restrictions |= unix.MOUNT_ATTR_RDONLY
+	}
 	switch {
 	case published != nil && published.deviceNumber != staged.deviceNumber:
 		if err := s.removeMount(request.TargetPath); err != nil {
 			return err
 		}
-	case published != nil && published.isReadOnly != isReadOnly:
-		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount with another read-only mode", request.TargetPath)
+	case published != nil && published.restrictions != restrictions:
+		return status.Errorf(codes.AlreadyExists, "target_path %s is a mount with another read-only mode or other mount_flags", request.TargetPath)
 	case published != nil:
 		return nil
 	case mode == spec.VolumeCapability_AccessMode_SINGLE_NODE_SINGLE_WRITER && len(staged.otherPaths) > 0:
 		return status.Errorf(codes.FailedPrecondition, "volume %q has access mode %s and is published at another path", request.VolumeId, mode)
 	}
-	return createBindMount(staged.path, request.TargetPath, filesystem, isReadOnly)
+	return createBindMount(staged.path, request.TargetPath, filesystem, restrictions)
 }
 
 // restageIfStale returns a staged mount of the volume's present device. The kubelet starts a new pod
@@ -107,7 +117,7 @@ func (s *nodeService) restageVolume(ctx context.Context, request *spec.NodePubli
 	if err != nil {
 		return nil, err
 	}
-	return requireMount(request.VolumeId, getStagedPath(request.StagingTargetPath))
+	return s.requireMount(ctx, request.VolumeId, getStagedPath(request.StagingTargetPath))
 }
 
 // isMountCurrent reports whether staged, which may be nil, has the device of this node's attachment.

@@ -26,6 +26,9 @@ const (
 type stagingRecord struct {
 	StagingDirectory string    `json:"staging_directory"`
 	ReleaseAfter     time.Time `json:"release_after"`
+	// FlagsDigest and IsTrimmed describe the mount flags of the last mount. A driver before 0.3.0 sets neither.
+	FlagsDigest string `json:"flags_digest,omitempty"`
+	IsTrimmed   bool   `json:"is_trimmed,omitempty"`
 }
 
 // getRestageMarkerPath returns the file that exists while the orchestrator counts a volume as
@@ -43,7 +46,15 @@ func removeRestageMarker(stagingDirectory string) error {
 }
 
 func (s *nodeService) saveStagingRecord(volumeID, stagingDirectory string, releaseDelay time.Duration) error {
-	content, err := json.Marshal(stagingRecord{StagingDirectory: stagingDirectory, ReleaseAfter: time.Now().Add(releaseDelay)})
+	return s.updateStagingRecord(volumeID, func(record *stagingRecord) {
+		record.StagingDirectory, record.ReleaseAfter = stagingDirectory, time.Now().Add(releaseDelay)
+	})
+}
+
+func (s *nodeService) updateStagingRecord(volumeID string, mutate func(*stagingRecord)) error {
+	record, _ := s.loadStagingRecord(volumeID) // A missing or damaged record is replaced.
+	mutate(&record)
+	content, err := json.Marshal(record)
 	if err := errors.Join(err, id.ValidateName(volumeID), os.MkdirAll(s.StateDirectory, 0o700)); err != nil {
 		return err
 	}

@@ -89,20 +89,32 @@ func (s *nodeService) stageVolume(ctx context.Context, request *spec.NodeStageVo
 	if err != nil {
 		return err
 	}
-	isReadOnly := hasReadOnlyOption(request.VolumeCapability.GetMount().GetMountFlags()...)
+	flags := getMountFlags(request.VolumeCapability)
+	record, err := s.loadStagingRecord(request.VolumeId)
+	if err == nil && staged == nil {
+		err = s.updateStagingRecord(request.VolumeId, func(record *stagingRecord) {
+			record.FlagsDigest, record.IsTrimmed = flags.computeDigest(), flags.requestsDiscard()
+		})
+	}
+	if err != nil {
+		return err
+	}
 	switch {
 	case staged == nil && filesystem == rawBlock:
-		err = createBindMount(attachment.GetDevice(), stagedPath, rawBlock, false)
+		err = createBindMount(attachment.GetDevice(), stagedPath, rawBlock, 0)
 	case staged == nil:
 		err = s.mountFilesystem(ctx, request, attachment, filesystem)
-	case staged.filesystem != filesystem || staged.isReadOnly != isReadOnly:
-		err = status.Errorf(codes.AlreadyExists, "%s is a mount with another file system type or read-only mode", staged.path)
+	case staged.filesystem != filesystem || staged.isReadOnly != flags.isReadOnly() || record.FlagsDigest != "" && record.FlagsDigest != flags.computeDigest():
+		err = status.Errorf(codes.AlreadyExists, "%s is a mount with another file system type or other mount_flags", staged.path)
 	}
-	if err != nil || filesystem == rawBlock || isReadOnly {
+	if err != nil || filesystem == rawBlock || flags.isReadOnly() {
 		return err
 	}
 	// After a clone or a rollback the file system can be smaller than the volume.
 	err = filesystem.growToDevice(ctx, attachment.GetDevice(), stagedPath)
+	if errors.Is(err, errGrowthPending) { // Only NodeExpandVolume can have grown this mount, and the orchestrator repeats that call.
+		return nil
+	}
 	if errors.Is(err, errNeedsCheck) && (staged == nil || len(staged.otherPaths) == 0) {
 		err = s.checkAndGrowExt4(ctx, request, attachment)
 	}
@@ -136,11 +148,14 @@ func (s *nodeService) mountFilesystem(ctx context.Context, request *spec.NodeSta
 	if err := createMountPoint(stagedPath, filesystem); err != nil {
 		return err
 	}
-	err := s.mounter.MountSensitive(attachment.GetDevice(), stagedPath, string(filesystem),
-		filesystem.ListMountOptions(), request.VolumeCapability.GetMount().GetMountFlags())
+	flags := getMountFlags(request.VolumeCapability)
+	err := s.mounter.MountSensitive(attachment.GetDevice(), stagedPath, string(filesystem), filesystem.ListMountOptions(), flags.selectFor(filesystem))
 	if err != nil {
 		return fmt.Errorf("cannot mount volume %q as %s, and a volume that has held data is never formatted; "+
 			"if `varve cluster status` reports a full pool, free space; otherwise check fsType and mountOptions, or roll the volume back: %w", request.VolumeId, filesystem, err)
+	}
+	if flags.requestsDiscard() {
+		s.startTrimming(request.VolumeId, stagedPath, filesystem)
 	}
 	return nil
 }

@@ -70,6 +70,14 @@ func (d *driver) parseCapability(capability *spec.VolumeCapability, unsupportedC
 	return filesystem, nil
 }
 
+// checkOptionalCapability validates the volume_capability of an expansion, which may be nil.
+func (d *driver) checkOptionalCapability(capability *spec.VolumeCapability) (err error) {
+	if capability != nil {
+		_, err = d.parseCapability(capability, codes.InvalidArgument)
+	}
+	return err
+}
+
 // volumeParameters are the parsed parameters of CreateVolume. Each field may be unset.
 type volumeParameters struct {
 	retention        *durationpb.Duration

@@ -1,41 +1,32 @@
 package csi
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/retry"
 )
 
-// xfsWriteBackTimeout is several times the default of fs.xfs.xfssyncd_centisecs, the interval at which XFS writes its metadata in place.
-const xfsWriteBackTimeout = 3 * time.Minute
+var errGrowthPending = errors.New("XFS grows again once it has written its previous growth in place, within about a minute")
 
-// waitUntilXFSCanGrow waits while the file system is smaller than its device and its previous growth is only in the log.
+// checkXFSCanGrow returns errGrowthPending while the file system is smaller than its device and its previous growth is only in the log.
 // Linux can fail to replay a log after two such growths, and neither a snapshot nor the volume after a crash would then mount.
-func waitUntilXFSCanGrow(ctx context.Context, devicePath, mountPath string) error {
-	ctx, cancel := context.WithTimeout(ctx, xfsWriteBackTimeout)
-	defer cancel()
+func checkXFSCanGrow(devicePath, mountPath string) error {
 	mountedBytes, mountedErr := readMountedXFSSize(mountPath)
 	deviceBytes, deviceErr := getDeviceSize(devicePath)
 	if err := errors.Join(mountedErr, deviceErr); err != nil || uint64(deviceBytes) <= mountedBytes {
 		return err
 	}
-	for {
-		if storedBytes, err := readStoredXFSSize(devicePath); err != nil || storedBytes == mountedBytes {
-			return err
-		}
-		if err := retry.Sleep(ctx, pollInterval); err != nil {
-			return fmt.Errorf("the superblock on %s does not have the previous growth to %d bytes yet: %w", devicePath, mountedBytes, err)
-		}
+	storedBytes, err := readStoredXFSSize(devicePath)
+	if err == nil && storedBytes != mountedBytes {
+		return errGrowthPending
 	}
+	return err
 }
 
 func readMountedXFSSize(mountPath string) (sizeBytes uint64, err error) {
@@ -50,8 +41,8 @@ func readMountedXFSSize(mountPath string) (sizeBytes uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, directory.Fd(), geometryRequest, uintptr(unsafe.Pointer(&geometry))); errno != 0 {
-		err = fmt.Errorf("read the XFS geometry of %s: %w", mountPath, errno)
+	if err = callIoctl(directory, geometryRequest, unsafe.Pointer(&geometry)); err != nil {
+		err = fmt.Errorf("read the XFS geometry of %s: %w", mountPath, err)
 	}
 	return geometry.blockCount * uint64(geometry.blockSize), errors.Join(err, directory.Close())
 }

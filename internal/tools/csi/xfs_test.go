@@ -52,7 +52,7 @@ func TestXFSGrowsAgainOnlyAfterItsSuperblockIsWritten(t *testing.T) {
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, storedBytes, uint64(448<<20))
 	} else {
-		t.Log(err)
+		require.ErrorIs(t, err, errGrowthPending)
 	}
 	runCommand("fsfreeze", "--freeze", mountPath)
 	runCommand("fsfreeze", "--unfreeze", mountPath)
