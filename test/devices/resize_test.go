@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/testenv"
@@ -83,20 +82,6 @@ func TestMountSurvivesCrashesDuringResizes(t *testing.T) {
 	workload.verifyFiles(t, f.device)
 }
 
-// pauseAllThreads returns once no thread of a node is in a system call.
-func pauseAllThreads(t *testing.T, cluster *harness.Cluster, node string) {
-	pid := cluster.GetNode(t, node).PID
-	cluster.SignalNodes(t, syscall.SIGSTOP, node)
-	harness.WaitUntil(t, "all threads of "+node+" are paused", func() bool {
-		threads, err := procfs.AllThreads(pid)
-		require.NoError(t, err)
-		return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
-			stat, err := thread.Stat()
-			return err != nil || stat.State != "T"
-		})
-	})
-}
-
 func TestMountSurvivesUpgradeAndRollback(t *testing.T) {
 	const node = "a-0"
 	t.Parallel()
@@ -104,15 +89,7 @@ func TestMountSurvivesUpgradeAndRollback(t *testing.T) {
 	previous := harness.StartClusterWithCLI(t, harness.CLI{Binary: harness.GetPreviousReleaseBinary(t)})
 	current := *previous
 	current.Binary = harness.GetBinary(t)
-	t.Cleanup(func() { current.StopAllNodes(t) }) // The previous release does not remove devices of a later format.
-	isUpgraded := map[string]bool{}
 	restartNode := func(release *harness.Cluster, name string) {
-		// The previous release fails a request if SIGKILL meets a page fault in its read of /dev/fuse, which
-		// no later process can undo. The pause ends that read, and leaves the requests in flight unanswered.
-		if !isUpgraded[name] {
-			pauseAllThreads(t, release, name)
-		}
-		isUpgraded[name] = release == &current
 		release.KillNodes(t, name)
 		release.StartNode(t, name)
 	}
@@ -132,12 +109,12 @@ func TestMountSurvivesUpgradeAndRollback(t *testing.T) {
 	for _, member := range previous.ListNodes(t) {
 		restartNode(&current, member.Name)
 	}
-	harness.WaitUntil(t, "the cluster version is 2", func() bool {
+	harness.WaitUntil(t, "the cluster version has risen", func() bool {
 		var status struct {
 			ClusterVersion int `json:"cluster_version"`
 		}
 		current.RunJSON(t, &status, "cluster", "status")
-		return status.ClusterVersion == 2
+		return status.ClusterVersion == 3
 	})
 	restartNode(&current, node)
 	firstWorkload.waitForProgress(t)

@@ -13,15 +13,9 @@ import (
 	"github.com/varve-storage/varve/test/faults/testbed"
 )
 
-func TestUpgradeUnderFaults(t *testing.T) { runUpgradeUnderFaults(t, harness.GetPreviousReleaseBinary) }
-
-func TestUpgradeWithinClusterVersion2UnderFaults(t *testing.T) {
-	runUpgradeUnderFaults(t, harness.GetSecondReleaseBinary)
-}
-
-func runUpgradeUnderFaults(t *testing.T, getBinary func(testing.TB) string) {
+func TestUpgradeUnderFaults(t *testing.T) {
 	t.Parallel()
-	cluster := testbed.StartCluster(t, testbed.Options{NodeCount: 6, Binary: getBinary(t)})
+	cluster := testbed.StartCluster(t, testbed.Options{NodeCount: 6, Binary: harness.GetPreviousReleaseBinary(t)})
 	config := cluster.NewWorkloadConfig(cluster.Nodes...)
 	config.Seed, config.Actions = *firstSeed, verify.ListActions()
 	config.Retention, config.GCInterval = 30*time.Second, time.Second

@@ -58,7 +58,7 @@ func (s *simulation) newCluster(name string) *cluster {
 		nodeCount:        selectElement(random, 5, 5, 5, 6, 6, 7, 8),
 		cacheBytes:       selectElement(random, 256<<10, 256<<10, 8<<20),
 		directQueueBytes: selectElement[uint64](random, 12<<10, 1536<<10),
-		initialVersion:   selectElement(random, version.Cluster1, version.MaxCluster, version.MaxCluster),
+		initialVersion:   selectElement(random, version.MinCluster, version.MaxCluster, version.MaxCluster),
 		usesTLSForData:   random.IntN(16) == 0,
 		tailSettings:     drawTailSettings(random),
 	}}

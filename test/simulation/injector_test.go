@@ -38,7 +38,7 @@ type injector struct {
 	damageable []*machine
 	// hasLatentDamage is set while the cluster cannot know that it has lost copies.
 	hasLatentDamage bool
-	// oldMachine, unless nil, keeps the cluster at version.Cluster1.
+	// oldMachine, unless nil, keeps the cluster at version.MinCluster.
 	oldMachine *machine
 }
 

@@ -131,12 +131,12 @@ func (*injector) fillDisk(m *machine) (heal func()) {
 	}
 }
 
-// changeReleases upgrades or rolls back the targets while the cluster is at version.Cluster1, and otherwise only restarts them.
+// changeReleases upgrades or rolls back the targets while the cluster is at version.MinCluster, and otherwise only restarts them.
 func (i *injector) changeReleases(targets []*machine) (heal func()) {
 	stopNodes(targets)
 	return restartAfter(func(m *machine) {
 		if i.oldMachine != nil && m != i.oldMachine {
-			m.maxVersion = version.Cluster1 + version.MaxCluster - m.maxVersion
+			m.maxVersion = version.MinCluster + version.MaxCluster - m.maxVersion
 		}
 	})(i, targets)
 }

@@ -36,6 +36,10 @@ func (f fixture) getDataDirectory(name string) string {
 }
 
 func (f fixture) startExtraNode(t *testing.T, release *harness.Cluster, node *extraNode) {
+	f.launchExtraNode(t, release, node)()
+}
+
+func (f fixture) launchExtraNode(t *testing.T, release *harness.Cluster, node *extraNode) (waitUntilReady func()) {
 	process := release.NewCommand(t.Context(), t, f.getNodeArguments(node.name, node.address, f.getDataDirectory(node.name))...)
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
@@ -53,7 +57,9 @@ func (f fixture) startExtraNode(t *testing.T, release *harness.Cluster, node *ex
 			t.Logf("log of a process of node %s:\n%s", node.name, readLog())
 		}
 	})
-	harness.WaitUntil(t, "node "+node.name+" is ready", func() bool { return strings.Contains(readLog(), "node is ready") })
+	return func() {
+		harness.WaitUntil(t, "node "+node.name+" is ready", func() bool { return strings.Contains(readLog(), "node is ready") })
+	}
 }
 
 func (n *extraNode) stopProcess(t *testing.T, signal syscall.Signal) {
@@ -89,7 +95,7 @@ type damagedCluster struct {
 }
 
 func startDamagedCluster(t *testing.T) *damagedCluster {
-	c := &damagedCluster{fixture: startPreviousRelease(t), extraNodes: map[string]*extraNode{}}
+	c := &damagedCluster{fixture: startFirstRelease(t), extraNodes: map[string]*extraNode{}}
 	addresses := testenv.AllocateAddresses(t, len(extraNames))
 	c.startExtraNodes(t, addresses)
 	attachment := c.previous.CreateAndAttachVolume(t, "data", damagedVolumeSize, "--node", "a-0")
@@ -164,6 +170,22 @@ func (c *damagedCluster) replaceOnlyHolders(t *testing.T, release *harness.Clust
 	}
 }
 
+// upgradeAllNodes stops all nodes before it starts any. None is ready before the last has started.
+func (c *damagedCluster) upgradeAllNodes(t *testing.T) {
+	for _, node := range c.extraNodes {
+		node.stopProcess(t, syscall.SIGTERM)
+	}
+	c.previous.StopAllNodes(t)
+	var waits []func()
+	for _, node := range c.extraNodes {
+		waits = append(waits, c.launchExtraNode(t, c.current, node))
+	}
+	c.current.StartAllNodes(t)
+	for _, waitUntilReady := range waits {
+		waitUntilReady()
+	}
+}
+
 func TestUpgradeRepairsTheCopiesThatSwappedAddressesCost(t *testing.T) {
 	c := startDamagedCluster(t)
 	unpublished := c.current.AttachVolume(t, "data", "--node", "a-0")
@@ -172,16 +194,10 @@ func TestUpgradeRepairsTheCopiesThatSwappedAddressesCost(t *testing.T) {
 		unpublished.WriteBytes(t, block.Offset(offset), c.content[offset:][:block.Size])
 	}
 	c.previous.KillNodes(t, "a-0") // The log is recovered from the nodes that its segment names.
-	c.current.StartNode(t, "a-0")
+	c.upgradeAllNodes(t)
 	c.waitForStatus(t, clusterStatus.isReadyForNextNode)
-	c.installRelease(t, c.current, voterNames[1:]...)
-	for _, name := range extraNames {
-		c.extraNodes[name].stopProcess(t, syscall.SIGTERM)
-		c.startExtraNode(t, c.current, c.extraNodes[name])
-		c.waitForStatus(t, clusterStatus.isReadyForNextNode)
-	}
 	c.replaceOnlyHolders(t, c.current)
-	require.Equal(t, 2, c.waitForStatus(t, clusterStatus.isSettled).ClusterVersion)
+	require.Equal(t, 3, c.waitForStatus(t, clusterStatus.isSettled).ClusterVersion)
 	c.current.AttachVolume(t, "data", "--node", "a-1", "--force").RequireContent(t, 0, c.content)
 	require.Len(t, c.findFewestHolders(t), 3)
 	c.requireCleanScrub(t)
@@ -193,14 +209,7 @@ func TestUpgradeReportsTheBlocksThatSwappedAddressesLost(t *testing.T) {
 	c.waitForPool(t)
 	require.Empty(t, c.findFewestHolders(t))
 
-	for _, node := range c.extraNodes {
-		node.stopProcess(t, syscall.SIGTERM)
-	}
-	c.previous.StopAllNodes(t)
-	c.current.StartAllNodes(t)
-	for _, node := range c.extraNodes {
-		c.startExtraNode(t, c.current, node)
-	}
+	c.upgradeAllNodes(t)
 	c.waitForStatus(t, func(status clusterStatus) bool {
 		require.False(t, status.Healthy)
 		return strings.Contains(strings.Join(status.Problems, "\n"), "found no copy of")

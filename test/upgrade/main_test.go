@@ -1,4 +1,4 @@
-// Package upgrade upgrades clusters of the previous release's real binary, as docs/runbooks/rolling-upgrade.md describes.
+// Package upgrade upgrades clusters of the real binaries of earlier releases, as docs/runbooks/rolling-upgrade.md describes.
 package upgrade
 
 import (
@@ -44,6 +44,10 @@ func (s clusterStatus) isSettled() bool {
 
 func startPreviousRelease(t *testing.T, upArguments ...string) fixture {
 	return startRelease(t, harness.GetPreviousReleaseBinary, upArguments...)
+}
+
+func startFirstRelease(t *testing.T, upArguments ...string) fixture {
+	return startRelease(t, harness.GetFirstReleaseBinary, upArguments...)
 }
 
 func startRelease(t *testing.T, getBinary func(testing.TB) string, upArguments ...string) fixture {

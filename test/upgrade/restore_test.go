@@ -10,9 +10,9 @@ import (
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
-func TestRestoreOfThePreviousReleaseFindsAnOmittedPeerAndKeepsAReturnedVolume(t *testing.T) {
+func TestRestoreOfTheFirstReleaseFindsAnOmittedPeerAndKeepsAReturnedVolume(t *testing.T) {
 	const size = 64 << 10
-	f, backupPath, content := startPreviousRelease(t, "--clusters", "a,b"), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
+	f, backupPath, content := startFirstRelease(t, "--clusters", "a,b"), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
 	pairArguments := []string{"cluster", "pair", "--peer-config", f.previous.ConfigPath, "--peer", "b"}
 	f.previous.CreateVolume(t, "departed", size)
 	f.previous.CreateAndAttachVolume(t, "returned", size).WriteBytes(t, 0, content)

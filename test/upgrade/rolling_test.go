@@ -13,10 +13,10 @@ import (
 func (f fixture) requireRoundTrip(t *testing.T, name string) {
 	t.Helper()
 	const sizeBytes = 1 << 20
-	clusters := map[string]*harness.Cluster{"a": f.current, "b": f.previous.SelectCluster("b")}
+	clusters := map[string]*harness.Cluster{"a": f.current, "b": f.current.SelectCluster("b")}
 	past, present := harness.GenerateBytes(sizeBytes), harness.GenerateBytes(sizeBytes)
 	owner := clusters["a"]
-	owner.CreateVolume(t, name, sizeBytes, "--sector-size", "4096")
+	owner.CreateVolume(t, name, sizeBytes)
 	attachment := owner.AttachVolume(t, name)
 	attachment.WriteBytes(t, 0, past)
 	owner.Run(t, "snapshot", "create", name, "past")
@@ -38,41 +38,19 @@ func TestRollingUpgradeWithARollbackUnderLoad(t *testing.T) {
 	loads := []func(){
 		startFileWrites(t, f.previous, "a-0"),
 		startFileWrites(t, f.previous, "a-4"),
-		startVerification(t, f.previous, "--peers", "b", "--gc-interval", "1s"),
+		startVerification(t, f.previous, "--gc-interval", "1s"),
 	}
 	f.installRelease(t, f.current, "a-0", "a-1", "a-2")
-	f.requireRoundTrip(t, "mixed")
-	f.installRelease(t, f.previous, "a-0")
-	status := f.installRelease(t, f.current, "a-3", "a-4")
-	require.Less(t, status.ClusterVersion, 2)
+	// The previous release drops the fields that it does not know from each record that it rewrites.
+	f.installRelease(t, f.previous, "a-0", "a-1", "a-2")
+	require.Equal(t, 2, f.installRelease(t, f.current, "a-1", "a-2", "a-3", "a-4").ClusterVersion)
+	require.Equal(t, 3, f.installRelease(t, f.current, "a-0").ClusterVersion)
 
-	require.Equal(t, 2, f.installRelease(t, f.current, "a-0").ClusterVersion)
+	f.current.CreateVolume(t, "early", 1<<20)
+	require.Contains(t, f.current.RequireFailure(t, 1, "volume", "move", "early", "--to", "b"), "version 3")
+	peer := fixture{previous: f.previous.SelectCluster("b"), current: f.current.SelectCluster("b")}
+	require.Equal(t, 3, peer.installRelease(t, peer.current, "b-0", "b-1", "b-2", "b-3", "b-4").ClusterVersion)
 	f.requireRoundTrip(t, "upgraded")
-	for _, stopAndCheck := range loads {
-		stopAndCheck()
-	}
-	f.current.Run(t, "cluster", "gc")
-	f.requireCleanScrub(t)
-}
-
-func TestRollingUpgradeWithinClusterVersion2AndBackUnderLoad(t *testing.T) {
-	testenv.RequireBlockDevices(t)
-	f := startRelease(t, harness.GetSecondReleaseBinary, "--clusters", "a,b")
-	loads := []func(){
-		startFileWrites(t, f.previous, "a-0"),
-		startFileWrites(t, f.previous, "a-4"),
-		startVerification(t, f.previous, "--peers", "b", "--gc-interval", "1s"),
-	}
-	f.installRelease(t, f.current, "a-0", "a-1", "a-2")
-	f.requireRoundTrip(t, "mixed")
-	f.installRelease(t, f.current, "a-3", "a-4")
-	f.requireRoundTrip(t, "upgraded")
-	// The earlier release drops the fields that it does not know from each record that it rewrites.
-	f.installRelease(t, f.previous, "a-0", "a-1", "a-2", "a-3", "a-4")
-	f.previous.Run(t, "volume", "restore", "upgraded", "--to", "past", "--force")
-	f.requireRoundTrip(t, "downgraded")
-	f.installRelease(t, f.current, "a-0", "a-1", "a-2", "a-3", "a-4")
-	f.requireRoundTrip(t, "upgraded-again")
 	for _, stopAndCheck := range loads {
 		stopAndCheck()
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
+const refusalOfVersion2 = "this release is too old for the cluster"
+
 func (f fixture) getNodeArguments(name, address, dataDirectory string) []string {
 	return []string{
 		"node", "run", "--join", filepath.Join(f.current.Directory, "clusters", "a", "join.yaml"),
@@ -26,15 +28,15 @@ func (f fixture) requireRefusal(t *testing.T, node harness.Node, oldDisk string)
 	t.Helper()
 	expectedDigest := computeTreeDigest(t, node.DataDirectory)
 	for directory, expectedError := range map[string]string{
-		node.DataDirectory: "its layout has version 2",
-		t.TempDir():        "unknown catalog format version 2",
-		oldDisk:            "unknown catalog format version 2",
+		node.DataDirectory: "its layout has version 3",
+		t.TempDir():        refusalOfVersion2,
+		oldDisk:            refusalOfVersion2,
 	} {
 		require.Contains(t, f.previous.RequireFailure(t, 1, f.getNodeArguments(node.Name, node.Address, directory)...), expectedError)
 	}
 	require.Equal(t, expectedDigest, computeTreeDigest(t, node.DataDirectory))
 	status := f.waitForStatus(t, func(clusterStatus) bool { return true })
-	require.Contains(t, status.Nodes, nodeStatus{Name: node.Name, State: "down", MaxClusterVersion: 2}, "the previous release must not register")
+	require.Contains(t, status.Nodes, nodeStatus{Name: node.Name, State: "down", MaxClusterVersion: 3}, "the previous release must not register")
 }
 
 func TestVersionRisesWithTheLastNodeAndThenRefusesThePreviousRelease(t *testing.T) {
@@ -52,20 +54,15 @@ func TestVersionRisesWithTheLastNodeAndThenRefusesThePreviousRelease(t *testing.
 	f.previous.Run(t, "volume", "detach", "garbage")
 	f.previous.Run(t, "volume", "delete", "garbage")
 	f.previous.Run(t, "volume", "purge", "garbage")
-	failure := f.previous.RequireFailure(t, 1, "cluster", "gc", "--timeout", "3s")
-	require.NotContains(t, failure, "paused", "the coordinator must run the previous release")
-	copyDiskAndUpgrade(voter) // It is the coordinator.
-	require.Contains(t, f.previous.RequireFailure(t, 1, "cluster", "gc"), "paused until every node is upgraded")
-	require.GreaterOrEqual(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
+	copyDiskAndUpgrade(voter)
+	f.previous.Run(t, "cluster", "gc") // Collection continues while the releases are mixed.
+	require.Less(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
 
-	f.installRelease(t, f.current, "a-0", "a-2", "a-3")
-	status := f.waitForStatus(t, func(status clusterStatus) bool { return status.ClusterVersion != 0 }) // An upgraded node has answered.
-	require.Equal(t, 1, status.ClusterVersion)
+	status := f.installRelease(t, f.current, "a-0", "a-2", "a-3")
+	require.Equal(t, 2, status.ClusterVersion)
 	require.Contains(t, strings.Join(status.Warnings, "\n"), "until these nodes are upgraded or removed: a-4")
 
-	require.Equal(t, 2, f.installRelease(t, f.current, "a-4").ClusterVersion)
-	f.previous.Run(t, "cluster", "gc")
-	require.Less(t, f.current.GetStatus(t).UniqueBytes, uint64(garbageBytes))
+	require.Equal(t, 3, f.installRelease(t, f.current, "a-4").ClusterVersion)
 	for _, name := range []string{voter, nonVoter} {
 		f.stopNode(t, name)
 		f.requireRefusal(t, f.current.GetNode(t, name), filepath.Join(oldDisks, name))
@@ -83,7 +80,7 @@ func TestRestoreOfABackupFromBeforeTheRiseKeepsTheVersion(t *testing.T) {
 	f.previous.Run(t, "cluster", "backup", "--out", backupPath)
 	f.previous.StopAllNodes(t)
 	f.current.StartAllNodes(t)
-	require.Equal(t, 2, f.waitForStatus(t, clusterStatus.isSettled).ClusterVersion)
+	require.Equal(t, 3, f.waitForStatus(t, clusterStatus.isSettled).ClusterVersion)
 
 	// In the restored catalog, the node that stays down still runs the previous release.
 	for _, node := range f.current.StopAllNodes(t) {
@@ -93,7 +90,10 @@ func TestRestoreOfABackupFromBeforeTheRiseKeepsTheVersion(t *testing.T) {
 		}
 	}
 	harness.WaitUntil(t, "the restored catalog answers", func() bool { return f.current.Execute(t, "volume", "show", "data").ExitStatus == 0 })
-	f.current.AttachVolume(t, "data").RequireContent(t, 0, content)
 	arguments := f.getNodeArguments(lostNode, f.current.GetNode(t, lostNode).Address, t.TempDir())
-	require.Contains(t, f.previous.RequireFailure(t, 1, arguments...), "unknown catalog format version 2")
+	require.Contains(t, f.previous.RequireFailure(t, 1, arguments...), refusalOfVersion2)
+
+	f.current.Run(t, "node", "remove", lostNode, "--destroyed")
+	harness.WaitUntil(t, "the volume is claimed", func() bool { return f.current.Execute(t, "cluster", "claim", "--all").ExitStatus == 0 })
+	f.current.AttachVolume(t, "data").RequireContent(t, 0, content)
 }

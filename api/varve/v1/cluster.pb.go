@@ -76,7 +76,7 @@ type PingResponse struct {
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// A lower bound of cluster time. Unset until the node's clock is synchronized.
 	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	// The catalog that the node's data belongs to. Empty before it has joined one, and for release 0.1.0.
+	// The catalog that the node's data belongs to. Empty before it has joined one.
 	CatalogId string `protobuf:"bytes,4,opt,name=catalog_id,json=catalogId,proto3" json:"catalog_id,omitempty"`
 	// The advertised address of this node.
 	Address string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
@@ -238,7 +238,7 @@ type ClusterStatus struct {
 	// Pending partitions in which a block may have fewer than three copies.
 	DegradedPartitionCount uint64 `protobuf:"varint,17,opt,name=degraded_partition_count,json=degradedPartitionCount,proto3" json:"degraded_partition_count,omitempty"`
 	PlacementVersion       uint64 `protobuf:"varint,18,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	// Selects the stored and wire formats in use. It rises once every node supports a higher one. Release 0.1.0 reports zero.
+	// Selects the stored and wire formats in use. It rises once every node supports a higher one.
 	ClusterVersion uint64 `protobuf:"varint,19,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Write log files on the disks of all reachable nodes. They are not part of physical_bytes.
 	LogBytes uint64 `protobuf:"varint,24,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`

@@ -761,9 +761,9 @@ type ListMovesRequest struct {
 	// Adds the completed and aborted moves.
 	IncludeClosed bool   `protobuf:"varint,2,opt,name=include_closed,json=includeClosed,proto3" json:"include_closed,omitempty"`
 	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// If set, selects only the moves of volumes with this name. Release 0.1.0 ignores it.
+	// If set, selects only the moves of volumes with this name.
 	Volume string `protobuf:"bytes,4,opt,name=volume,proto3" json:"volume,omitempty"`
-	// If not zero, limits the closed moves to this many, which ended last. Release 0.1.0 ignores it.
+	// If not zero, limits the closed moves to this many, which ended last.
 	MaxClosedCount uint32 `protobuf:"varint,5,opt,name=max_closed_count,json=maxClosedCount,proto3" json:"max_closed_count,omitempty"`
 	// Omits the progress and destination_volume, so that the call reaches no peer.
 	OmitProgress  bool `protobuf:"varint,6,opt,name=omit_progress,json=omitProgress,proto3" json:"omit_progress,omitempty"`

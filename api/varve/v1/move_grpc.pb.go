@@ -43,7 +43,7 @@ type MoveServiceClient interface {
 	// RemovePeer deletes this cluster's half of a pairing. It fails while a move needs the link.
 	RemovePeer(ctx context.Context, in *RemovePeerRequest, opts ...grpc.CallOption) (*RemovePeerResponse, error)
 	ListPeers(ctx context.Context, in *ListPeersRequest, opts ...grpc.CallOption) (*ListPeersResponse, error)
-	// GetLastAborts returns the precondition of a PrepareMove. Earlier releases do not implement it.
+	// GetLastAborts returns the precondition of a PrepareMove.
 	GetLastAborts(ctx context.Context, in *GetLastAbortsRequest, opts ...grpc.CallOption) (*LastAborts, error)
 	// PrepareMove checks the volumes and starts their warm-up. It fences nobody.
 	// For a volume that is moving or has moved to the peer, it returns that move.
@@ -167,7 +167,7 @@ type MoveServiceServer interface {
 	// RemovePeer deletes this cluster's half of a pairing. It fails while a move needs the link.
 	RemovePeer(context.Context, *RemovePeerRequest) (*RemovePeerResponse, error)
 	ListPeers(context.Context, *ListPeersRequest) (*ListPeersResponse, error)
-	// GetLastAborts returns the precondition of a PrepareMove. Earlier releases do not implement it.
+	// GetLastAborts returns the precondition of a PrepareMove.
 	GetLastAborts(context.Context, *GetLastAbortsRequest) (*LastAborts, error)
 	// PrepareMove checks the volumes and starts their warm-up. It fences nobody.
 	// For a volume that is moving or has moved to the peer, it returns that move.

@@ -33,7 +33,7 @@ const (
 // client can finish. Call BeginRestorePlan, RestoreVolume with plan_id for each volume, and EndRestorePlan.
 type RestorePlanServiceClient interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
-	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.
+	// volumes and the same time or age.
 	// Without resume, it is FAILED_PRECONDITION if a volume that this plan has restored was used since,
 	// unless the plan has other volumes left and is less than an hour old.
 	BeginRestorePlan(ctx context.Context, in *BeginRestorePlanRequest, opts ...grpc.CallOption) (*BeginRestorePlanResponse, error)
@@ -88,7 +88,7 @@ func (c *restorePlanServiceClient) EndRestorePlan(ctx context.Context, in *EndRe
 // client can finish. Call BeginRestorePlan, RestoreVolume with plan_id for each volume, and EndRestorePlan.
 type RestorePlanServiceServer interface {
 	// BeginRestorePlan records a plan, or returns that of an interrupted request with the same
-	// volumes and the same time or age. It is UNIMPLEMENTED below cluster version 2.
+	// volumes and the same time or age.
 	// Without resume, it is FAILED_PRECONDITION if a volume that this plan has restored was used since,
 	// unless the plan has other volumes left and is less than an hour old.
 	BeginRestorePlan(context.Context, *BeginRestorePlanRequest) (*BeginRestorePlanResponse, error)

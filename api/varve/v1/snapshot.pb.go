@@ -291,7 +291,7 @@ type ListSnapshotsRequest struct {
 	// The next_page_token of the previous response.
 	PageToken      string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	IncludeDeleted bool   `protobuf:"varint,3,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
-	// Selects the snapshots whose name starts with this. Release 0.1.0 ignores it.
+	// Selects the snapshots whose name starts with this.
 	NamePrefix    string `protobuf:"bytes,4,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

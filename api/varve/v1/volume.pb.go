@@ -55,13 +55,13 @@ type Volume struct {
 	ExpiredRanges []*TimeRange `protobuf:"bytes,20,rep,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	// The range of the last ExpireHistory that had an age, so that a repeated command can recognize it.
 	LastExpiry *TimeRange `protobuf:"bytes,21,opt,name=last_expiry,json=lastExpiry,proto3,oneof" json:"last_expiry,omitempty"`
-	// Estimates as of the last publish, before compression, deduplication and replication. Zero below cluster version 2.
+	// Estimates as of the last publish, before compression, deduplication and replication.
 	// The data of the present state.
 	LiveBytes uint64 `protobuf:"varint,22,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	// The data that only earlier instants have, without snapshots.
 	HistoryBytes          uint64 `protobuf:"varint,23,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	WrittenBytesPerSecond uint64 `protobuf:"varint,24,opt,name=written_bytes_per_second,json=writtenBytesPerSecond,proto3" json:"written_bytes_per_second,omitempty"`
-	// The logical sector size of the block device. Release 0.1.0, which has only 4,096, leaves it zero.
+	// The logical sector size of the block device.
 	SectorSize uint32 `protobuf:"varint,17,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
 	// The volume has arrived by a move, which gave it a new id. Releases before this field leave it false.
 	HasMoved bool `protobuf:"varint,25,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
@@ -573,7 +573,7 @@ type CreateVolumeRequest struct {
 	// Fail if another volume that is not deleted has this name, apart from a suffix of a dot and digits.
 	// Also fail if a purged volume had this name.
 	Exclusive bool `protobuf:"varint,7,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
-	// 512, which needs cluster version 2, or 4,096. Zero selects the smallest that the cluster supports.
+	// 512 or 4,096. Zero selects 512.
 	SectorSize    uint32 `protobuf:"varint,8,opt,name=sector_size,json=sectorSize,proto3" json:"sector_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -716,7 +716,7 @@ type ListVolumesRequest struct {
 	IncludeDeleted bool   `protobuf:"varint,2,opt,name=include_deleted,json=includeDeleted,proto3" json:"include_deleted,omitempty"`
 	// The next_page_token of the previous response.
 	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// Selects the volumes whose name starts with this. Release 0.1.0 ignores it.
+	// Selects the volumes whose name starts with this.
 	NamePrefix    string `protobuf:"bytes,4,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

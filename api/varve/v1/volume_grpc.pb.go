@@ -70,7 +70,7 @@ type VolumeServiceClient interface {
 	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
 	// the same precondition returns the first result, until the volume is restored again.
 	RestoreVolume(ctx context.Context, in *RestoreVolumeRequest, opts ...grpc.CallOption) (*RestoreVolumeResponse, error)
-	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
+	// ExpireHistory drops the instants strictly between two times.
 	ExpireHistory(ctx context.Context, in *ExpireHistoryRequest, opts ...grpc.CallOption) (*Volume, error)
 	// CloneVolume creates a writable copy of an instant.
 	CloneVolume(ctx context.Context, in *CloneVolumeRequest, opts ...grpc.CallOption) (*Volume, error)
@@ -373,7 +373,7 @@ type VolumeServiceServer interface {
 	// RestoreVolume rolls a volume back in place and leaves it detached. A repetition with
 	// the same precondition returns the first result, until the volume is restored again.
 	RestoreVolume(context.Context, *RestoreVolumeRequest) (*RestoreVolumeResponse, error)
-	// ExpireHistory drops the instants strictly between two times. It needs cluster version 2.
+	// ExpireHistory drops the instants strictly between two times.
 	ExpireHistory(context.Context, *ExpireHistoryRequest) (*Volume, error)
 	// CloneVolume creates a writable copy of an instant.
 	CloneVolume(context.Context, *CloneVolumeRequest) (*Volume, error)

@@ -10,6 +10,8 @@ const (
 	Cluster2 Cluster = 2
 	// Cluster3 adds the formats of release 0.3.0.
 	Cluster3 Cluster = 3
+	// MinCluster is the lowest cluster version at which this build serves. It only raises a lower one.
+	MinCluster = Cluster2
 	// MaxCluster is the highest cluster version that this build supports.
 	MaxCluster = Cluster3
 )

@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/varve-storage/varve/internal/base/clock"
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 // ErrSuperseded reports a transaction of a request that its client has since repeated.
@@ -102,9 +101,6 @@ func (c *Catalog) RequireLatestAttempt(attempt Attempt) Option {
 
 // ExpireAttempts deletes the records of old stamped requests.
 func (c *Catalog) ExpireAttempts(ctx context.Context, now clock.Timestamp) error {
-	if clusterVersion, err := c.GetClusterVersion(ctx); clusterVersion < version.Cluster2 {
-		return err
-	}
 	records, err := c.getLatestAttempts().List(ctx, "")
 	records = slices.DeleteFunc(records, func(record Record[uint64]) bool { return !stampedRequestPattern.MatchString(record.Key) })
 	expiredCount, horizon := 0, clock.Timestamp(0)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 const backupKey = "backup"
@@ -26,16 +25,8 @@ type Backup struct {
 // Each volume is copied as of its last publish, detached and without its write log. now must have
 // passed, and flushed lists the volumes that have published their log since.
 func (c *Catalog) CreateBackup(ctx context.Context, now clock.Timestamp, flushed ...id.Volume) (Backup, error) {
-	clusterVersion, err := c.GetClusterVersion(ctx)
-	if err != nil {
-		return Backup{}, err
-	}
 	copier := backupCopier{catalog: c, time: now, flushed: slices.Sorted(slices.Values(flushed))}
-	copyEntries := copier.copyWithRootSet
-	if clusterVersion < version.Cluster2 {
-		copyEntries = copier.copyWithPins
-	}
-	entries, err := copyEntries(requireConfirmation(ctx))
+	entries, err := copier.copyWithRootSet(requireConfirmation(ctx))
 	return Backup{CreatedAt: now, Entries: entries}, err
 }
 

@@ -47,13 +47,7 @@ func newCatalogAtVersion(t *testing.T, clusterVersion version.Cluster) (*catalog
 }
 
 func TestBackupPinsItsRootsUntilReleased(t *testing.T) {
-	for _, clusterVersion := range []version.Cluster{version.Cluster1, version.Cluster2} {
-		c, _ := newCatalogAtVersion(t, clusterVersion)
-		checkBackupPinsItsRootsUntilReleased(t, c)
-	}
-}
-
-func checkBackupPinsItsRootsUntilReleased(t *testing.T, c *catalog.Catalog) {
+	c := catalogtest.New(t)
 	ctx := t.Context()
 	volume := createVolume(t, c, catalog.Volume{Name: "v", Root: block.Hash{1}})
 	_, err := c.CreateBackup(ctx, 100)
@@ -213,24 +207,6 @@ func TestRestoreRefusesExactlyTheInstantsThatMayLackWrites(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []clock.Interval{{Earliest: lastExactTime + 1, Latest: restoreTime}}, volume.AmbiguousTimes, name)
 	}
-}
-
-func TestBackupHasADepartingVolumeOrTheRecordOfItsDeparture(t *testing.T) {
-	ctx := t.Context()
-	c, store := newCatalogAtVersion(t, version.Cluster1)
-	volume := createVolume(t, c, catalog.Volume{Name: "v", Root: block.Hash{1}})
-	pausedStore, commitCount := store.NewClient(), 0
-	pausedStore.SetBeforeCommit(func(context.Context, []catalog.Write) {
-		commitCount++
-		if commitCount == 2 { // The first commit precedes the listing, and the second pins the volume.
-			require.NoError(t, c.RemoveVolume(ctx, volume, catalog.NewCollection[string](c, "departure").PutRecord("1", volume.Name)))
-		}
-	})
-	backup, err := catalog.New(pausedStore).CreateBackup(ctx, 100)
-	require.NoError(t, err)
-	departures, err := catalog.ListBackupRecords[string](backup, "departure")
-	require.NoError(t, err)
-	require.Len(t, departures, 1)
 }
 
 func TestRestoreRequestsErasureOfLaterVolumes(t *testing.T) {

@@ -5,22 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 const exclusionMarkerCount = 256
 
 // RequireExclusively fails the transaction unless check succeeds. check may read ranges, which a
-// transaction cannot compare: from cluster version 2, it runs again if another transaction with key commits first.
+// transaction cannot compare: it runs again if another transaction with key commits first.
 func RequireExclusively(key string, check func() error) Option {
 	return func(tx *Transaction) error {
-		clusterVersion, err := tx.ReadClusterVersion()
-		if err == nil && clusterVersion >= version.Cluster2 {
-			marker := fmt.Sprintf("%02x", crc32.ChecksumIEEE([]byte(key))%exclusionMarkerCount)
-			err = NewCollection[struct{}](tx.catalog, "exclusion").Write(tx, marker, struct{}{})
-		}
-		if err != nil {
+		marker := fmt.Sprintf("%02x", crc32.ChecksumIEEE([]byte(key))%exclusionMarkerCount)
+		if err := NewCollection[struct{}](tx.catalog, "exclusion").Write(tx, marker, struct{}{}); err != nil {
 			return err
 		}
 		return check()

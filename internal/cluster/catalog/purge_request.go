@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 const (
@@ -27,15 +25,12 @@ func getPurgeRequestKey(requestHash uint64) string {
 	return fmt.Sprintf("%02x", requestHash%purgeRequestBucketCount)
 }
 
-// RecordPurgeRequest stores, from cluster version 2, the result of FindPurgedVolume for the request of attempt.
+// RecordPurgeRequest stores the result of FindPurgedVolume for the request of attempt.
 // A full bucket drops its oldest request.
 func RecordPurgeRequest(attempt Attempt, volume Volume) Option {
 	return func(tx *Transaction) error {
 		if attempt.Request == "" {
 			return nil
-		}
-		if clusterVersion, err := tx.ReadClusterVersion(); err != nil || clusterVersion < version.Cluster2 {
-			return err
 		}
 		request := purgeRequest{RequestHash: attempt.HashRequest(), Volume: Volume{
 			ID: volume.ID, Name: volume.Name, CreatedAt: volume.CreatedAt,

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 const (
@@ -26,12 +24,9 @@ func hashRetiredName(name string) (bucketKey string, hash uint64) {
 	return fmt.Sprintf("%03x", hash%retiredNameBucketCount), hash
 }
 
-// RetireName records, from cluster version 2, that delayed requests may still refer to name. A full bucket drops its oldest name.
+// RetireName records that delayed requests may still refer to name. A full bucket drops its oldest name.
 func RetireName(name string) Option {
 	return func(tx *Transaction) error {
-		if clusterVersion, err := tx.ReadClusterVersion(); err != nil || clusterVersion < version.Cluster2 {
-			return err
-		}
 		key, hash := hashRetiredName(name)
 		record, _, err := tx.catalog.openRetiredNames().Read(tx, key)
 		if err != nil || slices.Contains(record.Value, hash) {

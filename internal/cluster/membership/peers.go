@@ -2,7 +2,6 @@ package membership
 
 import (
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 )
@@ -37,13 +36,10 @@ func (a *Agent) updateEndpoint(snapshot *Snapshot, revisions viewRevisions) {
 	members := &transport.Members{
 		Self: getIdentity(self), SelfRevision: revisions.registration,
 		Registered: make(map[id.Node]transport.Identity, len(snapshot.nodes)), Revision: revisions.view,
-		AcceptsLegacyPeers: snapshot.clusterVersion < version.Cluster2,
 	}
 	for _, node := range snapshot.nodes {
 		if node.State == Destroyed {
 			node.Boot = 0 // Recoveries no longer wait for its copies.
-		} else if node.Name != self.Name && node.Address == self.Address {
-			members.IsAddressShared = true
 		}
 		members.Registered[node.Name] = getIdentity(node)
 	}

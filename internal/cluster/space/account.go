@@ -11,9 +11,9 @@ import (
 
 // Account holds the reservations of one node. It is safe for concurrent use, and never blocks.
 type Account struct {
-	level                        atomic.Pointer[Level]
-	refusesZeros, hasPoolRefused atomic.Bool
-	reportNeeded, destageNeeded  chan struct{}
+	level                       atomic.Pointer[Level]
+	refusesZeros                atomic.Bool
+	reportNeeded, destageNeeded chan struct{}
 
 	mutex sync.Mutex
 	// used.PoolBytes includes storedBytes, which only a new limit makes available again.
@@ -51,9 +51,6 @@ func (a *Account) GetLevel() Level { return *a.level.Load() }
 
 // RefusesZeros reports whether the history of further zero writes would take the space of restores.
 func (a *Account) RefusesZeros() bool { return a.refusesZeros.Load() }
-
-// NotePoolRefusal records that the pool had no space outside its reserve for a put.
-func (a *Account) NotePoolRefusal() { a.hasPoolRefused.Store(true) }
 
 // DestageNeeded receives a value while a write of any node waits for the space of unpublished ones.
 func (a *Account) DestageNeeded() <-chan struct{} { return a.destageNeeded }

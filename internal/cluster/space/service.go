@@ -8,7 +8,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
 	"github.com/varve-storage/varve/internal/rpc/transport"
@@ -91,16 +90,8 @@ func (s *Service) Run(ctx context.Context) error {
 // renewLimits returns the time until the next call.
 func (s *Service) renewLimits(ctx context.Context, measured *Measurement) time.Duration {
 	account, members, start := s.config.Account, s.config.Members.GetSnapshot(), time.Now()
-	if measured != nil && measured.Free.PoolBytes >= minFreeBytes {
-		account.hasPoolRefused.Store(false)
-	}
 	sent := account.takeReport()
 	sent.Measurement = measured
-	if members.GetClusterVersion() < version.Cluster2 {
-		// The other nodes do not report, so only a refused put shows that they are as full as this one.
-		account.applyGrant(computeLocalGrant(measured, Level{IsKnown: measured != nil && account.hasPoolRefused.Load()}), true)
-		return fastInterval
-	}
 	level := account.GetLevel()
 	hasAmpleSpace := measured != nil && measured.Free.PoolBytes > ampleBytesPerNode && !level.isNearlyFull()
 	local := computeLocalGrant(measured, level)

@@ -9,7 +9,7 @@
 //   - A node sweeps only the partitions that it holds in the cycle's placement
 //     table, and only in the session that acknowledged all their marks.
 //   - A cycle needs no free space: a node that cannot store its marks sweeps in several passes.
-//   - No cycle starts from the first upgraded node of a 0.1.0 cluster until its copies are merged.
+//   - No cycle starts after the upgrade from release 0.1.0 until the recount has merged the copies.
 //   - Memory use does not depend on the number of blocks.
 package gc
 

@@ -258,10 +258,11 @@ func TestRandomHistoriesSurviveCollection(t *testing.T) {
 
 func TestReportHasTheTimeOfTheOldestBackup(t *testing.T) {
 	f := newFixture(t)
-	f.createVolume(f.generateBlocks(1))
 	for _, backupTime := range []clock.Timestamp{100, 200} {
+		volume := f.createVolume(f.generateBlocks(1)) // A backup counts only while it retains a root that no later one has.
 		_, err := f.Catalog.CreateBackup(f.ctx, backupTime)
 		require.NoError(t, err)
+		require.NoError(t, f.Catalog.RemoveVolume(f.ctx, *volume))
 	}
 	for _, expected := range []clock.Timestamp{100, 200, 0} {
 		require.Equal(t, expected, f.runCycle().OldestBackupTime)

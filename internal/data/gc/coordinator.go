@@ -101,7 +101,7 @@ func (c *coordinator) runAutomaticCycles(ctx context.Context) {
 			continue
 		}
 		start := time.Now()
-		if err := c.runCycleIfDue(ctx); err != nil && !errors.Is(err, ErrPaused) {
+		if err := c.runCycleIfDue(ctx); err != nil {
 			c.config.Logger.Warn("automatic garbage collection failed", "error", err)
 			if !isTransient(err) {
 				delay = max(c.config.Interval, idleRatio*time.Since(start))

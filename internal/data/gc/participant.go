@@ -59,9 +59,6 @@ func newParticipant(config *Config, counters *metrics) *participant {
 
 // handleBegin replaces the session of an older cycle.
 func (p *participant) handleBegin(ctx context.Context, coordinator id.Node, request beginRequest) (sessionID, error) {
-	if err := refuseCycleDuringUpgrade(ctx, p.config); err != nil {
-		return 0, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
 	table, err := p.config.Tables.WaitForVersion(ctx, request.TableVersion)

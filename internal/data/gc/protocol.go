@@ -85,7 +85,7 @@ type compactRequest struct {
 
 type compactResponse struct {
 	FreedBytes, GarbageBytes uint64
-	// HasErased confirms MustErase, which release 0.1.0 ignores.
+	// HasErased confirms MustErase.
 	HasErased bool `cbor:",omitempty"`
 	// LacksSpace means that the compaction stopped at a full disk.
 	LacksSpace bool `cbor:",omitempty"`

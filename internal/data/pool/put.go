@@ -8,9 +8,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/placement"
-	"github.com/varve-storage/varve/internal/store/blockstore"
 )
 
 // A put passes these steps. journal/put-flow-control.md has the measurements.
@@ -42,14 +40,6 @@ func (c *Client) Put(ctx context.Context, blocks []block.Block, options PutOptio
 	}
 }
 
-// selectReserve limits reserve to the values that all nodes accept.
-func (c *Client) selectReserve(reserve blockstore.Reserve) blockstore.Reserve {
-	if reserve == blockstore.BackgroundReserve && c.config.Members.GetSnapshot().GetClusterVersion() < version.Cluster2 {
-		return blockstore.IndexReserve
-	}
-	return reserve
-}
-
 func (c *Client) attemptPut(
 	ctx context.Context, blocks []block.Block, options PutOptions, delay putDelay,
 ) (generation id.Generation, overlapsRepair bool, err error) {
@@ -62,7 +52,7 @@ func (c *Client) attemptPut(
 	}
 	attempt := &putAttempt{
 		client: c, routing: routing, blocks: blocks, options: options, delay: delay,
-		header:          putHeader{version: routing.table.Version, generation: generation, reserve: c.selectReserve(options.Reserve)},
+		header:          putHeader{version: routing.table.Version, generation: generation, reserve: options.Reserve},
 		copies:          make([]copyState, len(blocks)),
 		incompleteCount: len(blocks),
 		failures:        map[placement.NodeIndex]targetFailure{},

@@ -11,7 +11,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
@@ -259,7 +258,7 @@ func (b *backlog) getProgress() (current progress) {
 	defer b.mutex.Unlock()
 	if b.view != nil {
 		current.ViewDigest, current.HasRecount = b.view.digest, b.recount.stage != catalog.RecountComplete
-		current.IsRecountPending = b.recount.isPending(b.view.members)
+		current.IsRecountPending = b.recount.isPending()
 	}
 	for name := range b.unnotified {
 		// The copies of a node that is down do not count. It is notified if it returns.
@@ -270,12 +269,10 @@ func (b *backlog) getProgress() (current progress) {
 		current.LossTransferAge = new(time.Since(b.lastLossTransfer))
 	}
 	current.Pending = slices.Sorted(maps.Keys(b.items))
-	self, _ := b.members.GetSnapshot().GetNode(b.self)
-	areOffersConfirmed := self.MaxClusterVersion != version.Cluster1 // See legacyOfferGate.
 	for _, partition := range current.Pending {
 		item := b.items[partition]
 		// After a catalog restore, all copies of a block can be on nodes that no get asks.
-		hasStrays := areOffersConfirmed && item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
+		hasStrays := item.mayHaveStrays && findHolder(b.view.listHolders(partition), b.self).role == roleNone
 		current.HasStrays = current.HasStrays || hasStrays
 		if item.isDegraded || item.isUncounted || hasStrays {
 			current.Degraded = append(current.Degraded, partition)

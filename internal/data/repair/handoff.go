@@ -127,5 +127,5 @@ func (s *Service) handleOffer(ctx context.Context, from id.Node, offer offerRequ
 	if copied.unavailableCount > 0 {
 		err = fmt.Errorf("node %s could not supply %d of the blocks that it offered", from, copied.unavailableCount)
 	}
-	return offerResponse{IsDelegated: copied.isDelegated}, cmp.Or(err, s.legacyOffers.confirmOffer(s.config.Members.GetSnapshot(), from, offer))
+	return offerResponse{IsDelegated: copied.isDelegated}, err
 }

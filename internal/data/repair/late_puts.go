@@ -10,7 +10,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
@@ -70,9 +69,8 @@ func (s *Service) sendLastPutAges(ctx context.Context) error {
 
 func (s *Service) sendLastPutAge(ctx context.Context, name id.Node) error {
 	age, hasPut := s.config.Client.GetLastPutAge(name)
-	member, _ := s.config.Members.GetSnapshot().GetNode(name)
-	// The owners have compared since they delisted a node, and the recount covers one of release 0.1.0.
-	if _, isListed := s.config.Tables.GetTable().FindNode(name); !hasPut || !isListed || member.MaxClusterVersion == version.Cluster1 {
+	// The owners have compared since they delisted a node.
+	if _, isListed := s.config.Tables.GetTable().FindNode(name); !hasPut || !isListed {
 		return nil
 	}
 	_, err := transport.CallMonitored[struct{}](ctx, s.config.Endpoint, name, reportTimeout, lastPutMethod, age)

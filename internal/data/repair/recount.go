@@ -3,23 +3,18 @@ package repair
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 )
 
-// Below version.Cluster2, a node may have counted a copy that the wrong process confirmed. A block
+// At version.Cluster1, a node may have counted a copy that the wrong process confirmed. A block
 // can then have fewer than three copies, with unequal stamps, on any nodes. After the rise, each node
 // therefore compares or offers every partition once more, and a walk of all roots reports what is lost.
-
-// errDropsPaused fails an offer whose sender would otherwise drop its copies.
-var errDropsPaused = errors.New("handed-off copies are kept until every node is upgraded and the copies are recounted")
 
 const (
 	// firstSourceTimeout is how long an unreachable source of a move keeps the pool unhealthy, for each volume.
@@ -30,43 +25,24 @@ const (
 
 // recountState is what a node knows of the recount.
 type recountState struct {
-	// isLoaded is set once stage was read at version.Cluster2 or later.
+	// isLoaded is set once stage was read.
 	isLoaded bool
 	stage    catalog.RecountStage
 }
 
-// isPending reports whether local copies are being recounted, or will be without a further upgrade.
-func (r recountState) isPending(members *membership.Snapshot) bool {
-	if r.isLoaded {
-		return r.stage == catalog.RecountMerging || r.stage == catalog.RecountVerifying
-	}
-	return members.GetClusterVersion() >= version.Cluster2 || len(members.ListNodesBelow(version.Cluster2)) == 0
+// isPending reports whether local copies may have to be recounted.
+func (r recountState) isPending() bool {
+	return !r.isLoaded || r.stage == catalog.RecountMerging || r.stage == catalog.RecountVerifying
 }
 
-// pausesDrops reports whether sender must keep the copies that it hands off. A draining node
-// is exempt, because its removal may be what lets the cluster version rise.
+// pausesDrops reports whether sender must keep the copies that it hands off. A draining node is exempt, so that its removal ends.
 func (r recountState) pausesDrops(members *membership.Snapshot, sender id.Node) bool {
-	switch node, _ := members.GetNode(sender); {
-	case node.State == membership.Draining:
-		return false
-	case members.GetClusterVersion() < version.Cluster2:
-		return members.IsUpgradingTo(version.Cluster2)
-	default:
-		return !r.isLoaded || r.stage == catalog.RecountMerging
-	}
+	node, _ := members.GetNode(sender)
+	return node.State != membership.Draining && (!r.isLoaded || r.stage == catalog.RecountMerging)
 }
 
-// watchRecount starts after the rise, whose transaction writes the first stage.
 func (s *Service) watchRecount(ctx context.Context) error {
-	for {
-		changed := s.config.Members.Changed()
-		if s.config.Members.GetSnapshot().GetClusterVersion() >= version.Cluster2 {
-			return s.config.Catalog.WatchRecountStage(ctx, s.backlog.setRecountStage)
-		}
-		if err := notify.Wait(ctx, changed); err != nil {
-			return err
-		}
-	}
+	return s.config.Catalog.WatchRecountStage(ctx, s.backlog.setRecountStage)
 }
 
 func (b *backlog) getRecountState() recountState {
@@ -140,32 +116,4 @@ func (s *Service) advanceRecount(ctx context.Context, stage catalog.RecountStage
 	s.config.Logger.Info("recounted the copies of all retained blocks",
 		"block_count", report.CheckedBlockCount, "lost_block_count", report.LostBlockCount, "problems", report.Problems)
 	return s.config.Catalog.AdvanceRecount(ctx, catalog.RecountComplete)
-}
-
-// legacyOfferGate extends the pause of drops to senders of release 0.1.0, which drop after any confirmed offer.
-type legacyOfferGate struct {
-	// exempt has each legacyHandoff that began with a degraded offer. Its sender
-	// reports the pool as unhealthy until all offers of the partition are confirmed.
-	exempt sync.Map
-}
-
-type legacyHandoff struct {
-	sender    id.Node
-	partition id.Partition
-}
-
-// confirmOffer returns errDropsPaused if this owner must withhold the confirmation of an offer that it has stored.
-func (g *legacyOfferGate) confirmOffer(members *membership.Snapshot, sender id.Node, offer offerRequest) error {
-	node, _ := members.GetNode(sender)
-	if node.MaxClusterVersion >= version.Cluster2 || node.State == membership.Draining || !members.IsUpgradingTo(version.Cluster2) {
-		return nil
-	}
-	handoff := legacyHandoff{sender: sender, partition: offer.Partition}
-	if offer.IsDegraded {
-		g.exempt.Store(handoff, nil)
-	}
-	if _, isExempt := g.exempt.Load(handoff); isExempt {
-		return nil
-	}
-	return errDropsPaused
 }

@@ -122,8 +122,7 @@ type Service struct {
 	hasUnscrubbedLoss atomic.Bool
 	runningScrubCount atomic.Int32
 	// lossTokens maps each id.Node to its last compareRequest.LossToken.
-	lossTokens   sync.Map
-	legacyOffers legacyOfferGate
+	lossTokens sync.Map
 
 	copiedBlockCount, copiedBytes, droppedBlockCount atomic.Uint64
 }

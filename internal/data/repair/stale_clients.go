@@ -7,7 +7,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 )
@@ -26,8 +25,7 @@ func newStaleClients(first *view, self id.Node) staleClients {
 	clients := staleClients{boots: map[id.Node]id.Boot{}}
 	for _, node := range first.members.ListNodes() {
 		_, isListed := first.table.FindNode(node.Name)
-		// The recount covers a client of release 0.1.0.
-		if node.Name != self && (node.Up || isListed) && node.MaxClusterVersion != version.Cluster1 {
+		if node.Name != self && (node.Up || isListed) {
 			clients.boots[node.Name] = node.Boot
 		}
 	}

@@ -5,12 +5,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/cluster/membership"
-	"github.com/varve-storage/varve/internal/data/writelog"
-	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
 func TestReplyFromAnEmptyDirectoryDoesNotCountOnceTheDiskHasReturned(t *testing.T) {
@@ -41,20 +38,4 @@ func TestReplyFromAnEmptyDirectoryDoesNotCountOnceTheDiskHasReturned(t *testing.
 			})
 		})
 	}
-}
-
-func TestVerifyBootAcceptsOnlyTheRunningProcess(t *testing.T) {
-	runWithNodes(t, 3, func(t *testing.T, f *fixture) {
-		call := func(method transport.Method, request, response any) error {
-			reply, err := transport.CallTyped[any, cbor.RawMessage](f.ctx, f.GetNode("node0").Endpoint, "node1", method, request)
-			require.NoError(t, err)
-			return cbor.Unmarshal(reply, response)
-		}
-		previous, running := f.GetNode("node1"), f.RestartNode("node1")
-		require.NoError(t, writelog.VerifyBoot(call, running.Boot))
-		require.Error(t, writelog.VerifyBoot(call, previous.Boot))
-		require.Error(t, writelog.VerifyBoot(call, f.GetNode("node2").Boot))
-		require.Error(t, writelog.VerifyBoot(call, 0))
-		require.Empty(t, running.Store.ListSegments())
-	})
 }

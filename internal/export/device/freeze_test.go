@@ -53,7 +53,7 @@ func TestDeviceResumesAfterBackendStopsDuringResize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
-			s.config.CanUseFormat2 = func() bool { return !test.isFormat1 }
+			s.config.omitsPartitions = test.isFormat1
 			received, results := make(chan struct{}, 2), make(chan error)
 			defer close(results)
 			backend.intercept = func() error {
@@ -121,7 +121,7 @@ func requireKernelNBD(t *testing.T, device *os.File) {
 
 func TestUnpartitionedNBDDeviceResumesAfterCrashDuringResize(t *testing.T) {
 	s, backend, successor := newTestSet(t), newTestBackend(), newTestBackend()
-	s.config.CanUseFormat2 = func() bool { return false }
+	s.config.omitsPartitions = true
 	received, results := make(chan struct{}, 2), make(chan error)
 	defer close(results)
 	backend.intercept = func() error {
@@ -160,7 +160,7 @@ func TestDeviceResumesWhileQueueAttributeIsWritten(t *testing.T) {
 	for name, isFormat1 := range map[string]bool{"format 1": true, "format 2": false} {
 		t.Run(name, func(t *testing.T) {
 			s, successor := newTestSet(t), newTestBackend()
-			s.config.CanUseFormat2 = func() bool { return !isFormat1 }
+			s.config.omitsPartitions = isFormat1
 			backend, waitAndRelease := newBlockingBackend(t, errStopped)
 			file, data := attachAndOpen(t, s, testKey, backend), generateBlocks(t, 1)
 			var write errgroup.Group
@@ -183,7 +183,7 @@ func TestDeviceResumesWhileQueueAttributeIsWritten(t *testing.T) {
 
 func TestContextAbortsResizeThatWaitsForRead(t *testing.T) {
 	s := newTestSet(t)
-	s.config.CanUseFormat2 = func() bool { return false } // The resize of a partition waits for no request.
+	s.config.omitsPartitions = true // The resize of a partition waits for no request.
 	backend, waitForRequest, _ := newStalledBackend(t)
 	var read errgroup.Group
 	startTransfers(&read, attachAndOpen(t, s, testKey, backend).ReadAt, generateBlocks(t, 1), testOffset)
@@ -207,7 +207,7 @@ func TestContextAbortsResizeThatWaitsForRead(t *testing.T) {
 func TestUnpartitionedNBDDeviceResendsPromptlyAfterTwoRestarts(t *testing.T) {
 	const defaultRequestTimeout = 30 * time.Second
 	s := newTestSet(t)
-	s.config.CanUseFormat2 = func() bool { return false }
+	s.config.omitsPartitions = true
 	file := attachAndOpen(t, s, testKey, newTestBackend())
 	requireKernelNBD(t, file)
 	s.Suspend(testKey)

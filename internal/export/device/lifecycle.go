@@ -157,7 +157,7 @@ func (s *Set) createDevice(ctx context.Context, e *entry, key Key, backend block
 		return err
 	}
 	driver, l := kernel.SelectDriver(s.ctx), layoutWholeDisk
-	if driver.SupportsPartitions() && !backend.IsReadOnly() && s.config.canUseFormat2() { // A read-only backend has a constant size.
+	if driver.SupportsPartitions() && !backend.IsReadOnly() && !s.config.omitsPartitions { // A read-only backend has a constant size.
 		l = layoutPartitioned
 	}
 	label := cmp.Or(overlayLabel, s.formatLabel(l, key))

@@ -65,7 +65,7 @@ func detectJournal(firstBlock *[block.Size]byte) kernel.FileSystem {
 // Without one, a mount would fail, or skip the journal and hide synced files. It returns the label that the
 // device must have, or "" if it needs no overlay.
 func (s *Set) replayJournal(ctx context.Context, key Key, backend blockio.Backend, sectorSize block.SectorSize) (label string, err error) {
-	if !backend.IsReadOnly() || !s.config.canUseFormat2() {
+	if !backend.IsReadOnly() {
 		return "", nil
 	}
 	var firstBlock [block.Size]byte

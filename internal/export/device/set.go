@@ -6,7 +6,7 @@
 //   - While a device has no backend, its requests wait. The next backend receives all
 //     that were not answered. Only the removal of the device fails them, or the exception in session.stop.
 //   - A writable NBD device is the partition of a disk of constant size, so its resize waits for no request.
-//     The exception is a device that was created before Config.CanUseFormat2, or by a driver without partitions.
+//     The exception is a device that release 0.1.0 or a driver without partitions has created.
 //   - The path of a device is reported only after the kernel confirmed its label.
 //   - A read-only device presents its file system with the journal replayed. The blocks that this
 //     changes are in an overlay file, which is complete before the device exists and ends with it.
@@ -44,14 +44,13 @@ type Config struct {
 	HolderSocket string
 	// IsBackendStopped reports whether a request that failed with err should wait for the next backend.
 	IsBackendStopped func(err error) bool
-	// CanUseFormat2, if set, reports whether every release that may resume a device knows overlay files and partitioned devices.
-	CanUseFormat2 func() bool
-	Metrics       *blockio.Metrics
-	Memory        *scheduling.MemoryBudget
-	Logger        *slog.Logger
-}
+	Metrics          *blockio.Metrics
+	Memory           *scheduling.MemoryBudget
+	Logger           *slog.Logger
 
-func (c Config) canUseFormat2() bool { return c.CanUseFormat2 == nil || c.CanUseFormat2() }
+	// omitsPartitions lets tests create the devices of a driver without partitions.
+	omitsPartitions bool
+}
 
 // Key identifies the attachment of a device.
 type Key struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/varve-storage/varve/internal/sys/scheduling"
 )
 
-// classShift is the position of the class in a callID. Release 0.1.0 sends zero there, and returns any callID unchanged.
+// classShift is the position of the class in a callID.
 const classShift = 56
 
 // classKey selects the class of a request in its handler's context.

@@ -58,9 +58,6 @@ type Config struct {
 	Identify func(net.Conn) id.Node
 	// VerifyServer, if set, checks each dialed connection before its first request. SetMembers replaces it.
 	VerifyServer func(ctx context.Context, peer id.Node, call CallFunc) error
-	// VerifyLegacyBoot returns an error unless a server of release 0.1.0 is the process boot.
-	// Members.AcceptsLegacyPeers requires it.
-	VerifyLegacyBoot func(call CallFunc, boot id.Boot) error
 	// WaitUntilReady, if set, delays the answers to the probes of CallMonitored.
 	WaitUntilReady func(context.Context) error
 	// ExtendsProbes makes a probe wait while its connection receives bytes. On a saturated link, its answer is behind other replies.
@@ -88,8 +85,6 @@ type Endpoint struct {
 	connectionCount atomic.Int64
 	memoryPool      atomic.Pointer[scheduling.MemoryPool]
 	members         atomic.Pointer[Members] // Nil if connections are not checked.
-	// sharingChangeCount counts the changes of Members.IsAddressShared.
-	sharingChangeCount atomic.Int64
 	// usesPoller is false on a simulated network, whose endpoints must not run on the poller's threads.
 	usesPoller atomic.Bool
 
@@ -171,7 +166,7 @@ func (e *Endpoint) ServeConn(conn net.Conn) {
 		server := newInbound(e, stream)
 		server.attachMemoryPool(ctx, &stream.reader)
 		defer server.memory.releaseFrame()
-		server.check = &inboundCheck{sharingChangeCount: e.sharingChangeCount.Load()}
+		server.check = &inboundCheck{}
 		if e.config.Identify != nil {
 			server.peer = e.config.Identify(conn)
 		}

@@ -13,8 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 )
 
-// handshakeMethod is the first request of a connection. It is no frame kind of its own, because
-// release 0.1.0 closes a connection at an unknown kind, but answers an unknown method.
+// handshakeMethod is the first request of a connection.
 var handshakeMethod = Method{Code: 0x00fc, Name: "transport.handshake"}
 
 var errRecordChanged = errors.New("the membership record of one end has changed")
@@ -38,9 +37,6 @@ func (e *Endpoint) SetMembers(members *Members) {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if previous := e.members.Load(); previous != nil && previous.IsAddressShared != members.IsAddressShared {
-		e.sharingChangeCount.Add(1)
-	}
 	e.members.Store(members)
 	for key, caller := range e.routes {
 		if key.peer != e.config.Self && caller.handshake != members.buildHandshake(key.peer) {
@@ -51,7 +47,7 @@ func (e *Endpoint) SetMembers(members *Members) {
 	}
 }
 
-// verifyServer runs before any queued request is sent, because a server of release 0.1.0 would execute it.
+// verifyServer runs before any queued request is sent, because a server without a handshake would execute it.
 func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Members, peer id.Node) error {
 	defer context.AfterFunc(ctx, func() { _ = getUnderlyingConn(conn).Close() })()
 	call := func(method Method, request, response any) error {
@@ -59,7 +55,7 @@ func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Mem
 	}
 	switch {
 	case members != nil:
-		return e.verifyMember(call, members, peer)
+		return verifyMember(call, members, peer)
 	case e.config.VerifyServer != nil:
 		return e.config.VerifyServer(ctx, peer, call)
 	default:
@@ -68,18 +64,16 @@ func (e *Endpoint) verifyServer(ctx context.Context, conn net.Conn, members *Mem
 }
 
 // verifyMember returns an error unless call reaches the node that members has under the name peer.
-func (e *Endpoint) verifyMember(call CallFunc, members *Members, peer id.Node) error {
+func verifyMember(call CallFunc, members *Members, peer id.Node) error {
 	request := members.buildHandshake(peer)
 	var actual Identity
 	switch err := call(handshakeMethod, request, &actual); {
 	case err == nil:
 		return compareServer(actual, request.Expected).checkMatch(MatchName) // The server checks the match of each method.
-	case !errors.Is(err, ErrUnknownMethod):
-		return fmt.Errorf("handshake: %w", err)
-	case !members.AcceptsLegacyPeers:
-		return errLegacyPeer
+	case errors.Is(err, ErrUnknownMethod):
+		return errNoHandshake
 	default:
-		return e.config.VerifyLegacyBoot(call, request.Expected.Boot)
+		return fmt.Errorf("handshake: %w", err)
 	}
 }
 
@@ -113,8 +107,6 @@ type inboundCheck struct {
 	// mismatch is the result of the comparison with comparedMembers.
 	mismatch        *mismatch
 	comparedMembers *Members
-	// sharingChangeCount is that of the endpoint at the start of the connection.
-	sharingChangeCount int64
 }
 
 // admitRequest reports whether a request may go to its handler. Otherwise it has dealt with the request.
@@ -128,13 +120,12 @@ func (in *inbound) admitRequest(method Method, body []byte, responder Responder)
 		return false
 	}
 	if members != check.comparedMembers {
-		wasAddressShared := members.IsAddressShared || check.sharingChangeCount != in.endpoint.sharingChangeCount.Load()
-		check.mismatch, check.comparedMembers = members.compareInbound(check.request, wasAddressShared), members
+		check.mismatch, check.comparedMembers = members.compareInbound(check.request), members
 	}
 	switch err := check.mismatch.checkMatch(method.Match); {
 	case err == nil:
 		return true
-	case check.request == nil: // Release 0.1.0 treats no error code as ErrUnreachable.
+	case check.request == nil: // Such a caller treats only a closed connection as ErrUnreachable.
 		in.endpoint.config.Logger.Debug("request refused", "peer", in.peer, "method", method.Name, "error", err)
 		in.sink.close()
 	default:

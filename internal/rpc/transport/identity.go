@@ -39,11 +39,6 @@ type Members struct {
 	// Registered has the process that the catalog records for each node, with all changes through Revision.
 	Registered map[id.Node]Identity
 	Revision   id.Revision
-	// AcceptsLegacyPeers permits connections with release 0.1.0, which has no handshake.
-	AcceptsLegacyPeers bool
-	// IsAddressShared means that the record of another node has the address of Self. A caller of
-	// release 0.1.0 does not say which of the two it means.
-	IsAddressShared bool
 }
 
 // mismatch describes a process that is not the registered one. A nil *mismatch stands for MatchBoot.
@@ -64,7 +59,7 @@ func (m *mismatch) checkMatch(required Match) error {
 	return m.cause
 }
 
-var errLegacyPeer = errors.New("the peer runs release 0.1.0, which the cluster version no longer permits")
+var errNoHandshake = errors.New("the peer runs release 0.1.0, which cannot run beside this release; stop it and upgrade it")
 
 func areDifferentCatalogs(a, b id.Catalog) bool { return a != "" && b != "" && a != b }
 
@@ -97,25 +92,16 @@ func (m *Members) compareCaller(request handshakeRequest) *mismatch {
 	}
 }
 
-// compareInbound compares both ends of an accepted connection. request is nil for a caller of release 0.1.0,
-// which keeps its connection when records change. So wasAddressShared covers the connection's whole life.
-func (m *Members) compareInbound(request *handshakeRequest, wasAddressShared bool) *mismatch {
-	switch {
-	case request != nil:
-		server, caller := compareServer(m.Self, request.Expected), m.compareCaller(*request)
-		if server == nil || caller != nil && caller.match > server.match {
-			return caller
-		}
-		return server
-	case !m.AcceptsLegacyPeers:
-		return &mismatch{match: matchNone, cause: errLegacyPeer}
-	case wasAddressShared:
-		return newMismatch(matchNone, "a caller of release 0.1.0 may mean another node that is registered at the address of %s", m.Self.Node)
-	case m.Registered[m.Self.Node].Boot != m.Self.Boot:
-		return newMismatch(MatchName, "this process is not the registered one of node %s", m.Self.Node)
-	default:
-		return nil
+// compareInbound compares both ends of an accepted connection. request is nil if the caller has sent no handshake.
+func (m *Members) compareInbound(request *handshakeRequest) *mismatch {
+	if request == nil {
+		return &mismatch{match: matchNone, cause: errNoHandshake}
 	}
+	server, caller := compareServer(m.Self, request.Expected), m.compareCaller(*request)
+	if server == nil || caller != nil && caller.match > server.match {
+		return caller
+	}
+	return server
 }
 
 // buildHandshake returns the handshake of a connection to peer. Expected is zero if peer is no member.

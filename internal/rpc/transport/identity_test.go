@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net"
 	"sync"
@@ -54,13 +53,6 @@ func startLegacyProcess(t testing.TB, self Identity) *testProcess {
 			client, server := net.Pipe()
 			target.ServeConn(server)
 			return client, nil
-		},
-		VerifyLegacyBoot: func(call CallFunc, expected id.Boot) error {
-			var actual id.Boot
-			if err := call(bootMethod, 0, &actual); err != nil || actual == expected {
-				return err
-			}
-			return errors.New("another boot ID")
 		},
 	})
 	t.Cleanup(p.Close)
@@ -195,38 +187,12 @@ func TestServerRefusesAnUnregisteredOrReplacedCaller(t *testing.T) {
 	})
 }
 
-func TestLegacyServerIsVerifiedByItsBootID(t *testing.T) {
+func TestPeerWithoutAHandshakeIsRefusedAsServerAndAsCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		caller, server := startProcess(t, callerIdentity), startLegacyProcess(t, serverIdentity)
-		caller.requireServed(t, server)
-		caller.updateMembers(func(members *Members) { members.AcceptsLegacyPeers = true })
-		caller.requireServed(t, startLegacyProcess(t, Identity{Node: "other", Boot: 3}))
-		caller.requireServed(t, server, storeMethod, loadMethod, describeMethod)
-	})
-}
-
-func TestLegacyCallerIsServedOnlyIfItCanMeanNoOtherProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		caller, server := startLegacyProcess(t, callerIdentity), startProcess(t, serverIdentity)
-		caller.requireServed(t, server)
-		server.updateMembers(func(members *Members) { members.AcceptsLegacyPeers = true })
-		caller.requireServed(t, server, storeMethod, loadMethod, describeMethod)
-		server.updateMembers(func(members *Members) { members.IsAddressShared = true })
-		caller.requireServed(t, server)
-		server.updateMembers(func(members *Members) { members.IsAddressShared, members.Self.Boot = false, 3 })
-		caller.requireServed(t, server, describeMethod)
-	})
-}
-
-func TestIdleLegacyConnectionDoesNotOutlastASharedAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		caller, server := startLegacyProcess(t, callerIdentity), startProcess(t, serverIdentity)
-		server.updateMembers(func(members *Members) { members.AcceptsLegacyPeers = true })
-		caller.requireServed(t, server, storeMethod, loadMethod, describeMethod)
-		server.updateMembers(func(members *Members) { members.IsAddressShared = true })
-		server.updateMembers(func(members *Members) { members.IsAddressShared = false })
-		caller.requireServed(t, server)
-		caller.requireServed(t, server, storeMethod, loadMethod, describeMethod)
+		caller := startProcess(t, callerIdentity)
+		caller.requireServed(t, startLegacyProcess(t, serverIdentity))
+		require.ErrorContains(t, caller.ListConnectErrors()["server"], "runs release 0.1.0")
+		startLegacyProcess(t, callerIdentity).requireServed(t, startProcess(t, serverIdentity))
 	})
 }
 

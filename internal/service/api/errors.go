@@ -12,7 +12,6 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/voter"
-	"github.com/varve-storage/varve/internal/data/gc"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration"
@@ -34,7 +33,7 @@ var errorCodes = []struct {
 	{codes.FailedPrecondition, []error{
 		volume.ErrAttached, volume.ErrMoving, volume.ErrHeld, volume.ErrNodeUnavailable, membership.ErrStillVoter, voter.ErrRunning,
 		voter.ErrCreationRefused,
-		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed, gc.ErrPaused,
+		volume.ErrDeviceInUse, volume.ErrDeviceUnavailable, volume.ErrRestoreUnfinished, catalog.ErrOwnershipUnconfirmed,
 		registry.ErrNotPaired, registry.ErrTooManyRefusals, migration.ErrRefused, migration.ErrPeerUnavailable, migration.ErrWrongState,
 		volume.ErrBackupIncomplete,
 		volume.ErrRestoreSuperseded,
@@ -42,7 +41,7 @@ var errorCodes = []struct {
 	{codes.DataLoss, []error{volume.ErrDataLost}},
 	{codes.ResourceExhausted, []error{volume.ErrPoolFull, pool.ErrFull}},
 	{codes.DataLoss, []error{pool.ErrNotFound}},
-	{codes.Unimplemented, []error{volume.ErrPlansUnsupported, volume.ErrExpiryUnsupported, volume.ErrGroupsUnsupported}},
+	{codes.Unimplemented, []error{volume.ErrGroupsUnsupported}},
 	{codes.Unavailable, []error{catalog.ErrUnavailable, transport.ErrUnreachable}},
 }
 

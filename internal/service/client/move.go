@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -69,7 +67,7 @@ func (c *Client) PrepareMove(ctx context.Context, request *varvev1.PrepareMoveRe
 	if request.LastAborts == nil {
 		start := time.Now()
 		aborts, err := c.GetLastAborts(ctx, &varvev1.GetLastAbortsRequest{Names: request.Names})
-		if err != nil && status.Code(err) != codes.Unimplemented {
+		if err != nil {
 			return nil, err
 		}
 		request = proto.CloneOf(request)

@@ -51,7 +51,7 @@ func (c Cluster) RefreshFiles(paths, addresses []string) (err error) {
 
 func (c Cluster) prepareRefresh(path string, addresses []string) (save func() error, err error) {
 	if len(addresses) < VoterCount {
-		return nil, fmt.Errorf("cluster %q reports %d addresses, expected at least %d; add a node, or finish the upgrade from 0.1.0", c.Name, len(addresses), VoterCount)
+		return nil, fmt.Errorf("cluster %q reports %d addresses, expected at least %d; add a node", c.Name, len(addresses), VoterCount)
 	}
 	if addresses, err = normalizeAddresses("endpoints", addresses[:VoterCount]); err != nil {
 		return nil, err

@@ -1,15 +1,39 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/service/api"
 )
+
+const migrationProblem = "release 0.1.0 cannot run beside this release, so no upgraded node serves until each of these nodes " +
+	"is stopped and upgraded, or declared destroyed with `varve node remove NODE --destroyed`"
+
+// waitForMinClusterVersion blocks while a node that is not destroyed has last run release 0.1.0. Later code need not support that version.
+func (p *process) waitForMinClusterVersion(ctx context.Context) error {
+	var reported []id.Node
+	for {
+		changed, members := p.members.Changed(), p.members.GetSnapshot()
+		if members.GetClusterVersion() >= version.MinCluster {
+			return nil
+		}
+		if older := members.ListNodesBelow(version.MinCluster); len(older) > 0 && !slices.Equal(older, reported) {
+			p.logger.Warn(migrationProblem, "nodes", truncateFindings(api.FormatNodes(older)))
+			reported = older
+		}
+		if err := notify.Wait(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
 
 // findClusterVersion returns the highest cluster version that any of the directories has seen.
 func (s *directorySet) findClusterVersion() (highest version.Cluster) {
@@ -39,17 +63,13 @@ func addVersionStatus(status *varvev1.ClusterStatus, members *membership.Snapsho
 		member, _ := members.GetNode(id.Node(node.Name))
 		node.MaxClusterVersion = uint64(member.MaxClusterVersion)
 	}
-	if older := members.ListNodesBelow(current + 1); len(older) > 0 && members.IsUpgradingTo(current+1) {
-		addFinding(&status.Warnings, "the cluster version stays %d, and garbage collection is paused, until these nodes are upgraded or removed: %s",
-			current, strings.Join(truncateFindings(api.FormatNodes(older)), ", "))
+	older := strings.Join(truncateFindings(api.FormatNodes(members.ListNodesBelow(current+1))), ", ")
+	switch {
+	case older == "" || !members.IsUpgradingTo(current+1):
+	case current < version.MinCluster:
+		status.Healthy, status.Problems = false, slices.Insert(status.Problems, 0, migrationProblem+": "+older)
+	default:
+		addFinding(&status.Warnings, "the cluster version stays %d until these nodes are upgraded or removed: %s", current, older)
 	}
 }
-
-func (o *observation) addMisdirectedLogs(status *varvev1.ClusterStatus) {
-	if o.volumes == nil {
-		return
-	}
-	for _, name := range o.volumes.MisdirectedLogs {
-		addFinding(&status.Warnings, "volume %s: its writer runs release 0.1.0 and sends log records to a wrong node; finish the upgrade", name)
-	}
-}
+func (*observation) addMisdirectedLogs(*varvev1.ClusterStatus) {}

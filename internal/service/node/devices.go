@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/export/blockio"
 	"github.com/varve-storage/varve/internal/export/device"
 	"github.com/varve-storage/varve/internal/export/device/kernel"
@@ -61,7 +60,6 @@ func newSystemDeviceSet(config device.Config) DeviceSet {
 
 func (p *process) newDeviceSet(metrics *blockio.Metrics) DeviceSet {
 	return p.environment.NewDeviceSet(device.Config{
-		CanUseFormat2: func() bool { return p.members.GetSnapshot().GetClusterVersion() >= version.Cluster2 },
 
 		Owner: getDeviceOwner(p.credential.Load().identity.Issuer, p.self.Name), HolderSocket: p.options.DeviceHolderSocket,
 		IsBackendStopped: volume.IsBackendStopped, Metrics: metrics, Memory: p.memory, Logger: p.logger,

@@ -10,7 +10,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
-	"github.com/varve-storage/varve/internal/data/writelog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/service/config"
 )
@@ -49,7 +48,7 @@ func (p *process) openNetwork() error {
 	}
 	p.mux = transport.NewMux(listener, serverConfig, p.logger)
 	p.addCleanup(p.mux.Close)
-	p.endpoint = transport.NewEndpoint(transport.Config{Self: p.self.Name, Dial: p.dialNode, VerifyLegacyBoot: writelog.VerifyBoot, Logger: p.logger})
+	p.endpoint = transport.NewEndpoint(transport.Config{Self: p.self.Name, Dial: p.dialNode, Logger: p.logger})
 	return nil
 }
 

@@ -265,6 +265,9 @@ func (p *process) startComponents(ctx context.Context) error {
 	if err := p.joinCluster(ctx); err != nil {
 		return err
 	}
+	if err := p.waitForMinClusterVersion(ctx); err != nil {
+		return err
+	}
 	p.startTask("drain tracker", p.trackDraining)
 	if err := p.useKnownPeers(ctx); err != nil {
 		return err

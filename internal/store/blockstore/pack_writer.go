@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/base/defect"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
 
@@ -35,10 +34,7 @@ type packWriter struct {
 }
 
 func newPackWriter(e *engine, p *pack) *packWriter {
-	w := &packWriter{pack: p, engine: e, version: denseFormatVersion}
-	if e.config.GetClusterVersion() >= version.Cluster2 {
-		w.version = formatVersion
-	}
+	w := &packWriter{pack: p, engine: e, version: formatVersion}
 	if p.file.Fd() == vfs.InvalidFd {
 		return w
 	}

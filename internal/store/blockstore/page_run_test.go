@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
 func makeIncompressibleBlocks(random *rand.ChaCha8, count int) []block.Block {
@@ -57,20 +56,15 @@ func TestLayoutAddsNoByteAndScansBackFromAnyOffset(t *testing.T) {
 	}
 }
 
-func TestStoreAlignsPagesOnlyFromClusterVersion2(t *testing.T) {
-	config, clusterVersion := makeConfig(vfs.NewMem()), version.Cluster1
-	config.GetClusterVersion = func() version.Cluster { return clusterVersion }
-	store, blocks := openStore(t, config), makeIncompressibleBlocks(rand.NewChaCha8([32]byte{}), 2*minRunCount)
-	for batch := range slices.Chunk(blocks, minRunCount) {
-		require.NoError(t, store.Put(t.Context(), batch, 1, PutOptions{}))
-		for _, stored := range batch {
-			entry, err := store.engine.findEntry(stored.Hash)
-			require.NoError(t, err)
-			read := store.engine.planReads([]indexEntry{entry}).ranges[0]
-			require.Equal(t, clusterVersion == version.Cluster2, read.Offset%block.Size == 0 && read.Length == block.Size)
-			require.EqualValues(t, clusterVersion, readFile(t, config.FS, store.engine.getPack(entry.location.pack).getPath())[8])
-		}
-		clusterVersion = version.Cluster2
+func TestStoreAlignsThePagesOfIncompressibleBlocks(t *testing.T) {
+	store, blocks := openStore(t, makeConfig(vfs.NewMem())), makeIncompressibleBlocks(rand.NewChaCha8([32]byte{}), minRunCount)
+	require.NoError(t, store.Put(t.Context(), blocks, 1, PutOptions{}))
+	for _, stored := range blocks {
+		entry, err := store.engine.findEntry(stored.Hash)
+		require.NoError(t, err)
+		read := store.engine.planReads([]indexEntry{entry}).ranges[0]
+		require.True(t, read.Offset%block.Size == 0 && read.Length == block.Size)
+		require.EqualValues(t, formatVersion, readFile(t, store.config.FS, store.engine.getPack(entry.location.pack).getPath())[8])
 	}
 	rebuildIndex(t, store)
 	require.NoError(t, checkBlocks(store, blocks, 1))

@@ -10,7 +10,6 @@ import (
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/units"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/service/client"
 )
 
@@ -40,7 +39,7 @@ func printClusterStatus(w io.Writer, status *varvev1.ClusterStatus) {
 		volumes = fmt.Sprintf("%d, with a total size of %s", status.VolumeCount, units.FormatBytes(status.LogicalBytes))
 	}
 	fmt.Fprintf(w, "Cluster:\t%s\nHealthy:\t%s\nVolumes:\t%s\n", status.Cluster, formatBoolean(status.Healthy), volumes)
-	fmt.Fprintf(w, "Cluster version:\t%d\n", max(status.ClusterVersion, uint64(version.Cluster1)))
+	fmt.Fprintf(w, "Cluster version:\t%d\n", status.ClusterVersion)
 	fmt.Fprintf(w, "Distinct blocks:\t%s\nPool files:\t%s\n", units.FormatBytes(status.UniqueBytes), units.FormatBytes(status.PhysicalBytes))
 	fmt.Fprintf(w, "Log files:\t%s\n", units.FormatBytes(status.LogBytes))
 	if status.WritesRefused {

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/hint"
 	"github.com/varve-storage/varve/internal/base/units"
@@ -71,9 +70,6 @@ func convertMessage(message proto.Message) any {
 		if field := fields.Get(index); field.ContainingOneof() == nil || reflected.Has(field) {
 			object[field.TextName()] = convertValue(reflected.Get(field))
 		}
-	}
-	if volume, isVolume := message.(*varvev1.Volume); isVolume { // Release 0.1.0 leaves the field zero.
-		object["sector_size"] = uint32(getSectorSize(volume))
 	}
 	return object
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/units"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/service/client"
 )
 
@@ -72,7 +71,7 @@ func (app *application) printVolume(volume *varvev1.Volume) error {
 	return app.printResult(volume, func(w io.Writer) {
 		fmt.Fprintf(w, "Name:\t%s\n", volume.Name)
 		fmt.Fprintf(w, "Size:\t%s (%d bytes)\n", units.FormatBytes(volume.SizeBytes), volume.SizeBytes)
-		fmt.Fprintf(w, "Sector size:\t%d bytes\n", getSectorSize(volume))
+		fmt.Fprintf(w, "Sector size:\t%d bytes\n", volume.SectorSize)
 		fmt.Fprintf(w, "Data:\t%s live, %s of history\n", units.FormatBytes(volume.LiveBytes), units.FormatBytes(volume.HistoryBytes))
 		fmt.Fprintf(w, "Write rate:\t%s/s\n", units.FormatBytes(volume.WrittenBytesPerSecond))
 		fmt.Fprintf(w, "State:\t%s\n", describeVolumeState(volume))
@@ -85,10 +84,6 @@ func (app *application) printVolume(volume *varvev1.Volume) error {
 		fmt.Fprintf(w, "Log nodes:\t%s\n", cmp.Or(strings.Join(volume.LogNodes, ", "), "-"))
 		fmt.Fprintf(w, "Labels:\t%s\n", cmp.Or(labels.Format(volume.Labels), "-"))
 	})
-}
-
-func getSectorSize(volume *varvev1.Volume) block.SectorSize {
-	return cmp.Or(block.SectorSize(volume.SectorSize), block.SectorSize4096)
 }
 
 func describeVolumeState(volume *varvev1.Volume) string {
@@ -120,29 +115,15 @@ func newVolumeCreateCommand(app *application) *cobra.Command {
 	addSizeFlag(command, &request.SizeBytes, "size", "", "size, such as 10G (10^9) or 10Gi (2^30), rounded up to 4 KiB")
 	addRetentionFlag(command, &retention, "retention", "7d", "how long every write stays restorable")
 	addParsedFlag(command, parsedFlag[block.SectorSize]{target: &sectorSize, parse: units.ParseSectorSize, typeName: "BYTES"}, "sector-size", "",
-		"logical sector size of the block device: 512 or 4096 (default 512, and 4096 at cluster version 1)")
+		"logical sector size of the block device: 512 or 4096 (default 512)")
 	addLabelFlag(command, &request.Labels)
 	addWriteLimitFlags(command, &request.MaxWritesPerSecond, &request.MaxWriteBytesPerSecond)
 	requireFlags(command, "size")
 	app.setVolumeAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (*varvev1.Volume, error) {
-		if sectorSize == block.SectorSize512 {
-			if err := checkSupportOf512ByteSectors(ctx, cluster); err != nil {
-				return nil, err
-			}
-		}
 		request.Name, request.Retention, request.SectorSize = arguments[0], durationpb.New(retention), uint32(sectorSize)
 		return cluster.CreateVolume(ctx, request)
 	})
 	return command
-}
-
-// checkSupportOf512ByteSectors precedes the request, because a node of release 0.1.0 would ignore its sector size.
-func checkSupportOf512ByteSectors(ctx context.Context, cluster *client.Client) error {
-	status, err := cluster.GetStatus(ctx, &varvev1.GetStatusRequest{})
-	if err == nil && status.ClusterVersion < uint64(version.Cluster2) {
-		return fmt.Errorf("--sector-size 512 needs cluster version %d; upgrade all nodes first", version.Cluster2)
-	}
-	return err
 }
 
 func addLabelFlag(command *cobra.Command, target *map[string]string) {

@@ -7,9 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/varve-storage/varve/internal/base/units"
 	"github.com/varve-storage/varve/internal/service/client"
 	"github.com/varve-storage/varve/internal/volumes/anomaly"
@@ -26,9 +23,6 @@ type groupFindings struct {
 
 func (app *application) printGroupFindings(ctx context.Context, cluster *client.Client, selector string) error {
 	response, err := cluster.ListAllFindings(ctx, selector)
-	if status.Code(err) == codes.Unimplemented {
-		return fmt.Errorf("cluster %s runs release 0.1.0; upgrade it, or run `varve volume history NAME` for each volume", cluster.GetClusterName())
-	}
 	if err != nil {
 		return err
 	}

@@ -24,13 +24,9 @@ func newVolumePurgeCommand(app *application) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		hasRetainerList := response.Name != "" // The response of release 0.1.0 is empty.
-		response.Name = arguments[0]
 		return app.printResult(response, func(w io.Writer) {
 			fmt.Fprintf(w, "Purged volume %s.\n", response.Name)
-			if hasRetainerList {
-				printRetainers(w, response)
-			}
+			printRetainers(w, response)
 		})
 	})
 	return command

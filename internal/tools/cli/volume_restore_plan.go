@@ -7,21 +7,13 @@ import (
 	"io"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
 	"github.com/varve-storage/varve/internal/service/client"
 )
 
-// beginRestorePlan returns a plan without an ID if the cluster's version cannot record one.
 func (app *application) beginRestorePlan(ctx context.Context, cluster *client.Client, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
 	response, err := cluster.BeginRestorePlan(ctx, request)
-	switch {
-	case status.Code(err) == codes.Unimplemented:
-		fmt.Fprintf(app.stderr, "Using the instant %s; after an interruption, repeat the command with --to %[1]s\n", formatTime(request.To))
-		return &varvev1.BeginRestorePlanResponse{Plan: &varvev1.RestorePlan{To: request.To}}, nil
-	case err != nil:
+	if err != nil {
 		return nil, err
 	}
 	app.reportPlanInstant(response)
@@ -31,7 +23,7 @@ func (app *application) beginRestorePlan(ctx context.Context, cluster *client.Cl
 // previewRestorePlan is beginRestorePlan for --dry-run: it records nothing.
 func (app *application) previewRestorePlan(ctx context.Context, cluster *client.Client, request *varvev1.BeginRestorePlanRequest) (*varvev1.BeginRestorePlanResponse, error) {
 	response, err := cluster.ListRestorePlans(ctx, &varvev1.ListRestorePlansRequest{DryRun: request})
-	if err != nil && status.Code(err) != codes.Unimplemented {
+	if err != nil {
 		return nil, err
 	}
 	preview := cmp.Or(response.GetResumption(), &varvev1.BeginRestorePlanResponse{Plan: &varvev1.RestorePlan{To: request.To}})
@@ -49,9 +41,6 @@ func (app *application) reportPlanInstant(response *varvev1.BeginRestorePlanResp
 
 func listRestorePlans(ctx context.Context, cluster *client.Client) ([]*varvev1.RestorePlan, error) {
 	response, err := cluster.ListRestorePlans(ctx, &varvev1.ListRestorePlansRequest{})
-	if status.Code(err) == codes.Unimplemented {
-		return nil, nil
-	}
 	return response.GetPlans(), err
 }
 

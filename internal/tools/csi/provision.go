@@ -116,8 +116,8 @@ func (s *controllerService) provisionVolume(ctx context.Context, request provisi
 func checkCompatible(existing *varvev1.Volume, request provisionRequest) error {
 	isCompatible := isInRange(existing.SizeBytes, request.capacity) && (request.source != nil || existing.SizeBytes >= request.minSizeBytes) &&
 		(request.retention == nil || request.retention.AsDuration() == existing.Retention.AsDuration())
-	// A copy keeps the sector size of its source, and release 0.1.0 reports none.
-	sectorSize := cmp.Or(block.SectorSize(existing.SectorSize), block.SectorSize4096)
+	// A copy keeps the sector size of its source.
+	sectorSize := block.SectorSize(existing.SectorSize)
 	isCompatible = isCompatible && (request.sectorSize == 0 || request.source != nil || request.sectorSize == sectorSize)
 	for _, key := range []string{requestLabel, sourceLabel, namespaceLabel, claimLabel} {
 		isCompatible = isCompatible && existing.Labels[key] == request.labels[key]

@@ -9,19 +9,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	varvev1 "github.com/varve-storage/varve/api/varve/v1"
-	"github.com/varve-storage/varve/internal/base/version"
 )
 
-// expiryRefusals are the codes for a bound outside the history, too many ranges, a credential
-// other than an administrator's, and a node that has yet to learn the cluster version.
-var expiryRefusals = []codes.Code{codes.OutOfRange, codes.InvalidArgument, codes.PermissionDenied, codes.Unimplemented}
+// expiryRefusals are the codes for a bound outside the history, too many ranges, and a credential other than an administrator's.
+var expiryRefusals = []codes.Code{codes.OutOfRange, codes.InvalidArgument, codes.PermissionDenied}
 
 // expireRange drops a range that spans a few actions, so that most of the history remains to be checked. It then reads a past state.
 func (d *volumeDriver) expireRange(ctx context.Context) error {
-	d.detectExpirySupport(ctx)
-	if !d.supportsExpiry.Load() {
-		return nil
-	}
 	to := d.selectInstant()
 	from := max(d.knownSince, to.add(-time.Duration(d.random.ExpFloat64()*2*float64(d.config.ActionInterval))))
 	if from >= to {
@@ -42,20 +36,4 @@ func (d *volumeDriver) expireRange(ctx context.Context) error {
 		return err
 	}
 	return d.readView(ctx)
-}
-
-// detectExpirySupport asks all clusters, because a volume with an expired range cannot move to one of an older version.
-func (r *run) detectExpirySupport(ctx context.Context) {
-	if r.supportsExpiry.Load() {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, r.config.AttemptTimeout)
-	defer cancel()
-	for _, cluster := range r.config.Clusters {
-		response, err := cluster.Client.GetStatus(ctx, &varvev1.GetStatusRequest{})
-		if err != nil || response.ClusterVersion < uint64(version.Cluster2) {
-			return
-		}
-	}
-	r.supportsExpiry.Store(true)
 }

@@ -29,8 +29,6 @@ type run struct {
 	// background has the goroutines that end with the run's context.
 	background             sync.WaitGroup
 	lastToken, volumeCount atomic.Int64
-	// supportsExpiry is set once all clusters have reported version.Cluster2.
-	supportsExpiry atomic.Bool
 }
 
 // RecordWorkload runs the workload and writes its record to output. Once stop is closed, it reads each volume a

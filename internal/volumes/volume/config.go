@@ -69,14 +69,6 @@ func (c *Config) newEvents(kind timeindex.EventKind, detail string) []timeindex.
 	return []timeindex.Event{{Time: c.Clock.ReadInterval().Earliest, Kind: kind, Detail: detail}}
 }
 
-// getStoredAge returns the age to record with a clone or snapshot of at.
-func (c *Config) getStoredAge(at Instant) time.Duration {
-	if !c.hasClusterVersion(version.Cluster2) {
-		return 0
-	}
-	return at.Age
-}
-
 func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.Local = cmp.Or[clock.Local](c.Local, clock.System{})

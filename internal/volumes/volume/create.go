@@ -13,7 +13,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/labels"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 	"github.com/varve-storage/varve/internal/data/timeindex"
@@ -42,29 +41,17 @@ func (l *Lifecycle) Create(ctx context.Context, request CreateRequest) (info Inf
 	if volume.SizeBytes, err = roundSize(request.SizeBytes); err != nil {
 		return Info{}, err
 	}
-	if volume.Has512ByteSectors, err = l.selects512ByteSectors(ctx, request.SectorSize); err != nil {
-		return Info{}, err
+	sectorSize, err := block.NewSectorSize(uint64(cmp.Or(request.SectorSize, block.SectorSize512)))
+	if err != nil {
+		return Info{}, wrapInvalidArgument(err)
 	}
+	volume.Has512ByteSectors = sectorSize == block.SectorSize512
 	event := timeindex.Event{Kind: timeindex.EventCreate, Detail: fmt.Sprintf("%d bytes", volume.SizeBytes)}
 	info, err = l.createVolume(ctx, volume, nil, event, l.requireExclusiveVolume(ctx, request.Name, request.IsExclusive))
 	if err == nil && request.SectorSize != 0 && info.SectorSize != request.SectorSize {
 		return Info{}, fmt.Errorf("%w: volume %q already exists with sector size %d; choose another name", ErrExists, info.Name, info.SectorSize)
 	}
 	return info, err
-}
-
-// selects512ByteSectors validates CreateRequest.SectorSize, and applies its default.
-func (l *Lifecycle) selects512ByteSectors(ctx context.Context, requested block.SectorSize) (bool, error) {
-	sectorSize, err := block.NewSectorSize(uint64(cmp.Or(requested, block.SectorSize512)))
-	if sectorSize != block.SectorSize512 || l.config.hasClusterVersion(version.Cluster2) {
-		return sectorSize == block.SectorSize512, wrapInvalidArgument(err)
-	}
-	// The choice is permanent, so it must not depend on how recent this node's view of the members is.
-	current, err := l.config.Catalog.GetClusterVersion(ctx)
-	if err == nil && current < version.Cluster2 && requested != 0 {
-		err = fmt.Errorf("%w: sector size %d needs cluster version %d; upgrade all nodes first", ErrPreconditionFailed, requested, version.Cluster2)
-	}
-	return current >= version.Cluster2, err
 }
 
 // Clone makes a writable copy of a volume at an instant, while the source keeps running.
@@ -81,7 +68,7 @@ func (l *Lifecycle) Clone(ctx context.Context, request CloneRequest) (info Info,
 		volume := catalog.Volume{
 			ID: id.NewRandom[id.Volume](), Name: request.Name, SizeBytes: sizeBytes, Retention: cmp.Or(request.Retention, source.volume.Retention), Labels: request.Labels,
 			Origin: fmt.Sprintf("%s/%d/%s", source.volume.ID, request.At.Time, request.At.Snapshot), Has512ByteSectors: source.volume.Has512ByteSectors,
-			Imports: source.pin.Imports, OriginAge: l.config.getStoredAge(request.At), WriteRate: space.InheritRate(source.volume.WriteRate),
+			Imports: source.pin.Imports, OriginAge: request.At.Age, WriteRate: space.InheritRate(source.volume.WriteRate),
 			OriginTime: source.time, Ancestors: source.volume.ListCloneAncestors(), RequestHash: catalog.GetAttempt(ctx).HashRequest(),
 			HasAllAncestors: source.volume.IsAncestryComplete(),
 		}
@@ -127,7 +114,7 @@ func (l *Lifecycle) createVolume(
 	}
 	now := reading.Earliest
 	volume.CreatedAt, volume.EarliestTime, volume.PublishedTime = now, now, now
-	if source == nil && l.config.hasClusterVersion(version.Cluster2) {
+	if source == nil {
 		volume.Usage = &catalog.VolumeUsage{}
 	}
 	event.Time = now

@@ -7,18 +7,13 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/timeindex"
-	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/volume/destage"
 )
 
 // MaxExpiredRangeCount bounds the record of a volume, which every publish rewrites.
 const MaxExpiredRangeCount = 256
-
-// ErrExpiryUnsupported reports a cluster whose nodes might drop the expired ranges from a volume's record.
-var ErrExpiryUnsupported = transport.NewError(0x0540, "expiring history needs cluster version 2")
 
 // ExpireRequest holds the parameters of Trimmer.Expire.
 type ExpireRequest struct {
@@ -52,9 +47,6 @@ func (t *Trimmer) Expire(ctx context.Context, request ExpireRequest) (info Info,
 func (t *Trimmer) checkExpiry(ctx context.Context, volume catalog.Volume, times clock.OpenInterval) error {
 	if times.From == 0 || times.From >= times.To {
 		return fmt.Errorf("%w: the start %s of the range is not a time before its end %s", ErrInvalidArgument, times.From, times.To)
-	}
-	if !t.config.hasClusterVersion(version.Cluster2) {
-		return fmt.Errorf("%w; upgrade the nodes that `varve cluster status` names", ErrExpiryUnsupported)
 	}
 	now, clockErr := clock.ReadConfirmed(ctx, t.config.Clock)
 	state, stateErr := t.retention.ReadState(ctx)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/pool/pooltest"
@@ -109,9 +108,6 @@ func TestRefusedExpireChangesNothing(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
 	instants := f.createDisk("db").writeVersions(3)
 	from, to := instants[0], instants[2]
-	f.Log.Members.SetClusterVersion(version.Cluster1)
-	require.ErrorIs(t, f.tryExpire("db", from, to), volume.ErrExpiryUnsupported)
-	f.Log.Members.SetClusterVersion(version.Cluster2)
 	require.ErrorIs(t, f.tryExpire("db", to, from), volume.ErrInvalidArgument)
 	require.ErrorIs(t, f.tryExpire("db", 0, to), volume.ErrInvalidArgument)
 	require.ErrorIs(t, f.tryExpire("db", from.Add(-time.Hour), to), volume.ErrTimeOutOfRange)

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/data/writelog"
@@ -24,8 +23,6 @@ type Health struct {
 	UsageByName map[string]Usage
 	// Problems is empty if every log record has three copies.
 	Problems []Problem
-	// MisdirectedLogs names the volumes whose writer, of release 0.1.0, sends a member's records to another node.
-	MisdirectedLogs []string
 	// UnfinishedRestores describes each restore that has left its volumes at two instants, and a catalog restore that nodes have not reached.
 	UnfinishedRestores []error
 	// Records has all volumes, also the deleted ones.
@@ -63,43 +60,15 @@ func (m *Manager) GetHealth(ctx context.Context) (Health, error) {
 		if volume.Attachment != nil {
 			health.AttachmentCounts[volume.Attachment.Node]++
 		}
-		health.addLogFindings(volume, members)
+		if problem, exists := findProblem(volume, members); exists {
+			health.Problems = append(health.Problems, problem)
+		}
 	}
 	if down := listDownNodes(members); len(down) > 0 && slices.ContainsFunc(volumes, func(volume catalog.Volume) bool { return volume.HasOpenLoss() }) {
 		health.UnfinishedRestores = append(health.UnfinishedRestores, fmt.Errorf("catalog restore has not reached %d nodes, such as %s, so volumes refuse the instants since: those nodes "+
 			"may still acknowledge writes of the lost catalog; start them or run `varve node remove --destroyed`", len(down), down[0]))
 	}
 	return health, err
-}
-
-func (h *Health) addLogFindings(volume catalog.Volume, members *membership.Snapshot) {
-	switch problem, exists := findProblem(volume, members); {
-	case !exists:
-	case isOnlyMisdirected(volume, members):
-		h.MisdirectedLogs = append(h.MisdirectedLogs, volume.Name)
-	default:
-		h.Problems = append(h.Problems, problem)
-	}
-}
-
-// isOnlyMisdirected reports whether a writer of release 0.1.0 and all processes that hold its log are
-// running, under any names. Only a restart ends that state, so an upgrade must not wait for its end.
-func isOnlyMisdirected(volume catalog.Volume, members *membership.Snapshot) bool {
-	if hasOrphanedLog(volume, members) {
-		return false
-	}
-	if writer, _ := members.GetNode(volume.Attachment.Node); writer.MaxClusterVersion != version.Cluster1 {
-		return false
-	}
-	nodes := members.ListNodes()
-	for _, segment := range volume.Segments {
-		for _, member := range segment.Members {
-			if !slices.ContainsFunc(nodes, func(node membership.Node) bool { return node.Up && node.Boot == member.Boot }) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func findProblem(volume catalog.Volume, members *membership.Snapshot) (problem Problem, exists bool) {

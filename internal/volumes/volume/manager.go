@@ -74,7 +74,7 @@ func NewManager(options Config) *Manager {
 		Catalog: config.Catalog, Pool: config.Pool, Index: config.Index, OpenReader: config.OpenReader, Retention: retentionClock,
 		Log: config.Log, Scheduler: config.Scheduler, LoadBytes: config.Memory.ScaleSize(destageLoadBytes),
 		AllowsRanges: func() bool { return config.hasClusterVersion(version.Cluster3) },
-		OnPoolFull:   config.Space.NotePoolRefusal, Logger: config.Logger, Registerer: config.Registerer,
+		Logger:       config.Logger, Registerer: config.Registerer,
 	})
 	tasks, peers := newTaskGroup(config.Logger), &peerClient{config: config}
 	viewRecords := viewStore{catalog.NewCollection[viewRecord](config.Catalog, catalog.ViewCollection)}

@@ -34,7 +34,7 @@ func (f *Flusher) PublishForMove(ctx context.Context, volume catalog.Volume) (er
 }
 
 // DrainForMove has the writer of a volume, if any, shorten its tail and keep it short for a while, because the cut-over
-// publishes it while no node accepts writes. A failure, as with a writer of release 0.1.0, only lengthens the cut-over.
+// publishes it while no node accepts writes. A failure only lengthens the cut-over.
 func (f *Flusher) DrainForMove(ctx context.Context, volumeID id.Volume) {
 	if volume, err := f.config.Catalog.GetVolume(ctx, volumeID); err == nil && volume.Attachment != nil {
 		_ = f.peers.callWriter(ctx, volume, drainMethod, getWriterID(volume))

@@ -14,7 +14,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/labels"
 	"github.com/varve-storage/varve/internal/base/units"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 )
 
@@ -30,9 +29,6 @@ const (
 
 // ErrRestoreUnfinished reports that only some volumes of a RestorePlan are restored.
 var ErrRestoreUnfinished = errors.New("restore is unfinished")
-
-// ErrPlansUnsupported reports a cluster that cannot store a RestorePlan yet.
-var ErrPlansUnsupported = errors.New("restore plans need cluster version 2")
 
 // RestorePlan is the catalog record of a restore that has begun and not ended. It stores no
 // progress: the records of its volumes have that. Field names are part of the stored format.
@@ -177,11 +173,8 @@ func newRestorePlans(config *Config, registry *Registry) *RestorePlans {
 }
 
 // BeginRestorePlan stores request, which has To and either Names or Selector. If request repeats an
-// interrupted one, the result has the earlier To. It returns ErrPlansUnsupported below cluster version 2.
+// interrupted one, the result has the earlier To.
 func (s *RestorePlans) BeginRestorePlan(ctx context.Context, request RestorePlan) (plan RestorePlan, isResumed bool, err error) {
-	if !s.config.hasClusterVersion(version.Cluster2) {
-		return RestorePlan{}, false, ErrPlansUnsupported
-	}
 	if request.Names, err = s.selectPlanVolumes(ctx, request); err != nil {
 		return RestorePlan{}, false, err
 	}

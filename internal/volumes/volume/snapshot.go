@@ -41,7 +41,7 @@ func (s *Snapshots) createSnapshot(ctx context.Context, groupID, volumeName, nam
 	}
 	err = s.pins.useView(ctx, volumeName, at, catalog.PinSnapshot, func(source pinnedState, view *timeindex.View) error {
 		snapshot := catalog.Snapshot{Volume: source.volume.ID, Name: name, Time: source.time, SizeBytes: view.SizeBytes(), Imports: source.pin.Imports}
-		snapshot.RequestedAge, snapshot.RequestHash = s.config.getStoredAge(at), catalog.GetAttempt(ctx).HashRequest()
+		snapshot.RequestedAge, snapshot.RequestHash = at.Age, catalog.GetAttempt(ctx).HashRequest()
 		snapshot.Group = groupID
 		change := timeindex.Change{Time: source.time, RestoreTo: view}
 		err := s.destage.CreateRoot(ctx, snapshot.Imports, change, func(root block.Hash, requireFloor catalog.Option) error {

@@ -10,7 +10,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/space"
 	"github.com/varve-storage/varve/internal/data/pool"
@@ -55,7 +54,7 @@ type usageMeter struct {
 
 // needsMeasurement excludes a volume whose index pages may be in another cluster.
 func (u *usageMeter) needsMeasurement(volume catalog.Volume) bool {
-	return volume.Usage.IsStale() && !isPurged(volume) && len(volume.Imports) == 0 && volume.Leaving == 0 && u.config.hasClusterVersion(version.Cluster2)
+	return volume.Usage.IsStale() && !isPurged(volume) && len(volume.Imports) == 0 && volume.Leaving == 0
 }
 
 // correctUsage pins nothing. If the root is collected meanwhile, the next scan repeats it.

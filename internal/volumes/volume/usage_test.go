@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/version"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/volumetest"
 )
@@ -29,20 +29,22 @@ func (f *fixture) waitForUsage(name string, liveBlocks, historyBlocks uint64) {
 
 func TestUsageFollowsEveryChangeOfAVolume(t *testing.T) {
 	f := newFixture(t, volumetest.Options{})
-	f.Log.Members.SetClusterVersion(version.Cluster1)
 	target := f.createDisk("db")
 	target.writeData(0, generateData(1, 100*block.Size))
 	good := f.readInstant()
 	f.publishVolume("db")
-	require.Nil(t, f.getRecord("db").Usage, "release 0.1.0 does not maintain the field")
-	f.Log.Members.SetClusterVersion(version.Cluster2)
+	_, err := f.Log.Catalog.UpdateVolume(f.ctx, f.getRecord("db"), func(record *catalog.Volume) error {
+		record.Usage = nil // As release 0.1.0 stores it.
+		return nil
+	})
+	require.NoError(t, err)
 	f.waitForUsage("db", 100, 0)
 
 	target.writeData(50*block.Size, generateData(2, 100*block.Size))
 	f.waitForUsage("db", 150, 50)
 	target.writeZeros(0, 30*block.Size)
 	f.waitForUsage("db", 120, 80)
-	_, err := f.manager.Clone(f.ctx, volume.CloneRequest{Source: "db", Name: "copy"})
+	_, err = f.manager.Clone(f.ctx, volume.CloneRequest{Source: "db", Name: "copy"})
 	require.NoError(t, err)
 	f.waitForUsage("copy", 120, 0)
 	f.restoreVolume("db", good)

@@ -15,12 +15,10 @@ import (
 )
 
 const (
-	// PreviousRelease is the release that a cluster is upgraded from.
-	PreviousRelease       = "0.1.0"
-	previousReleaseCommit = "70e5f833d9e06823bdb75a1beb72000fcaf2ef34"
-	// secondRelease is the first one with cluster version 2.
-	secondRelease       = "0.2.0"
-	secondReleaseCommit = "d6f845c047175af8cf975c71f34af26e1fab91ab"
+	// previousReleaseCommit has cluster version 2. A rolling upgrade starts from it.
+	previousRelease, previousReleaseCommit = "0.2.0-947b04c", "947b04cf4dc313b59c2b7ea6143b6a828d675794"
+	// firstReleaseCommit has cluster version 1, so its nodes cannot run beside this release.
+	firstRelease, firstReleaseCommit = "0.1.0", "70e5f833d9e06823bdb75a1beb72000fcaf2ef34"
 
 	// releaseBuildScript takes a commit, a release and an empty directory.
 	releaseBuildScript = `set -eo pipefail
@@ -30,11 +28,11 @@ GOFLAGS= go -C "$3" build -trimpath -buildvcs=false -ldflags="-X github.com/varv
 
 var errNoHistory = errors.New("the commit is not in the git history")
 
-// BuildPreviousRelease returns the path of a binary of PreviousRelease, which it keeps in the user's cache directory.
-var BuildPreviousRelease = sync.OnceValues(func() (string, error) { return buildRelease(PreviousRelease, previousReleaseCommit) })
+// BuildPreviousRelease returns the path of a binary of the last commit with cluster version 2, which it keeps in the user's cache directory.
+var BuildPreviousRelease = sync.OnceValues(func() (string, error) { return buildRelease(previousRelease, previousReleaseCommit) })
 
-// BuildSecondRelease is BuildPreviousRelease for the first release with cluster version 2.
-var BuildSecondRelease = sync.OnceValues(func() (string, error) { return buildRelease(secondRelease, secondReleaseCommit) })
+// BuildFirstRelease is BuildPreviousRelease for release 0.1.0.
+var BuildFirstRelease = sync.OnceValues(func() (string, error) { return buildRelease(firstRelease, firstReleaseCommit) })
 
 func buildRelease(release, commit string) (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
@@ -69,13 +67,13 @@ func buildRelease(release, commit string) (string, error) {
 // GetPreviousReleaseBinary is BuildPreviousRelease for a test, which needs the repository's git history.
 func GetPreviousReleaseBinary(t testing.TB) string {
 	t.Helper()
-	return getReleaseBinary(t, PreviousRelease, BuildPreviousRelease)
+	return getReleaseBinary(t, previousRelease, BuildPreviousRelease)
 }
 
-// GetSecondReleaseBinary is BuildSecondRelease for a test.
-func GetSecondReleaseBinary(t testing.TB) string {
+// GetFirstReleaseBinary is BuildFirstRelease for a test.
+func GetFirstReleaseBinary(t testing.TB) string {
 	t.Helper()
-	return getReleaseBinary(t, secondRelease, BuildSecondRelease)
+	return getReleaseBinary(t, firstRelease, BuildFirstRelease)
 }
 
 func getReleaseBinary(t testing.TB, release string, build func() (string, error)) string {

@@ -45,7 +45,7 @@ func RunTests(m *testing.M) {
 		flag.Parse()
 		if !testing.Short() {
 			_, _ = harness.BuildPreviousRelease() // The build may need the network, which the tests lack. They report its error.
-			_, _ = harness.BuildSecondRelease()
+			_, _ = harness.BuildFirstRelease()
 		}
 		runtime.LockOSThread() // Pdeathsig fires when the parent thread exits.
 		child := &exec.Cmd{

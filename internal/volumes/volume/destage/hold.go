@@ -30,7 +30,7 @@ func (s *Service) PutLogged(ctx context.Context, blocks []block.Block, options p
 	if len(blocks) == 0 {
 		return maxGeneration, nil
 	}
-	return callWithReserveFallback(s, blockstore.TailReserve, func(reserve blockstore.Reserve) (id.Generation, error) {
+	return callWithReserveFallback(blockstore.TailReserve, func(reserve blockstore.Reserve) (id.Generation, error) {
 		options.Reserve = reserve
 		return s.config.Pool.Put(ctx, blocks, options)
 	})

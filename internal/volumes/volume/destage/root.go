@@ -46,7 +46,7 @@ func (s *Service) updateIndex(ctx context.Context, index *timeindex.Index, chang
 		reserve = blockstore.BackgroundReserve
 	}
 	change.AllowsRanges = change.RestoreTo != nil && s.config.AllowsRanges != nil && s.config.AllowsRanges()
-	update, err := callWithReserveFallback(s, reserve, func(reserve blockstore.Reserve) (*timeindex.Update, error) {
+	update, err := callWithReserveFallback(reserve, func(reserve blockstore.Reserve) (*timeindex.Update, error) {
 		change.PutOptions.Reserve = reserve
 		update, err := index.Prepare(ctx, change)
 		if errors.Is(err, pool.ErrFull) && reserve == blockstore.IndexReserve && !change.Expire.IsZero() {

@@ -50,8 +50,6 @@ type Config struct {
 	LoadBytes int64
 	// OpenReader returns the reader of a root with imports. It defaults to Pool.
 	OpenReader func(imports []id.Move) pool.Reader
-	// OnPoolFull, if set, is called when a put needs the pool's reserve. It must not block.
-	OnPoolFull func()
 	// AllowsRanges, if set, returns timeindex.Change.AllowsRanges.
 	AllowsRanges func() bool
 	Logger       *slog.Logger

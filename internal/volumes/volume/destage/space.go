@@ -8,13 +8,10 @@ import (
 )
 
 // callWithReserveFallback repeats put with access to the reserve if the pool is full.
-func callWithReserveFallback[T any](s *Service, reserve blockstore.Reserve, put func(blockstore.Reserve) (T, error)) (T, error) {
+func callWithReserveFallback[T any](reserve blockstore.Reserve, put func(blockstore.Reserve) (T, error)) (T, error) {
 	result, err := put(blockstore.NoReserve)
 	if !errors.Is(err, pool.ErrFull) {
 		return result, err
-	}
-	if s.config.OnPoolFull != nil {
-		s.config.OnPoolFull()
 	}
 	return put(reserve)
 }
