@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -44,6 +45,8 @@ type Options struct {
 	Scheduler *scheduling.Scheduler
 	// Space, if set, is shared likewise.
 	Space *space.Account
+	// Registerer, if set, receives the metrics of all nodes, none of which may restart.
+	Registerer prometheus.Registerer
 	// RequireActiveNode is passed to every node.
 	RequireActiveNode catalog.Option
 	// ClockErrors holds, by node index, how far a node's estimate of cluster time is
@@ -108,6 +111,7 @@ func (c *Cluster) startManager(process *writelogtest.Node) *Node {
 		Log: node.Client, Pool: c.Pool, Index: timeindex.NewStore(timeindex.Config{}), Clock: estimate, Local: c.Clock,
 		Exporter: node.Exporter, Limits: c.options.Limits, Memory: c.options.Memory, Scheduler: c.options.Scheduler, MaintenanceInterval: maintenanceInterval,
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.Name), RequireActiveNode: c.options.RequireActiveNode, Space: c.options.Space,
+		Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"node": string(node.Name)}, c.options.Registerer),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
