@@ -83,7 +83,7 @@ func (c *voterConnection) verifyCatalog(ctx context.Context, expectedID id.Catal
 		c.mutex.Lock()
 		dialCount := c.dialCount
 		c.mutex.Unlock()
-		actualID, err := c.readCatalogID(ctx, false)
+		actualID, err := c.readCatalogID(ctx)
 		if err != nil {
 			return err
 		}
@@ -99,22 +99,12 @@ func (c *voterConnection) verifyCatalog(ctx context.Context, expectedID id.Catal
 	return nil
 }
 
-func (c *voterConnection) readCatalogID(ctx context.Context, isSerializable bool) (id.Catalog, error) {
-	response, err := etcdserverpb.NewKVClient(c).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(IdentityKey), Serializable: isSerializable})
+func (c *voterConnection) readCatalogID(ctx context.Context) (id.Catalog, error) {
+	response, err := etcdserverpb.NewKVClient(c).Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(IdentityKey)})
 	if err != nil {
 		return "", err
 	}
 	return DecodeCatalogID(response.Kvs...)
-}
-
-// FetchCatalogID returns the catalog ID in the replica of the running member at address. It needs no quorum.
-func FetchCatalogID(ctx context.Context, dial DialFunc, address string) (id.Catalog, error) {
-	connection, err := newVoterConnection(dial, address)
-	if err != nil {
-		return "", err
-	}
-	catalogID, err := connection.readCatalogID(ctx, true)
-	return catalogID, errors.Join(err, connection.Close())
 }
 
 // DecodeCatalogID decodes the result of a read of IdentityKey. Without pairs, the ID is empty.

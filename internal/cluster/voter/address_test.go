@@ -215,7 +215,7 @@ func TestColdStartCountsEachReportForItsOwnMemberOnly(t *testing.T) {
 			m := newMember(index)
 			reports = append(reports, report{
 				endpoint: fmt.Sprint(endpoint), Address: m.Address, Process: m.Process, Phase: PhaseWaiting, State: state,
-				Log: &logPosition{MemberID: m.ID, Index: uint64(index)}, StatesIdentity: true,
+				Log: &logPosition{MemberID: m.ID, Index: uint64(index)},
 			})
 		}
 		var expectedSilent, starters []string

@@ -87,7 +87,7 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 	names, contentHashes := map[id.Node]bool{}, map[string]bool{}
 	for _, address := range initialVoters {
 		staged := s.reports[address].State.SeedDigest
-		contentHashes[staged[strings.IndexByte(staged, ':')+1:]] = true // This omits the seedRuleVersion of computeDigest.
+		contentHashes[getContentHash(staged)] = true
 		digest = max(digest, staged)
 		names[s.reports[address].Process.Node] = true
 	}
@@ -106,7 +106,8 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 		return coldStart{waitingFor: differing, message: "a catalog runs that was not restored from the backup that is staged here; to join it, stop this node and run " +
 			"`varve cluster restore` with that catalog's backup and peers, or to replace it, stop all nodes and restore this backup on " + strings.Join(differing, ", ")}
 	case len(differing) > 0 && len(contentHashes) == 1:
-		return coldStart{waitingFor: differing, message: formatUpgradeAdvice(differing)}
+		return coldStart{waitingFor: differing, message: "a restore needs one release on all voters; stop " + strings.Join(differing, ", ") +
+			", upgrade them, and run `varve cluster restore` there again"}
 	case len(differing) > 0:
 		return coldStart{waitingFor: differing, message: "the restore waits for `varve cluster restore` with the same backup on " + strings.Join(differing, ", ")}
 	case len(names) < len(initialVoters):
@@ -125,26 +126,11 @@ func (s *survey) planCreation(initialVoters []string) coldStart {
 		return coldStart{waitingFor: initialVoters, message: "no voter has a catalog, and the join file is too old to create one by itself; " +
 			"if this cluster has never run, run `varve cluster create`; otherwise start its current voters, mount their disks or restore a backup"}
 	}
-	return coldStart{starters: initialVoters, message: "the voters are creating the catalog"}
-}
-
-func formatUpgradeAdvice(names []string) string {
-	return "a restore needs one release on all voters; stop " + strings.Join(names, ", ") + ", upgrade them, and run `varve cluster restore` there again"
-}
-
-// addCreationObstacles makes plan name the voters that cannot do their part of it. It keeps plan.starters.
-func (s *survey) addCreationObstacles(plan coldStart, initialVoters []string) coldStart {
-	var outdated []string
+	plan := coldStart{starters: initialVoters, message: "the voters are creating the catalog"}
 	for _, address := range initialVoters {
-		r := s.reports[address]
-		if !r.StatesIdentity && strings.Contains(r.State.SeedDigest, ":") { // Release 0.1.0 refuses what a later one has staged.
-			outdated = append(outdated, string(r.Process.Node))
-		} else if r.StartFailure != "" && len(plan.starters) > 0 {
+		if r := s.reports[address]; r.StartFailure != "" {
 			plan.message += fmt.Sprintf("; %s cannot start: %s", r.Process.Node, r.StartFailure)
 		}
-	}
-	if len(outdated) > 0 {
-		plan.waitingFor, plan.message = outdated, formatUpgradeAdvice(outdated)
 	}
 	return plan
 }

@@ -35,7 +35,7 @@ type coldStart struct {
 
 func (s *survey) planColdStart(initialVoters []string) coldStart {
 	if !s.newest.isEstablished() {
-		return s.addCreationObstacles(s.planCreation(initialVoters), initialVoters)
+		return s.planCreation(initialVoters)
 	}
 	if defect.IsEnabled(defect.SkipLogComparison) {
 		return coldStart{starters: listAddresses(s.newest.Members)}
@@ -52,7 +52,7 @@ func (s *survey) planColdStart(initialVoters []string) coldStart {
 	}
 	if learner, exists := s.newest.findLearner(); exists && replicas.missingCount > 0 {
 		r, _ := s.findReport(learner)
-		if r.StatesIdentity && r.hasStarted(learner) {
+		if r.hasStarted(learner) {
 			return coldStart{runningLearner: learner.ID, message: "the catalog has no quorum and waits to compare logs with " + learner.getLabel()}
 		}
 		s.addLearnerReplica(&replicas, r)
@@ -98,13 +98,6 @@ func (s *survey) listLogs(reports []report) (logs []*logPosition) {
 // isLogCovered reports whether one of others is at least as complete as position.
 func isLogCovered(position *logPosition, others []*logPosition) bool {
 	return slices.ContainsFunc(others, func(other *logPosition) bool { return compareLogs(other, position) >= 0 })
-}
-
-func (s *survey) hasMovedMember() bool {
-	return slices.ContainsFunc(s.newest.Members, func(m member) bool {
-		r, hasAnswered := s.findReport(m)
-		return hasAnswered && r.endpoint != m.Address
-	})
 }
 
 // planAfterLoss advises a backup only if no replica survives, because any replica is newer.

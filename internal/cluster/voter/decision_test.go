@@ -31,7 +31,7 @@ func newSurvey(reports ...report) *survey {
 	result := &survey{reports: map[string]report{}}
 	for index, r := range reports {
 		r.Address, r.Process.Node = fmt.Sprint(index), id.Node(fmt.Sprint("n-", index))
-		r.endpoint, r.StatesIdentity, r.HasFreshJoinFile = r.Address, true, true
+		r.endpoint, r.HasFreshJoinFile = r.Address, true
 		r.State.Registrations = buildRegistrations()
 		if r.Phase != PhaseUnreachable {
 			result.addReport(r)

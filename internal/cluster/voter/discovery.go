@@ -112,10 +112,7 @@ func (s *Service) fetchReportWithin(ctx context.Context, address string, timeout
 	defer cancel()
 	reply := &report{endpoint: address}
 	err := s.callPeer(ctx, http.MethodGet, address, reportPath, nil, func(body io.Reader) error { return decodeMessage(body, reply) })
-	if err == nil && !reply.StatesIdentity && reply.isRunning() {
-		reply.State.CatalogID, err = s.fetchLegacyCatalogID(ctx, address)
-	}
-	if err != nil || !reply.StatesIdentity && !s.acceptsLegacyPeers() {
+	if err != nil || !reply.StatesIdentity {
 		return nil
 	}
 	return reply

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 
@@ -15,16 +14,14 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"github.com/varve-storage/varve/internal/base/id"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
-	"github.com/varve-storage/varve/internal/rpc/transport"
 )
 
-// identityHeader carries a peerIdentity in every request and response between voters. Release 0.1.0 sends none.
+// identityHeader carries a peerIdentity in every request and response between voters.
 const identityHeader = "Varve-Voter"
 
-var errLegacyPeer = errors.New("the cluster has completed its upgrade and refuses release 0.1.0")
+var errAnonymousPeer = errors.New("the peer states no identity; upgrade it if it runs release 0.1.0")
 
 // peerIdentity is what a process states about itself.
 type peerIdentity struct {
@@ -77,7 +74,6 @@ func (s *Service) holdsCatalogData() bool {
 
 // identifyFiles determines the catalog of the state file and the replica, before anything changes them.
 func (s *Service) identifyFiles() error {
-	s.refreshSeedDigest()
 	directoryID := s.config.GetDirectoryCatalogID()
 	if s.state.CatalogID == "" {
 		directory := s.getPath(replicaDirectoryName)
@@ -110,21 +106,4 @@ func (s *Service) checkOwnAddress(ctx context.Context) error {
 	default:
 		return fmt.Errorf("the advertised address %s reaches node %s", self.Address, reply.Process.Node)
 	}
-}
-
-// acceptsLegacyPeers reports whether a node of release 0.1.0 may still take part.
-func (s *Service) acceptsLegacyPeers() bool {
-	return s.getNodes().GetClusterVersion() < version.Cluster2
-}
-
-// fetchLegacyCatalogID asks a running member of release 0.1.0, which states no identity.
-func (s *Service) fetchLegacyCatalogID(ctx context.Context, address string) (id.Catalog, error) {
-	if !s.acceptsLegacyPeers() {
-		return "", errLegacyPeer
-	}
-	ctx, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
-	defer cancel()
-	return catalog.FetchCatalogID(ctx, func(ctx context.Context, address string) (net.Conn, error) {
-		return transport.DialTLS(ctx, address, s.clientTLSConfig.Load())
-	}, address)
 }

@@ -53,9 +53,6 @@ func (s *Service) SetCredential(credential pki.Credential) error {
 	if err != nil {
 		return err
 	}
-	clientTLSConfig := tlsConfig.Clone()
-	clientTLSConfig.ServerName = string(pki.ServiceCatalogClient)
-	s.clientTLSConfig.Store(clientTLSConfig)
 	s.peerClient.Store(&http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: peerSilenceTimeout}).DialContext,
 		TLSClientConfig:     tlsConfig,
@@ -141,8 +138,8 @@ func (s *server) limitToOwnLeadership(ctx context.Context) (context.Context, con
 // runs no member and any other process is fenced, so the barrier follows everything that the member ever acknowledged.
 func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, request *http.Request) {
 	caller, isPresent := parseIdentity(request.Header)
-	if !isPresent && !s.acceptsLegacyPeers() {
-		http.Error(writer, errLegacyPeer.Error(), http.StatusUpgradeRequired)
+	if !isPresent {
+		http.Error(writer, errAnonymousPeer.Error(), http.StatusUpgradeRequired)
 		return
 	}
 	// Fencing a connected process is safe, but only a successor that has claimed its node's name may do so.
@@ -164,9 +161,7 @@ func (s *Service) serveDatabase(running *server, writer http.ResponseWriter, req
 		return
 	}
 	defer notify.Send(running.verificationRequests) // The requester refuses a damaged database, and has no other source.
-	if isPresent {
-		s.registerProcess(caller.MemberID, caller.Process)
-	}
+	s.registerProcess(caller.MemberID, caller.Process)
 	// Deleting an absent key appends a log entry and changes no record.
 	if _, err := running.etcd.DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte("barrier")}); err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)

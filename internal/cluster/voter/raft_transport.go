@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -123,7 +122,7 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 	case http.StatusForbidden: // See raftResponseWriter.WriteHeader.
 		err = fmt.Errorf("the member at %s refused the message", request.URL.Host)
 	default:
-		err = t.service.checkRaftPeer(request.Context(), t.running, response.Header, request.URL.Host)
+		err = t.service.checkRaftPeer(t.running, response.Header, request.URL.Host)
 	}
 	if err != nil {
 		return nil, errors.Join(err, response.Body.Close())
@@ -133,12 +132,10 @@ func (t *raftRoundTripper) RoundTrip(request *http.Request) (*http.Response, err
 }
 
 // checkRaftPeer refuses a process of another catalog, and any exchange in which one end is fenced.
-func (s *Service) checkRaftPeer(ctx context.Context, running *server, header http.Header, address string) (err error) {
+func (s *Service) checkRaftPeer(running *server, header http.Header, address string) error {
 	peer, isPresent := parseIdentity(header)
 	if !isPresent {
-		if peer.CatalogID, err = s.fetchLegacyCatalogID(ctx, address); err != nil {
-			return err
-		}
+		return fmt.Errorf("%s: %w", address, errAnonymousPeer)
 	}
 	if ownID := s.GetCatalogID(); areDifferentCatalogs(peer.CatalogID, ownID) {
 		return fmt.Errorf("the voter at %s belongs to catalog %s, expected %s", address, peer.CatalogID, ownID)
@@ -146,7 +143,6 @@ func (s *Service) checkRaftPeer(ctx context.Context, running *server, header htt
 	return s.checkBothRegistered(running, peer)
 }
 
-// checkBothRegistered accepts any peer of release 0.1.0, which states no member.
 func (s *Service) checkBothRegistered(running *server, peer peerIdentity) error {
 	return errors.Join(s.checkRegistered(running.etcd.MemberID(), s.getProcess()), s.checkRegistered(peer.MemberID, peer.Process))
 }
@@ -156,7 +152,7 @@ func (s *Service) serveRaft(running *server, writer http.ResponseWriter, request
 	s.getIdentity().writeHeader(writer.Header()) // The header must not be older than registrationsContext.
 	// etcd names the sender of every request that carries or asks for Raft messages.
 	if sender, err := types.IDFromString(request.Header.Get("X-Server-From")); err == nil {
-		if err := s.checkRaftPeer(request.Context(), running, request.Header, parsePeerURL(request.Header.Get("X-PeerURLs"))); err != nil {
+		if err := s.checkRaftPeer(running, request.Header, parsePeerURL(request.Header.Get("X-PeerURLs"))); err != nil {
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 			return
 		}

@@ -177,13 +177,13 @@ func (s *survey) planRegistrations() (plan coldStart, isComplete bool) {
 		}
 		successor, exists := s.findReport(m)
 		if !exists { // The node of m is destroyed, and the learner of another may have started as m.
-			successor, _ = s.findReport(member{ID: m.ID, Process: registered.Process})
+			successor, exists = s.findReport(member{ID: m.ID, Process: registered.Process})
 		}
-		if successor.StatesIdentity && !hasAnswered[registered.Process] {
+		if exists && !hasAnswered[registered.Process] {
 			plan.dueRegistrations[successor.Process] = append(plan.dueRegistrations[successor.Process], m.ID)
 		}
 		for _, other := range s.newest.Members {
-			if r, _ := s.findReport(other); r.StatesIdentity && r.State.Registrations[m.ID] != registered {
+			if r, exists := s.findReport(other); exists && r.State.Registrations[m.ID] != registered {
 				isKnownToAll = false
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -188,5 +189,28 @@ func TestUpgradedVotersRestoreABackupThatRelease020HasStaged(t *testing.T) {
 	c.startNodes(c.listIndexes()...)
 	c.startObserver()
 	c.waitUntilUp(c.listIndexes()...)
+	c.requireVolumes("in-backup")
+}
+
+func TestRestoreNamesAVoterThatCannotUseItsStagedBackup(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, time.Hour)
+	c.createVolume("in-backup")
+	backup, err := c.catalog.CreateBackup(c.ctx, 1)
+	require.NoError(t, err)
+	c.stopObserver()
+	c.killNodes(0)
+	c.eraseDisks(1)
+	c.stageRestore(backup, 0)
+	require.NoError(t, os.Truncate(filepath.Join(c.settings[0].Directory, seedFileName), 1))
+	c.startNodes(0)
+	c.startObserver()
+	c.waitUntil("the status has the next step", func() bool {
+		message := c.service.GetStatus(c.ctx).Message
+		return strings.Contains(message, "n-0 cannot start") && strings.Contains(message, "run `varve cluster restore`")
+	})
+	c.killNodes(0)
+	c.stageRestore(backup, 0)
+	c.startNodes(0)
 	c.requireVolumes("in-backup")
 }

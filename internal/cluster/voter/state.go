@@ -15,7 +15,7 @@ const (
 	maxFirstVoterCount = 64
 )
 
-// storedState is the content of the state file. Release 0.1.0 ignores and drops CatalogID, FirstVoters and Registrations.
+// storedState is the content of the state file.
 type storedState struct {
 	// CatalogID is the catalog of the other fields and of the replica. It is empty until that has an ID.
 	CatalogID     id.Catalog
@@ -24,7 +24,7 @@ type storedState struct {
 	Destroyed []catalog.Member
 	// SeedDigest identifies the staged backup until the restored catalog is established.
 	SeedDigest string
-	// Seed identifies the backup of the newest known restore. Earlier releases drop it.
+	// Seed identifies the backup of the newest known restore.
 	Seed seedRecord
 	// FirstVoters lists the voter addresses of all join files that nodes of the catalog have used.
 	FirstVoters   []string

@@ -94,7 +94,7 @@ func (s *Service) listAnsweringNodes(ctx context.Context, result *survey, addres
 func (s *survey) listStoppedVoters() []member {
 	return slices.DeleteFunc(s.newest.listVoters(), func(m member) bool {
 		r, _ := s.findReport(m)
-		return r.Process == m.Process && r.isRunning() && r.MemberID == m.ID && (r.IsFollowing || !r.StatesIdentity)
+		return r.Process == m.Process && r.isRunning() && r.MemberID == m.ID && r.IsFollowing
 	})
 }
 

@@ -23,7 +23,7 @@ type inventory struct {
 
 func (s *survey) buildInventory() inventory {
 	var result inventory
-	voters, hasMovedMember := s.newest.listVoters(), s.hasMovedMember()
+	voters := s.newest.listVoters()
 	for _, voter := range voters {
 		r, _ := s.findReport(voter)
 		voterID := s.findVoterForReplica(r)
@@ -32,9 +32,6 @@ func (s *survey) buildInventory() inventory {
 		case r.hasStarted(voter):
 			result.started = append(result.started, r)
 		case voterID == voter.ID:
-			if hasMovedMember && !r.StatesIdentity {
-				r.StartFailure = "release 0.1.0 does not find voters that have changed their addresses; upgrade it"
-			}
 			r.MemberID = voter.ID
 			result.candidates = append(result.candidates, r)
 		default:
@@ -106,7 +103,7 @@ func (s *survey) planReseeding(replicas inventory) coldStart {
 	plan := planStarters(replicas.candidates)
 	for _, voter := range replicas.vacant {
 		r, _ := s.findReport(voter)
-		if _, isAssigned := plan.memberIDs[r.endpoint]; !isAssigned && r.Phase == PhaseWaiting && r.StatesIdentity && r.StartFailure == "" {
+		if _, isAssigned := plan.memberIDs[r.endpoint]; !isAssigned && r.Phase == PhaseWaiting && r.StartFailure == "" {
 			plan.memberIDs[r.endpoint] = voter.ID
 		}
 	}
@@ -119,7 +116,7 @@ func (s *survey) planReseeding(replicas inventory) coldStart {
 	}
 	var newest configuration
 	for _, r := range replicas.started {
-		if r.isRunning() && r.StatesIdentity && r.State.Configuration.isNewerThan(newest) {
+		if r.isRunning() && r.State.Configuration.isNewerThan(newest) {
 			plan.seedSource, newest = r.endpoint, r.State.Configuration
 		}
 	}

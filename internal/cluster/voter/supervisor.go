@@ -312,9 +312,6 @@ func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error
 func (s *Service) startFromLeader(ctx context.Context, leader report, current configuration, self member) (*server, error) {
 	err := s.checkStartable(ctx, false)
 	if err == nil {
-		if !leader.StatesIdentity { // A leader of release 0.1.0 registers no process.
-			s.registerProcess(self.ID, s.getProcess())
-		}
 		s.keepFaultyReplica()
 		s.setPhase(PhaseJoining, self.ID) // From here on, other voters' cold starts count this member as running.
 		err = s.copyReplica(ctx, leader.endpoint, databasePath, current, func(m member) bool { return m.ID == self.ID && s.isOwnMember(m) })

@@ -45,7 +45,7 @@ type report struct {
 	// StartFailure is the error that keeps the member from starting, or empty.
 	StartFailure string
 
-	// StatesIdentity is false for release 0.1.0, which sends neither the following fields nor a catalog ID.
+	// StatesIdentity is false only for release 0.1.0, whose reports are ignored.
 	StatesIdentity bool
 	// MemberID is the member that the process runs or is about to start, or zero.
 	MemberID types.ID
@@ -110,7 +110,7 @@ type survey struct {
 	foreignReports []report
 	// newest is the newest configuration in reports.
 	newest configuration
-	// isNewestVerified is false if newest is from a node that does not state its catalog ID.
+	// isNewestVerified is false if newest is from a node that does not know its catalog ID yet.
 	isNewestVerified bool
 	destroyed        []catalog.Member
 	firstVoters      []string
@@ -175,10 +175,6 @@ func (s *survey) findLeader() (leader report, exists bool) {
 func (s *survey) findReport(m member) (found report, exists bool) {
 	bestRank := 0
 	for _, r := range s.reports {
-		if !r.StatesIdentity { // Release 0.1.0 starts the member at its address, whichever node that belongs to.
-			occupied, _ := s.newest.findMemberAt(r.Address)
-			r.MemberID = occupied.ID
-		}
 		if !s.isNodeOfMember(r.Process.Node, m) && (r.MemberID != m.ID || !r.hasStarted(m)) {
 			continue
 		}

@@ -27,7 +27,6 @@ package voter
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -84,9 +83,8 @@ type Config struct {
 
 // Service follows the set of voters, and runs an etcd member while this node is one.
 type Service struct {
-	config          Config
-	peerClient      atomic.Pointer[http.Client]
-	clientTLSConfig atomic.Pointer[tls.Config]
+	config     Config
+	peerClient atomic.Pointer[http.Client]
 	// running is nil unless an etcd member runs.
 	running   atomic.Pointer[server]
 	ready     chan struct{}
