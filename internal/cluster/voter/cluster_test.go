@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
@@ -38,6 +39,8 @@ const (
 func TestMain(m *testing.M) {
 	encoded, isNode := os.LookupEnv(nodeEnvironmentVariable)
 	if !isNode {
+		// The tests mostly wait for timers. The command line overrides this default.
+		_ = flag.Set("test.parallel", "8")
 		os.Exit(m.Run())
 	}
 	go func() {

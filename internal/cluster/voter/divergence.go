@@ -54,7 +54,7 @@ func (s *server) getMemberHistory() *memberHistory {
 
 // checkReplicaObsolete returns an error if the leader in result has never had the member of this node's replica. The running
 // group has then lost commits that the replica has. Only a leader can rule that out. See journal/bugs/diverged-replica-is-still-deleted.md.
-func (s *Service) checkReplicaObsolete(ctx context.Context, result *survey) error {
+func (s *supervisor) checkReplicaObsolete(ctx context.Context, result *survey) error {
 	leader, hasLeader := result.findLeader()
 	if !hasLeader && fileutil.Exist(s.getPath(replicaDirectoryName)) {
 		if !s.hasDiverged {

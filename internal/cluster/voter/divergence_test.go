@@ -89,7 +89,7 @@ func TestVoterKeepsAReplicaWithAHigherIndexThanTheRunningCatalog(t *testing.T) {
 
 func TestReplicaIsNotObsoleteWithoutALeader(t *testing.T) {
 	t.Parallel()
-	service := &Service{config: Config{Directory: t.TempDir()}, supervisorState: supervisorState{hasDiverged: true}}
+	service := &supervisor{Service: &Service{config: Config{Directory: t.TempDir()}}, hasDiverged: true}
 	require.NoError(t, service.checkReplicaObsolete(t.Context(), &survey{}))
 	require.NoError(t, os.Mkdir(service.getPath(replicaDirectoryName), 0o700))
 	require.ErrorIs(t, service.checkReplicaObsolete(t.Context(), &survey{}), errUnreachableLeader)

@@ -53,7 +53,7 @@ func readAllFiles(directory string) error {
 // updateFaultyReplica counts this node's replica as lost while its fault has timed out, the intact replicas of other nodes are a
 // quorum, and one of them is at least as complete. Two may be older disks, so only an administrator can waive the last condition.
 // It reports whether it has changed the phase.
-func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
+func (s *supervisor) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
 	// Unless the fault was reported before the survey, two voters could each count the other as intact.
 	wasReported := s.isReplicaFaulty.Swap(!s.fault.startTime.IsZero())
 	var intact []report
@@ -82,7 +82,7 @@ func (s *Service) updateFaultyReplica(result *survey) (hasChangedPhase bool) {
 }
 
 // keepFaultyReplica links the files of a replica that was given up, before a copy replaces it.
-func (s *Service) keepFaultyReplica() {
+func (s *supervisor) keepFaultyReplica() {
 	if !s.fault.startTime.IsZero() {
 		path := s.getPath(faultyReplicaDirectoryName)
 		removalErr := os.RemoveAll(path)
@@ -93,14 +93,14 @@ func (s *Service) keepFaultyReplica() {
 	s.clearFault()
 }
 
-func (s *Service) clearFault() {
+func (s *supervisor) clearFault() {
 	s.fault = replicaFault{}
 	s.isReplicaFaulty.Store(false)
 	s.awaitsRelease.Store(false)
 	s.isReplicaReleased.Store(false)
 }
 
-func (s *Service) findOwnLogEnd() *logPosition {
+func (s *supervisor) findOwnLogEnd() *logPosition {
 	directory := s.getPath(replicaDirectoryName)
 	if position, _, err := readLog(directory, 0); err == nil {
 		return position

@@ -114,9 +114,9 @@ func TestFaultyReplicasDoNotCoverEachOthersLogs(t *testing.T) {
 	for index := range 5 {
 		state.Configuration.Members = append(state.Configuration.Members, newMember(index))
 	}
-	var services []*Service
+	var services []*supervisor
 	for _, voter := range state.Configuration.Members {
-		service := &Service{markers: openMarkerStore(Config{}), config: Config{Self: membership.Node{Name: voter.Process.Node, Address: voter.Address}, Logger: slog.New(slog.DiscardHandler)}, state: state}
+		service := &supervisor{Service: &Service{markers: openMarkerStore(Config{}), config: Config{Self: membership.Node{Name: voter.Process.Node, Address: voter.Address}, Logger: slog.New(slog.DiscardHandler)}, state: state}}
 		service.config.GetDirectoryCatalogID = func() id.Catalog { return "" }
 		service.setWaiting(replicaSummary{log: &logPosition{MemberID: voter.ID, Term: 2, Index: 10}})
 		services = append(services, service)

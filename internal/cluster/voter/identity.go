@@ -95,7 +95,7 @@ func (s *Service) identifyFiles() error {
 
 // checkOwnAddress fails if the advertised address reaches another process: with
 // membership.ErrNameInUse if that process has this node's name, as the original of a clone does.
-func (s *Service) checkOwnAddress(ctx context.Context) error {
+func (s *supervisor) checkOwnAddress(ctx context.Context) error {
 	self := s.config.Self
 	switch reply := s.fetchReport(ctx, self.Address); {
 	case reply == nil || reply.Process == s.getProcess(): // Behind NAT, a node may not reach itself.

@@ -20,7 +20,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/varve-storage/varve/internal/base/pki"
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 )
@@ -48,7 +47,7 @@ func accessUnreadablePage(t *testing.T, access func(ctx context.Context, connect
 	require.NoError(t, err)
 	record := listing.Kvs[slices.IndexFunc(listing.Kvs, func(pair *mvccpb.KeyValue) bool { return bytes.Contains(pair.Value, content) })]
 	// The request commits the database.
-	require.NoError(t, c.service.downloadDatabase(c.ctx, c.settings[0].Address, appliedDatabasePath, t.TempDir()+"/copy"))
+	require.NoError(t, (&supervisor{Service: c.service}).downloadDatabase(c.ctx, c.settings[0].Address, appliedDatabasePath, t.TempDir()+"/copy"))
 	c.createVolume("before") // Until the next change, etcd reads the records from its buffer.
 
 	// A read of a mapped hole gives SIGBUS on a full tmpfs.
@@ -95,6 +94,12 @@ func TestUnreadableDatabasePageStopsOnlyTheMember(t *testing.T) {
 				Compare: []*etcdserverpb.Compare{{Key: record.Key, Target: etcdserverpb.Compare_VALUE}}, Success: []*etcdserverpb.RequestOp{{Request: deletion}},
 			})
 		},
+		"watch": func(ctx context.Context, connection *grpc.ClientConn, record *mvccpb.KeyValue) {
+			if stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx); err == nil {
+				creation := &etcdserverpb.WatchCreateRequest{Key: record.Key, StartRevision: record.ModRevision}
+				_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}})
+			}
+		},
 		"compaction": func(ctx context.Context, connection *grpc.ClientConn, record *mvccpb.KeyValue) {
 			_, _ = etcdserverpb.NewKVClient(connection).Compact(ctx, &etcdserverpb.CompactionRequest{Revision: record.ModRevision})
 		},
@@ -104,18 +109,4 @@ func TestUnreadableDatabasePageStopsOnlyTheMember(t *testing.T) {
 			require.NoError(t, accessUnreadablePage(t, access))
 		})
 	}
-}
-
-func TestKnownIssueWatchOfAnUnreadableDatabasePageEndsTheNode(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for attempt := 0; violation == nil && attempt < 3; attempt++ { // The periodic verification can find the page first.
-		violation = accessUnreadablePage(t, func(ctx context.Context, connection *grpc.ClientConn, record *mvccpb.KeyValue) {
-			if stream, err := etcdserverpb.NewWatchClient(connection).Watch(ctx); err == nil {
-				creation := &etcdserverpb.WatchCreateRequest{Key: record.Key, StartRevision: record.ModRevision}
-				_ = stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: creation}})
-			}
-		})
-	}
-	testenv.ExpectFailure(t, violation)
 }

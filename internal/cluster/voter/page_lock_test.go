@@ -21,7 +21,7 @@ func TestGrownDatabaseIsLockedInMemory(t *testing.T) {
 	_, err := c.catalog.Transact(c.ctx, catalog.NewCollection[[]byte](c.catalog, "padding").PutRecord("record", make([]byte, recordBytes)))
 	require.NoError(t, err)
 	// The request commits the database.
-	require.NoError(t, c.service.downloadDatabase(c.ctx, c.settings[0].Address, appliedDatabasePath, t.TempDir()+"/copy"))
+	require.NoError(t, (&supervisor{Service: c.service}).downloadDatabase(c.ctx, c.settings[0].Address, appliedDatabasePath, t.TempDir()+"/copy"))
 	c.waitUntil("the locked memory includes the record", func() bool {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.processes[0].Process.Pid))
 		_, field, _ := strings.Cut(string(status), "VmLck:")

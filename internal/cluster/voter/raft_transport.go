@@ -29,7 +29,7 @@ func getPrivateField[T any](owner any, path ...string) *T {
 
 // connectPeers restarts the Raft transport of a member that has not started yet, with a raftRoundTripper.
 // Until then the transport has no credential, so no message precedes the identity checks.
-func (s *Service) connectPeers(running *server) error {
+func (s *supervisor) connectPeers(running *server) error {
 	peers := (*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport")).(*rafthttp.Transport)
 	running.peers = peers
 	peers.Stop()
@@ -41,7 +41,7 @@ func (s *Service) connectPeers(running *server) error {
 		return err
 	}
 	streams, pipelines := getPrivateField[http.RoundTripper](peers, "streamRt"), getPrivateField[http.RoundTripper](peers, "pipelineRt")
-	*streams, *pipelines = &raftRoundTripper{s, running, *streams}, &raftRoundTripper{s, running, *pipelines}
+	*streams, *pipelines = &raftRoundTripper{s.Service, running, *streams}, &raftRoundTripper{s.Service, running, *pipelines}
 	*getPrivateField[http.RoundTripper](running.etcd, "peerRt") = *pipelines
 	wrapper := memberTransport{Transport: peers, etcd: running.etcd, failure: running.failure}
 	*getPrivateField[rafthttp.Transporter](running.etcd, "r", "transport") = wrapper

@@ -11,7 +11,7 @@ import (
 // rejoinWithOwnReplica starts the member self without a copy, for which its disk has no space. After the barrier, a majority of the others
 // has all that the member ever acknowledged. It starts in a later term, so no leader relies on that, and no forgotten vote can count.
 // That costs an election.
-func (s *Service) rejoinWithOwnReplica(ctx context.Context, leader report, current configuration, self member) (*server, error) {
+func (s *supervisor) rejoinWithOwnReplica(ctx context.Context, leader report, current configuration, self member) (*server, error) {
 	if err := s.inspectOwnReplica(); err != nil {
 		return nil, err
 	}

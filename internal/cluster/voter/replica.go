@@ -78,7 +78,7 @@ func completeReplacement(parent string) error {
 
 // renewReplicaFiles replaces the replica with a copy of itself. After a failed
 // start, etcd keeps the old files locked and may still write to them.
-func (s *Service) renewReplicaFiles() error {
+func (s *supervisor) renewReplicaFiles() error {
 	source := s.getPath(replicaDirectoryName)
 	var incarnation clock.Timestamp
 	if err := catalog.LoadCacheFile(filepath.Join(source, incarnationFileName), &incarnation, s.config.Logger); err != nil {
@@ -130,7 +130,7 @@ func reassignReplica(parent string, incarnation clock.Timestamp, memberID types.
 }
 
 // copyReplica replaces the replica with the database that address serves at requestPath, for the member that matches isSelf.
-func (s *Service) copyReplica(ctx context.Context, address, requestPath string, current configuration, isSelf func(member) bool) error {
+func (s *supervisor) copyReplica(ctx context.Context, address, requestPath string, current configuration, isSelf func(member) bool) error {
 	return replaceReplica(s.config.Directory, current.Incarnation, func(directory string) error {
 		path := datadir.ToBackendFileName(directory)
 		if err := s.downloadDatabase(ctx, address, requestPath, path); err != nil {
@@ -153,7 +153,7 @@ func (s *Service) copyReplica(ctx context.Context, address, requestPath string, 
 	})
 }
 
-func (s *Service) downloadDatabase(ctx context.Context, address, requestPath, path string) error {
+func (s *supervisor) downloadDatabase(ctx context.Context, address, requestPath, path string) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -196,7 +196,7 @@ func createLog(directory string, clusterID, memberID types.ID, summary databaseS
 }
 
 // configureCreation configures etcdConfig for a new group.
-func (s *Service) configureCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation clock.Timestamp) {
+func (s *supervisor) configureCreation(result *survey, etcdConfig *config.ServerConfig) (incarnation clock.Timestamp) {
 	etcdConfig.InitialPeerURLsMap = types.URLsMap{}
 	for _, address := range s.config.InitialVoters {
 		voter := result.reports[address]
@@ -208,7 +208,7 @@ func (s *Service) configureCreation(result *survey, etcdConfig *config.ServerCon
 }
 
 // createFirstReplica keeps the log of an interrupted creation, because that may hold a vote.
-func (s *Service) createFirstReplica(own report, incarnation clock.Timestamp) error {
+func (s *supervisor) createFirstReplica(own report, incarnation clock.Timestamp) error {
 	if own.Log != nil {
 		return nil
 	}

@@ -56,7 +56,7 @@ func (s *survey) hasAnyLeader() bool {
 
 // joinRestoredCatalog drops the staged incarnation, which is the time of the command on this node, if a running catalog was
 // created from the staged backup. An initial voter does so only beside another one in that catalog: all may be restoring it again.
-func (s *Service) joinRestoredCatalog(result *survey) (hasJoined bool) {
+func (s *supervisor) joinRestoredCatalog(result *survey) (hasJoined bool) {
 	digest := s.getState().SeedDigest
 	if digest == "" || getContentHash(digest) != getContentHash(result.seed.Digest) {
 		return false
@@ -151,7 +151,7 @@ func computeDigest(content []byte, backup catalog.Backup) (string, error) {
 func getContentHash(digest string) string { return digest[strings.IndexByte(digest, ':')+1:] }
 
 // readSeed returns the entries of the staged backup, which must have expectedDigest in this release.
-func (s *Service) readSeed(expectedDigest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
+func (s *supervisor) readSeed(expectedDigest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
 	if expectedDigest == "" {
 		return nil, nil
 	}
@@ -172,7 +172,7 @@ func (s *Service) readSeed(expectedDigest string, incarnation clock.Timestamp) (
 }
 
 // createDatabase writes the initial state of a new group, identically on every voter.
-func (s *Service) createDatabase(path, seedDigest string, incarnation clock.Timestamp) (err error) {
+func (s *supervisor) createDatabase(path, seedDigest string, incarnation clock.Timestamp) (err error) {
 	entries, err := s.readSeed(seedDigest, incarnation)
 	if err != nil {
 		return err

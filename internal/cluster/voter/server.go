@@ -85,7 +85,7 @@ type server struct {
 	hasFullDisk atomic.Bool
 }
 
-func (s *Service) buildEtcdConfig() config.ServerConfig {
+func (s *supervisor) buildEtcdConfig() config.ServerConfig {
 	logger, urls := newEtcdLogger(s.config.Logger), buildPeerURLs(s.config.Self.Address)
 	return config.ServerConfig{
 		Name:                        formatMemberName(s.getProcess()),
@@ -98,8 +98,8 @@ func (s *Service) buildEtcdConfig() config.ServerConfig {
 		PreVote:                     true,
 		AutoCompactionMode:          v3compactor.ModePeriodic,
 		AutoCompactionRetention:     historyRetention,
-		QuotaBackendBytes:           -1, // See enforceQuota.
-		BackendBatchInterval:        databaseCommitInterval,
+		QuotaBackendBytes:           -1,            // See enforceQuota.
+		BackendBatchInterval:        math.MaxInt64, // See commitPeriodically.
 		BackendBatchLimit:           databaseCommitOperations,
 		BackendFreelistType:         bolt.FreelistMapType,
 		MaxTxnOps:                   maxTxnOperations,
@@ -113,7 +113,7 @@ func (s *Service) buildEtcdConfig() config.ServerConfig {
 	}
 }
 
-func (s *Service) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
+func (s *supervisor) startServer(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	defer convertPanic(&err)
 	failure := newFailureHandler()
 	etcdConfig.Logger = failure.attachTo(etcdConfig.Logger)
@@ -218,7 +218,7 @@ func (s *server) limitToCurrentLeader(ctx context.Context) (context.Context, con
 // it by itself: at a removal, which waits for GoAttach, and after installing a snapshot, which the store's lock excludes.
 func useDatabase[T any](s *server, use func(mvcc.KV) T) (result T) {
 	results := make(chan T, 1)
-	s.etcd.GoAttach(func() { results <- use(s.etcd.KV()) })
+	s.etcd.GoAttach(func() { s.runWithFaultGuard(func() { results <- use(s.etcd.KV()) }) })
 	select {
 	case result = <-results:
 	case <-s.etcd.StoppingNotify():

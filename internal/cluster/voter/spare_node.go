@@ -27,7 +27,7 @@ func (s *survey) listSilentSpareMembers() []member {
 
 // registerSpareNode offers this node, unless it is a member or is draining, for the voter that plan lacks.
 // All spare nodes select the same voter, and the last registration fences the others.
-func (s *Service) registerSpareNode(result *survey, plan coldStart) {
+func (s *supervisor) registerSpareNode(result *survey, plan coldStart) {
 	self, isListed := s.getNodes().GetNode(s.config.Self.Name)
 	if plan.vacantVoter != 0 && !result.newest.hasNode(s.config.Self.Name) && (!isListed || self.State != membership.Draining) && !s.isInFencedBackoff() {
 		s.registerProcess(plan.vacantVoter, s.getProcess())

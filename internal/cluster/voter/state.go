@@ -3,6 +3,8 @@ package voter
 import (
 	"slices"
 
+	"go.etcd.io/etcd/client/pkg/v3/types"
+
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -121,4 +123,20 @@ func (s *Service) adoptMemberState(running *server) configuration {
 	current.Term, current.IsTermCommitted = status.GetTerm(), hasCaughtUp
 	s.adoptConfiguration(current)
 	return current
+}
+
+func (s *Service) setPhase(phase Phase, memberID types.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.phase, s.memberID = phase, memberID
+}
+
+// recordFailure sets the reported start failure, or clears it if err is nil.
+func (s *Service) recordFailure(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.startFailure = ""
+	if err != nil {
+		s.startFailure = err.Error()
+	}
 }

@@ -201,7 +201,7 @@ func (s *Service) sendDeclaration(ctx context.Context, processes []catalog.Membe
 }
 
 // forwardDeclarations restores the declarations that voters have lost with their disks. They do not poll a non-voter that has one.
-func (s *Service) forwardDeclarations(ctx context.Context, result *survey) {
+func (s *supervisor) forwardDeclarations(ctx context.Context, result *survey) {
 	for _, destroyed := range result.newest.Members {
 		if result.getPhase(destroyed) != PhaseDestroyed {
 			continue

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/config"
-	etcdmembership "go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/retry"
@@ -37,8 +34,9 @@ const (
 	maxRestartDelay  = time.Hour
 )
 
-// supervisorState belongs to the goroutine of superviseMember.
-type supervisorState struct {
+// supervisor starts, stops and repairs this node's member. It belongs to the goroutine of superviseMember, and alone changes the replica of a stopped member.
+type supervisor struct {
+	*Service
 	// replyTimeoutExtension doubles the wait for a database after each timeout, because the
 	// leader syncs several times before it replies.
 	replyTimeoutExtension time.Duration
@@ -58,7 +56,7 @@ type supervisorState struct {
 }
 
 // superviseMember starts this node's member whenever that is due and safe.
-func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
+func (s *supervisor) superviseMember(ctx context.Context, manager *manager) error {
 	for ctx.Err() == nil {
 		running, err := s.waitAndStartMember(ctx)
 		if err != nil {
@@ -83,13 +81,14 @@ func (s *Service) superviseMember(ctx context.Context, manager *manager) error {
 }
 
 // runMemberTasks returns when ctx ends, the member stops as a removed one does, or a task requires it to stop.
-func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *manager) {
+func (s *supervisor) runMemberTasks(ctx context.Context, running *server, manager *manager) {
 	var tasks sync.WaitGroup
 	defer s.waitForTasks(&tasks, running)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { running.adaptElectionTimeout(ctx) })
 	tasks.Go(func() { running.detectStalls(ctx) })
+	tasks.Go(func() { running.commitPeriodically(ctx) })
 	tasks.Go(func() { s.announceCatalog(ctx) })
 	tasks.Go(func() { s.lockDatabasePages(ctx, running) })
 	for _, task := range []func(context.Context, *server){manager.manageVoters, s.forwardHeartbeats, s.monitorWhileLeader, s.followPeers, s.maintainReserve, s.limitDatabaseGrowth, s.purgeFiles, s.waitUntilFenced, s.verifyContinuously} {
@@ -106,7 +105,7 @@ func (s *Service) runMemberTasks(ctx context.Context, running *server, manager *
 }
 
 // waitForTasks gives up the tasks of a failed member that wait for one of its locks.
-func (s *Service) waitForTasks(tasks *sync.WaitGroup, running *server) {
+func (s *supervisor) waitForTasks(tasks *sync.WaitGroup, running *server) {
 	done := make(chan struct{})
 	go func() {
 		tasks.Wait()
@@ -124,35 +123,19 @@ func (s *Service) waitForTasks(tasks *sync.WaitGroup, running *server) {
 	}
 }
 
-func (s *Service) delayRestart() {
+func (s *supervisor) delayRestart() {
 	s.restartDelay = min(max(2*s.restartDelay, minRestartDelay), maxRestartDelay)
 	s.earliestRestart = time.Now().Add(s.restartDelay)
 }
 
-func (s *Service) setPhase(phase Phase, memberID types.ID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.phase, s.memberID = phase, memberID
-}
-
-func (s *Service) setWaiting(replica replicaSummary) {
+func (s *supervisor) setWaiting(replica replicaSummary) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.phase, s.replica = PhaseWaiting, replica
 }
 
-// recordFailure sets the reported start failure, or clears it if err is nil.
-func (s *Service) recordFailure(err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.startFailure = ""
-	if err != nil {
-		s.startFailure = err.Error()
-	}
-}
-
 // inspectOwnReplica enters PhaseWaiting, unless the replica exists and cannot be read now.
-func (s *Service) inspectOwnReplica() error {
+func (s *supervisor) inspectOwnReplica() error {
 	if err := completeReplacement(s.config.Directory); err != nil {
 		return err
 	}
@@ -191,11 +174,11 @@ func (s *Service) inspectOwnReplica() error {
 
 // isOwnMember reports whether this process may join a running quorum as m. At another
 // address it joins as a new member, so that Raft refuses any process that still runs m.
-func (s *Service) isOwnMember(m member) bool {
+func (s *supervisor) isOwnMember(m member) bool {
 	return m.Process.Node == s.config.Self.Name && m.Address == s.config.Self.Address
 }
 
-func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
+func (s *supervisor) waitAndStartMember(ctx context.Context) (*server, error) {
 	waitStart, loggedReason, failedCopyCount := time.Now(), "", 0
 	var watchdog leaderWatchdog
 	for {
@@ -261,11 +244,11 @@ func (s *Service) waitAndStartMember(ctx context.Context) (*server, error) {
 }
 
 // idleAsNonVoter requires a quorum of this node's catalog whose configuration does not name the node.
-func (s *Service) idleAsNonVoter(ctx context.Context) {
+func (s *supervisor) idleAsNonVoter(ctx context.Context) {
 	s.markReady()
 	s.setWaiting(replicaSummary{})
 	s.recordFailure(nil)
-	s.supervisorState = supervisorState{}
+	*s = supervisor{Service: s.Service}
 	s.clearFault()
 	s.removeFiles(completeDirectoryName, replicaDirectoryName, partialDirectoryName, seedFileName)
 	var discoveryRequests <-chan struct{}
@@ -291,7 +274,7 @@ func (s *Service) removeFiles(names ...string) {
 }
 
 // checkStartable returns the reason why this process must not start a member now, if there is one.
-func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error {
+func (s *supervisor) checkStartable(ctx context.Context, usesOwnReplica bool) error {
 	if time.Now().Before(s.earliestRestart) {
 		return errors.New(s.buildReport().StartFailure)
 	}
@@ -309,7 +292,7 @@ func (s *Service) checkStartable(ctx context.Context, usesOwnReplica bool) error
 	return err
 }
 
-func (s *Service) startFromLeader(ctx context.Context, leader report, current configuration, self member) (*server, error) {
+func (s *supervisor) startFromLeader(ctx context.Context, leader report, current configuration, self member) (*server, error) {
 	err := s.checkStartable(ctx, false)
 	if err == nil {
 		s.keepFaultyReplica()
@@ -333,99 +316,7 @@ func (s *Service) startFromLeader(ctx context.Context, leader report, current co
 	return s.startMember(s.buildEtcdConfig(), current.Incarnation, minHardState{})
 }
 
-// startWithoutLeader returns the running member, or the reason why it cannot start yet.
-func (s *Service) startWithoutLeader(ctx context.Context, result *survey) (*server, error) {
-	own := result.reports[s.config.Self.Address]
-	if s.updateFaultyReplica(result) {
-		return nil, errors.New("no catalog leader answered")
-	}
-	if own.Phase == PhaseStarting { // Only a cold start reads the node's own replica.
-		err := s.inspectOwnReplica()
-		if err != nil {
-			s.recordFailure(err)
-		}
-		return nil, errors.Join(errors.New("no catalog leader answered"), err)
-	}
-	plan := result.planColdStart(s.config.InitialVoters)
-	isStarter, isCreation := slices.Contains(plan.starters, own.endpoint), !result.newest.isEstablished()
-	err := s.checkStartable(ctx, own.Log != nil)
-	if err == nil && isCreation && isStarter && own.Log == nil {
-		_, err = s.readSeed(own.State.SeedDigest, own.State.Configuration.Incarnation)
-	}
-	s.recordFailure(err)
-	if fileio.IsMediaError(err) {
-		s.fault.recordOccurrence()
-	} else if err == nil && own.Log != nil && !s.fault.isLoadFailure { // Every file was read and written.
-		s.clearFault()
-	}
-	if !errors.Is(err, membership.ErrNameInUse) { // The others need the registrations even if this process cannot start.
-		s.registerForColdStart(plan)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.registerSpareNode(result, plan)
-	memberID, isAssigned := plan.memberIDs[own.endpoint]
-	if isAssigned && !isStarter && plan.seedSource != "" {
-		return nil, s.reseedReplica(ctx, plan.seedSource, result.newest, memberID)
-	}
-	if !isStarter || isCreation && own.State.SeedDigest == "" && s.creation.isPostponed() {
-		return nil, errors.New(plan.message)
-	}
-	etcdConfig, incarnation := s.buildEtcdConfig(), result.newest.Incarnation
-	startedID := cmp.Or(memberID, cmp.Or(own.Log, &logPosition{}).MemberID)
-	if isCreation {
-		incarnation = s.configureCreation(result, &etcdConfig)
-		startedID = cmp.Or(startedID, etcdmembership.NewMember("", etcdConfig.PeerURLs, etcdConfig.InitialClusterToken, nil).ID)
-	}
-	s.setPhase(PhaseJoining, startedID)
-	s.registerProcess(startedID, s.getProcess())
-	result, isConfirmed := s.confirmColdStart(ctx, own, memberID)
-	if !isConfirmed {
-		s.setPhase(PhaseWaiting, 0)
-		return nil, errors.New("another voter has changed its phase during the cold start")
-	}
-	if isCreation {
-		s.recordSeed(seedRecord{Incarnation: incarnation, Digest: own.State.SeedDigest})
-		if err := s.createFirstReplica(own, incarnation); err != nil {
-			s.setPhase(PhaseStarting, 0)
-			return nil, fmt.Errorf("prepare the catalog replica: %w", err)
-		}
-		return s.startMember(etcdConfig, incarnation, minHardState{})
-	}
-	if isAssigned && memberID != own.Log.MemberID {
-		s.config.Logger.Info("starting the catalog replica as another member", "previous", own.Log.MemberID, "member", memberID)
-		if err := reassignReplica(s.config.Directory, result.newest.Incarnation, memberID); err != nil {
-			s.setPhase(PhaseStarting, 0)
-			s.recordFailure(err)
-			return nil, fmt.Errorf("assign the catalog replica to member %s: %w", memberID, err)
-		}
-	}
-	return s.startMember(etcdConfig, result.newest.Incarnation, minHardState{term: result.findUnusedTerm(), commitIndex: result.newest.findCommitIndex(own.Log)})
-}
-
-// reseedReplica gives this node a replica of the voter memberID, which the next plan compares like any other.
-func (s *Service) reseedReplica(ctx context.Context, sourceAddress string, current configuration, memberID types.ID) error {
-	if err := s.copyReplica(ctx, sourceAddress, appliedDatabasePath, current, func(m member) bool { return m.ID == memberID }); err != nil {
-		return fmt.Errorf("copy the replica of a surviving voter: %w", err)
-	}
-	s.config.Logger.Info("copied the catalog replica of a surviving voter", "source", sourceAddress)
-	s.setPhase(PhaseStarting, 0)
-	return nil
-}
-
-// confirmColdStart repeats the survey once this process is registered and reports PhaseJoining. Of any members
-// that start, the last to do so then counts all the others, however the first surveys interleaved.
-func (s *Service) confirmColdStart(ctx context.Context, ownWaiting report, memberID types.ID) (result *survey, isConfirmed bool) {
-	ownWaiting.State.Registrations = s.getState().Registrations
-	result = s.pollVoters(ctx, true)
-	result.addReport(ownWaiting)
-	_, hasLeader := result.findLeader() // A leader remembers what an earlier process has acknowledged.
-	plan := result.planColdStart(s.config.InitialVoters)
-	return result, !hasLeader && slices.Contains(plan.starters, ownWaiting.endpoint) && plan.memberIDs[ownWaiting.endpoint] == memberID
-}
-
-func (s *Service) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
+func (s *supervisor) startMember(etcdConfig config.ServerConfig, incarnation clock.Timestamp, bounds minHardState) (running *server, err error) {
 	err = prepareForWrites(etcdConfig.DataDir, s.databaseBytes)
 	if err == nil {
 		err = s.markers.recordLog(etcdConfig.DataDir)

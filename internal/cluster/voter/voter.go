@@ -109,7 +109,6 @@ type Service struct {
 	// isReplicaFaulty is report.IsReplicaFaulty.
 	isReplicaFaulty atomic.Bool
 	lastDivergence  atomic.Pointer[divergenceNotice]
-	supervisorState
 
 	// saveMutex orders the writes of the state file. It is taken before mutex.
 	saveMutex       sync.Mutex
@@ -184,7 +183,7 @@ func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members me
 		configurations: catalog.NewCollection[configuration](metadata, "voter"),
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.superviseMember(groupContext, manager) })
+	group.Go(func() error { return (&supervisor{Service: s}).superviseMember(groupContext, manager) })
 	group.Go(func() error {
 		return manager.configurations.Watch(groupContext, configurationKey, func(records map[string]catalog.Record[configuration]) {
 			s.adoptConfiguration(records[configurationKey].Value)

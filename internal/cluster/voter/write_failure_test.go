@@ -48,7 +48,7 @@ func TestLeaderRecoversFromAFailedWriteWithoutRestart(t *testing.T) {
 	for name, causeWrite := range map[string]func(c *testCluster, leader int){
 		"log": func(*testCluster, int) {},
 		"database": func(c *testCluster, leader int) { // The request commits the database, and appends nothing to the log.
-			_ = c.service.downloadDatabase(c.ctx, c.settings[leader].Address, appliedDatabasePath, filepath.Join(c.t.TempDir(), "copy"))
+			_ = (&supervisor{Service: c.service}).downloadDatabase(c.ctx, c.settings[leader].Address, appliedDatabasePath, filepath.Join(c.t.TempDir(), "copy"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
