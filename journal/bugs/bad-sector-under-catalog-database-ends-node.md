@@ -11,8 +11,10 @@ The goroutines that read old pages also recover from the fault, and fail only th
 
 **Cost.** Up to an eighth of the memory budget cannot be evicted. The pages beyond that are not locked, and neither are new ones beyond `RLIMIT_MEMLOCK` in a process without `CAP_IPC_LOCK`, which logs a warning. The unit and the chart run with that capability.
 
-**Open.** etcd starts the goroutines of its periodic commit, its version monitor and the catch-up of watches itself, with no frame that could recover. They read recently written pages, and still end the process if such a page is unlocked, evicted and unreadable.
-A wrapper of the backend that copies the mapped bytes could guard the watches, but not the commit. It was not built: etcd replaces the backend with each snapshot, and a compaction reads that field without a lock, so installing the wrapper would race with it.
+The catch-up of watches is restarted under the same guard before the member starts, and the voter makes the periodic commit itself.
+
+**Open.** etcd's version monitor reads one page every 4 s, and its last commit at a stop reads a few. Neither has a frame that could recover, so they still end the process if such a page is unlocked, evicted and unreadable.
+A wrapper of the backend was rejected: etcd replaces the backend with each snapshot, and a compaction reads that field without a lock.
 Locking all of a database of up to 8 GiB would exceed the memory budget.
 
-**Test.** `TestGrownDatabaseIsLockedInMemory`, `TestUnreadableDatabasePageStopsOnlyTheMember`, `TestKnownIssueWatchOfAnUnreadableDatabasePageEndsTheNode`.
+**Test.** `TestGrownDatabaseIsLockedInMemory`, `TestUnreadableDatabasePageStopsOnlyTheMember`.

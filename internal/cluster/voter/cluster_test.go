@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -40,7 +41,7 @@ func TestMain(m *testing.M) {
 	encoded, isNode := os.LookupEnv(nodeEnvironmentVariable)
 	if !isNode {
 		// The tests mostly wait for timers. The command line overrides this default.
-		_ = flag.Set("test.parallel", "8")
+		_ = flag.Set("test.parallel", fmt.Sprint(2*runtime.GOMAXPROCS(0)))
 		os.Exit(m.Run())
 	}
 	go func() {
@@ -269,7 +270,9 @@ func (c *testCluster) startNodes(indexes ...int) {
 		encoded, err := json.Marshal(c.settings[index])
 		require.NoError(c.t, err)
 		command := exec.Command(os.Args[0])
-		command.Env = append(os.Environ(), nodeEnvironmentVariable+"="+string(encoded), "GORACE=atexit_sleep_ms=0")
+		// A data race ends the process, which killNodes reports. The other settings save processor time.
+		command.Env = append(os.Environ(), nodeEnvironmentVariable+"="+string(encoded), "GORACE=atexit_sleep_ms=0 halt_on_error=1",
+			"GODEBUG=tlsmlkem=0", "GOGC=400", "GOMAXPROCS=2")
 		command.Stderr = c.t.Output()
 		_, err = command.StdinPipe()
 		require.NoError(c.t, err)

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +23,7 @@ func TestReinstalledVotersCreateACatalogOnlyOnRequest(t *testing.T) {
 	}
 	c.startObserver()
 	c.startNodes(0, 1, 2)
-	require.ErrorIs(t, c.service.AuthorizeCreation(c.ctx), ErrCreationRefused, "the start markers remain")
+	c.waitUntil("the start markers refuse the request", func() bool { return errors.Is(c.service.AuthorizeCreation(c.ctx), ErrCreationRefused) })
 
 	c.stopObserver()
 	c.killNodes(0, 1, 2)

@@ -90,7 +90,10 @@ func (s *server) halt() (isDatabaseClosed bool) {
 	database := *getPrivateField[*bolt.DB](*getPrivateField[backend.Backend](s.etcd, "be"), "db")
 	if file := *getPrivateField[*os.File](database, "file"); file != nil {
 		// The mapping of the file would keep the lock. Both calls fail if the file is closed already.
-		_, _ = unix.Flock(int(file.Fd()), unix.LOCK_UN), file.Close()
+		if connection, err := file.SyscallConn(); err == nil { // Unlike Fd, it excludes a concurrent Close.
+			_ = connection.Control(func(descriptor uintptr) { _ = unix.Flock(int(descriptor), unix.LOCK_UN) })
+		}
+		_ = file.Close()
 	}
 	return !s.log.isInstallingSnapshot(s.etcd.AppliedIndex())
 }

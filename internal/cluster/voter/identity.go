@@ -74,6 +74,7 @@ func (s *Service) holdsCatalogData() bool {
 
 // identifyFiles determines the catalog of the state file and the replica, before anything changes them.
 func (s *Service) identifyFiles() error {
+	s.refreshSeedDigest()
 	directoryID := s.config.GetDirectoryCatalogID()
 	if s.state.CatalogID == "" {
 		directory := s.getPath(replicaDirectoryName)

@@ -32,7 +32,7 @@ type logTail struct {
 
 func checkLogTail(replicaDirectory string, isDamaged func(logTail) bool) error {
 	tail, err := readLogTail(replicaDirectory)
-	if err == nil && isDamaged(tail) {
+	if err == nil && !isZero(tail.content) && isDamaged(tail) {
 		return fmt.Errorf("the last log segment has an invalid record at offset %d", tail.segmentOffset)
 	}
 	return err
@@ -58,8 +58,9 @@ func readLogTail(replicaDirectory string) (logTail, error) {
 	if _, err := file.Seek(decoder.LastOffset(), io.SeekStart); err != nil {
 		return logTail{}, err
 	}
-	content, err := io.ReadAll(file)
-	return logTail{content: content, segmentOffset: int(decoder.LastOffset())}, err
+	content := bytes.NewBuffer(make([]byte, 0, wal.SegmentSizeBytes+bytes.MinRead)) // Growing it would copy the segment several times.
+	_, err = content.ReadFrom(file)
+	return logTail{content: content.Bytes(), segmentOffset: int(decoder.LastOffset())}, err
 }
 
 // getFrameRecord returns the bytes that the length field at the start of frame covers, or nil if it is out of range.

@@ -150,23 +150,45 @@ func computeDigest(content []byte, backup catalog.Backup) (string, error) {
 // getContentHash returns the part of digest that is equal in all releases.
 func getContentHash(digest string) string { return digest[strings.IndexByte(digest, ':')+1:] }
 
-// readSeed returns the entries of the staged backup, which must have expectedDigest in this release.
-func (s *supervisor) readSeed(expectedDigest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
-	if expectedDigest == "" {
+// loadSeed returns the staged backup and its digest in this release. The file must have the content hash of stagedDigest.
+func (s *Service) loadSeed(stagedDigest string) (backup catalog.Backup, digest string, _ error) {
+	content, err := os.ReadFile(s.getPath(seedFileName))
+	if err != nil {
+		return backup, "", err
+	}
+	if backup, err = catalog.DecodeBackup(content); err == nil {
+		digest, err = computeDigest(content, backup)
+	}
+	if err != nil || getContentHash(digest) != getContentHash(stagedDigest) {
+		return backup, "", fmt.Errorf("%s: %w; run `varve cluster restore` again", s.getPath(seedFileName), catalog.ErrCorrupt)
+	}
+	return backup, digest, nil
+}
+
+// refreshSeedDigest makes the node report what it would create from a backup that another release has staged.
+func (s *Service) refreshSeedDigest() {
+	staged := s.getState().SeedDigest
+	if _, err := os.Stat(s.getPath(replicaDirectoryName)); staged == "" || !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if _, digest, err := s.loadSeed(staged); err == nil && digest != staged { // readSeed reports a failure.
+		_ = s.updateState(func(state *storedState) bool {
+			state.SeedDigest = digest
+			return true
+		})
+	}
+}
+
+func (s *supervisor) readSeed(digest string, incarnation clock.Timestamp) ([]catalog.Entry, error) {
+	if digest == "" {
 		return nil, nil
 	}
-	path := s.getPath(seedFileName)
-	content, err := os.ReadFile(path)
+	backup, actualDigest, err := s.loadSeed(digest)
 	if err != nil {
 		return nil, err
 	}
-	var digest string
-	backup, err := catalog.DecodeBackup(content)
-	if err == nil {
-		digest, err = computeDigest(content, backup)
-	}
-	if err != nil || digest != expectedDigest {
-		return nil, fmt.Errorf("%s is corrupt, or another release has staged it; run `varve cluster restore` again", path)
+	if actualDigest != digest {
+		return nil, fmt.Errorf("another release has staged %s; run `varve cluster restore` again", s.getPath(seedFileName))
 	}
 	return backup.ListRestoredEntries(incarnation)
 }
