@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -40,8 +41,10 @@ const (
 func TestMain(m *testing.M) {
 	encoded, isNode := os.LookupEnv(nodeEnvironmentVariable)
 	if !isNode {
-		// The tests mostly wait for timers. The command line overrides this default.
-		_ = flag.Set("test.parallel", fmt.Sprint(2*runtime.GOMAXPROCS(0)))
+		// Without the race detector, the tests wait for timers about half of the time. The command line overrides this default.
+		if build, exists := debug.ReadBuildInfo(); exists && !slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+			_ = flag.Set("test.parallel", fmt.Sprint(2*runtime.GOMAXPROCS(0)))
+		}
 		os.Exit(m.Run())
 	}
 	go func() {
