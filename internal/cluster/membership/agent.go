@@ -127,7 +127,6 @@ func NewAgent(config AgentConfig) (*Agent, error) {
 		return nil, err
 	}
 	for index := range cache.Nodes {
-		cache.Nodes[index].WasUp = cache.Nodes[index].Up
 		cache.Nodes[index].Up, cache.Nodes[index].DownSince = false, time.Now()
 		cache.Nodes[index].IsPartlyConnected, cache.Nodes[index].UnreachableCount = false, 0
 		cache.Nodes[index].MaxClusterVersion = max(cache.Nodes[index].MaxClusterVersion, version.Cluster1)

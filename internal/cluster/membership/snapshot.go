@@ -58,8 +58,6 @@ type Node struct {
 	Boot  id.Boot
 	Voter bool
 	Up    bool
-	// WasUp is the saved value of Up in a view that was loaded from the cache, and false in any other.
-	WasUp bool `cbor:"-"`
 	// DownSince is the local time at which this process first saw the node down.
 	// It is zero while Up.
 	DownSince     time.Time
