@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/varve-storage/varve/internal/base/id"
@@ -119,7 +118,7 @@ func (e *engine) failIndex(err error) {
 	}
 	if _, probeError := e.indexDisk.readLabel(); probeError != nil && isDiskFault(probeError) {
 		err = e.indexDisk.markUnreadable(probeError)
-	} else if errors.Is(err, unix.EIO) {
+	} else if fileio.IsMediaError(err) {
 		err = fmt.Errorf("%w: %w", errIndexFault, err)
 	}
 	e.fail(err)

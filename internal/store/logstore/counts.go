@@ -283,7 +283,7 @@ func (c *countsFile) finishWrite(err error) error {
 // scrubCounts replaces a missing or damaged counts file, which the next start would take for a loss.
 func (s *Store) scrubCounts() error {
 	stored, err := s.readCounts(countsFileName)
-	isDamaged := isMediaError(err) || err == nil && !stored.isComplete
+	isDamaged := fileio.IsMediaError(err) || err == nil && !stored.isComplete
 	c := &s.counts
 	c.acquireLock()
 	defer c.lock.Release(1)

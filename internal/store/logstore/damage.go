@@ -17,7 +17,7 @@ import (
 const fileCheckInterval = 2 * time.Second
 
 // isUnreadable reports whether err means that the disk has failed a read, or that the file was truncated.
-func isUnreadable(err error) bool { return isMediaError(err) || errors.Is(err, io.EOF) }
+func isUnreadable(err error) bool { return fileio.IsMediaError(err) || errors.Is(err, io.EOF) }
 
 // markFileLost makes HasDamagedFile true until the batches of file are copied or published. Their segments stay
 // complete: an I/O error can pass, and the descriptor of a deleted file still reads.

@@ -51,9 +51,9 @@ func (s *Store) readHistoryContent(name string) (content []byte, hasMediaError b
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	}
-	if errors.Is(err, ErrCorrupt) || isMediaError(err) {
+	if errors.Is(err, ErrCorrupt) || fileio.IsMediaError(err) {
 		s.config.Logger.Error("log boot history is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
-		return nil, isMediaError(err), nil
+		return nil, fileio.IsMediaError(err), nil
 	}
 	if err != nil {
 		return nil, false, fmt.Errorf("%s: %w", path, err)

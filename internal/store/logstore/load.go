@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
@@ -79,13 +77,13 @@ func (s *Store) loadDirectory() error {
 		case errors.Is(err, ErrCorrupt):
 			s.config.Logger.Error("log file is corrupt; earlier segments count as lost on this node", "file", path, "error", err)
 			hasLoss = true
-		case isMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
+		case fileio.IsMediaError(err) && strings.HasSuffix(name, unreadableSuffix):
 			s.config.Logger.Warn("log file is still unreadable; delete it once the cluster is healthy", "file", path, "error", err)
 			skippedPaths = append(skippedPaths, path)
 			if suspended.mayDependOn(name) && s.hasBadSector(path) {
 				suspended = suspension{}
 			}
-		case isMediaError(err):
+		case fileio.IsMediaError(err):
 			s.config.Logger.Error("log file is unreadable; earlier segments count as lost on this node", "file", path, "error", err)
 			unreadablePaths, unreadableNames = append(unreadablePaths, path), append(unreadableNames, name+unreadableSuffix)
 			hasLoss = hasLoss || s.hasBadSector(path)
@@ -135,7 +133,7 @@ func (s *Store) loadCounts(isRequired bool) (counts storedCounts, isLost bool, u
 		return err
 	})
 	switch {
-	case err != nil && !isMediaError(err):
+	case err != nil && !fileio.IsMediaError(err):
 		return counts, false, nil, err
 	case isRequired && err != nil:
 		s.config.Logger.Error("log entry counts are unreadable; earlier segments count as lost on this node", "file", s.getCountsPath(), "error", err)
@@ -151,7 +149,7 @@ func (s *Store) loadCounts(isRequired bool) (counts storedCounts, isLost bool, u
 func (s *Store) retryMediaErrors(path string, read func() error) error {
 	for {
 		err := read()
-		if !isMediaError(err) || strings.HasSuffix(path, unreadableSuffix) {
+		if !fileio.IsMediaError(err) || strings.HasSuffix(path, unreadableSuffix) {
 			return err
 		}
 		if s.firstMediaErrorTime.IsZero() {
@@ -177,12 +175,6 @@ func (s *Store) renameRecoveredFiles() error {
 		}
 	}
 	return nil
-}
-
-// isMediaError reports a failure of the device or of the file system's own checks. Other
-// errors, such as a missing permission, say nothing about the stored data.
-func isMediaError(err error) bool {
-	return errors.Is(err, unix.EIO) || errors.Is(err, unix.EBADMSG) || errors.Is(err, unix.EUCLEAN)
 }
 
 func (s *Store) createDirectory() error {

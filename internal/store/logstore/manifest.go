@@ -24,7 +24,7 @@ func (s *Store) listMissingFiles(history bootHistory, isHistoryUnreadable bool, 
 		content, err = s.readEnvelope(manifestMagic, path)
 		return err
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) && !isMediaError(err) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrCorrupt) && !fileio.IsMediaError(err) {
 		return nil, err
 	}
 	if len(content) < 8 || !isHistoryUnreadable && history.getIntegrity(id.Boot(byteOrder.Uint64(content))) != IntegrityComplete {

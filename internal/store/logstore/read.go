@@ -77,7 +77,7 @@ func (s *Store) readLocations(source *segment, locations []location) ([]Batch, e
 		if err == nil || errors.Is(err, io.EOF) { // Unlike an I/O error, a truncation is final.
 			err = ErrCorrupt
 			s.discardCorruptEntry(source, stored)
-		} else if isMediaError(err) {
+		} else if fileio.IsMediaError(err) {
 			err = s.recordReadError(stored.file, err)
 		}
 		if index == 0 {

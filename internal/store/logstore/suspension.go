@@ -52,7 +52,7 @@ func (s *Store) readSuspension(history bootHistory, isHistoryUnreadable bool, na
 		content, err = s.readEnvelope(suspensionMagic, path)
 		return err
 	})
-	if isMediaError(err) {
+	if fileio.IsMediaError(err) {
 		unread.Successor = history[0]
 		return unread, nil
 	} else if err != nil && !errors.Is(err, ErrCorrupt) {
@@ -68,7 +68,7 @@ func (s *Store) readSuspension(history bootHistory, isHistoryUnreadable bool, na
 		}
 		return err
 	})
-	if isMediaError(err) {
+	if fileio.IsMediaError(err) {
 		return stored, nil
 	}
 	return stored, err
@@ -81,7 +81,7 @@ func (p *suspension) hasAllFiles(names []string) bool {
 // hasBadSector reports whether the header of the unreadable log file at path is readable. Such a file permits
 // no suspension: a repaired sector reads as zeros, which at the end of the entries look like unwritten space.
 func (s *Store) hasBadSector(path string) bool {
-	return !isMediaError(s.probePage(path, 0))
+	return !fileio.IsMediaError(s.probePage(path, 0))
 }
 
 // mayDependOn reports whether p or an unread predecessor may list name.

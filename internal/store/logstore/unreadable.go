@@ -100,10 +100,10 @@ func (s *Store) readPages(ctx context.Context, file *logFile) (content []byte, f
 		}
 		count, err := file.handle.ReadAt(buffer, int64(offset))
 		switch {
-		case isMediaError(err) && len(buffer) > pageSize:
+		case fileio.IsMediaError(err) && len(buffer) > pageSize:
 			failedChunkEnd = offset + len(buffer)
 			continue
-		case isMediaError(err):
+		case fileio.IsMediaError(err):
 			failedOffsets = append(failedOffsets, offset)
 		case err != nil && !errors.Is(err, io.EOF):
 			return nil, nil, err
@@ -140,7 +140,7 @@ func (s *Store) runUnreadableFileLoader() {
 		if mayProbe {
 			nextProbeTime = time.Now().Add(min(probeDelayFactor*probeDuration, maxProbeDelay))
 		}
-		if failure != nil && !isMediaError(failure) && !errors.Is(failure, ErrClosed) {
+		if failure != nil && !fileio.IsMediaError(failure) && !errors.Is(failure, ErrClosed) {
 			failureLog.Do(func() {
 				s.config.Logger.Warn("cannot recover a log file that was unreadable at the start yet", "error", failure)
 			})
@@ -160,7 +160,7 @@ func (s *Store) reloadFile(file *unreadableFile) error {
 	if len(file.failedOffsets) > 0 {
 		offset := file.failedOffsets[0]
 		file.failedOffsets = append(file.failedOffsets[1:], offset)
-		if err := s.probePage(file.path, offset); isMediaError(err) {
+		if err := s.probePage(file.path, offset); fileio.IsMediaError(err) {
 			return nil
 		}
 	}
