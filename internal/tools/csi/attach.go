@@ -45,8 +45,8 @@ func (d *driver) attachVolume(ctx context.Context, volumeID string, filesystem F
 // deleted or moved away is no error, because its pod could otherwise never terminate.
 func (d *driver) detachVolume(ctx context.Context, volumeID string) error {
 	volume, err := d.getVolume(ctx, volumeID)
-	// A node without DetachCount would cancel no attach, and ignore SkipFenceResumption.
-	if isAttached := volume.GetAttachedNode() == string(d.Node); err == nil && (isAttached || volume.DetachCount != nil) {
+	if err == nil {
+		isAttached := volume.AttachedNode == string(d.Node)
 		_, err = d.Cluster.DetachVolume(ctx, &varvev1.DetachVolumeRequest{Name: volume.Name, Node: string(d.Node), SkipFenceResumption: !isAttached})
 	}
 	return ignoreNotFound(err)
