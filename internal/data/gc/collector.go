@@ -30,6 +30,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 	"github.com/varve-storage/varve/internal/cluster/placement"
+	"github.com/varve-storage/varve/internal/cluster/space"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/rpc/transport"
@@ -53,6 +54,8 @@ type Config struct {
 	Store    *blockstore.Store
 	Index    *timeindex.Store
 	Pool     pool.Reader
+	// GetLevel returns the fill level of the pool. By default it is unknown.
+	GetLevel func() space.Level
 	// Scheduler is optional.
 	Scheduler *scheduling.Scheduler
 	// OpenReader returns the reader for roots whose pages may still be in other clusters. If it is nil, Pool is used.
@@ -70,7 +73,7 @@ type Config struct {
 	SpoolDirectory string
 	// spoolBufferCount replaces the constant in tests.
 	spoolBufferCount int
-	// Interval is the least time between automatic cycles. A negative value disables them.
+	// Interval is the least time between automatic cycles while the pool has space. A negative value disables them.
 	Interval time.Duration
 
 	Logger     *slog.Logger
@@ -91,6 +94,9 @@ func NewCollector(config Config) (*Collector, error) {
 	}
 	if config.FS == nil {
 		config.FS = vfs.Default
+	}
+	if config.GetLevel == nil {
+		config.GetLevel = func() space.Level { return space.Level{} }
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Interval = cmp.Or(config.Interval, DefaultInterval)

@@ -15,23 +15,11 @@ import (
 )
 
 const (
-	// The floor delay lets publishers finish what they put under the previous
-	// generation. A publisher that is slower puts its blocks again.
-	requestedFloorDelay    = 200 * time.Millisecond
-	maxAutomaticFloorDelay = 30 * time.Second
-
-	// checksPerInterval is also the factor by which a nearly full store shortens the interval.
-	checksPerInterval = 10
-	// idleRatio limits automatic cycles to a quarter of the time.
-	idleRatio = 3
 	// coordinatorQueryTimeout bounds hasOtherCoordinator.
 	coordinatorQueryTimeout = 5 * time.Second
 	// minSubstituteTimeout is the least time for which the preferred coordinator waits for the cycle of another node.
 	minSubstituteTimeout = time.Hour
 )
-
-// MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
-const MaxIdleInterval = 24 * time.Hour
 
 var errPreempted = errors.New("a requested cycle replaces the automatic one")
 
@@ -41,8 +29,9 @@ type coordinator struct {
 	metrics   *metrics
 	requests  *requestTable
 	isRunning atomic.Bool
-	// waitStartTime is zero unless each check since then has found another coordinator. Only runAutomaticCycles uses it.
+	// waitStartTime is zero unless each check since then has found another coordinator. Only runAutomaticCycles uses it and schedule.
 	waitStartTime time.Time
+	schedule      schedule
 
 	// cycleLock guards the fields up to mutex.
 	cycleLock *semaphore.Weighted
@@ -94,8 +83,8 @@ func (c *coordinator) countRequest() uint64 {
 }
 
 func (c *coordinator) runAutomaticCycles(ctx context.Context) {
-	for delay := c.config.Interval / checksPerInterval; retry.Sleep(ctx, delay) == nil; {
-		delay = c.config.Interval / checksPerInterval
+	for delay := c.getCheckInterval(); retry.Sleep(ctx, delay) == nil; {
+		delay = c.getCheckInterval()
 		if c.config.Members.GetSnapshot().SelectOwner(coordinatorKey) != c.config.Self {
 			c.waitStartTime = time.Time{}
 			continue
@@ -123,7 +112,7 @@ func (c *coordinator) runCycleIfDue(ctx context.Context) error {
 	c.waitStartTime = time.Time{}
 	if isDue && c.cycleLock.TryAcquire(1) {
 		defer c.cycleLock.Release(1)
-		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: min(c.config.Interval/2, maxAutomaticFloorDelay)})
+		_, err = c.runCycle(ctx, &cycle{config: c.config, floorDelay: c.getFloorDelay()})
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -159,29 +148,6 @@ func (c *coordinator) hasWaitExpired(ctx context.Context) bool {
 	}
 	last, err := GetLastReport(ctx, c.config.Catalog)
 	return err == nil && time.Since(c.waitStartTime) >= max(minSubstituteTimeout, idleRatio*last.Duration)
-}
-
-// isCycleDue reports whether the interval has passed and a cycle could find garbage.
-func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
-	last, err := GetLastReport(ctx, c.config.Catalog)
-	if err != nil {
-		return false, err
-	}
-	interval := max(c.config.Interval, idleRatio*last.Duration)
-	if c.config.Store.GetUsage().NearlyFull { // Placement fills all nodes evenly.
-		interval /= checksPerInterval
-	}
-	if elapsed := time.Since(last.EndTime.Time()); elapsed.Abs() < interval {
-		return false, nil
-	}
-	if len(last.Problems) > 0 || last.Failure != "" || last.Recent.BlockCount > 0 || time.Since(last.EndTime.Time()) > MaxIdleInterval {
-		return true, nil
-	}
-	roots, err := c.config.Catalog.ListRoots(ctx)
-	if err != nil {
-		return false, err
-	}
-	return computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest || findOldestBackupTime(roots.Pins) != last.OldestBackupTime, nil
 }
 
 func (c *coordinator) runCycle(ctx context.Context, next *cycle) (Report, error) {

@@ -68,6 +68,11 @@ func (c *cycle) run(ctx context.Context) (Report, error) {
 	}
 	slices.Sort(c.report.Problems)
 	c.report.EndTime, c.report.Duration = clock.FromTime(time.Now()), time.Since(c.startTime)
+	if c.report.Duration >= minCostlyDuration {
+		if roots, err := c.config.Catalog.ListRoots(ctx); err == nil { // Otherwise the next cycle starts by time.
+			c.report.Overhead = computeOverhead(c.config.GetLevel(), roots)
+		}
+	}
 	return c.report, saveReport(ctx, c.config.Catalog, c.report)
 }
 

@@ -47,6 +47,8 @@ type Report struct {
 	OldestBackupTime clock.Timestamp `cbor:",omitempty"`
 	// InputDigest covers the roots, nodes and placement table of the cycle.
 	InputDigest block.Hash
+	// Overhead is the result of computeOverhead at the end of the cycle.
+	Overhead float64 `cbor:",omitempty"`
 	// Failure is the error of a later cycle that found an unreadable index page.
 	Failure string `cbor:",omitempty"`
 }

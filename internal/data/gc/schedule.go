@@ -1,0 +1,114 @@
+package gc
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/cluster/space"
+)
+
+// Estimates decide only when a cycle starts. No safety rule depends on them.
+
+const (
+	// checksPerInterval is also the factor by which a nearly full store shortens the interval.
+	checksPerInterval = 10
+	maxCheckInterval  = 10 * time.Second
+	// idleRatio limits automatic cycles to a quarter of the time, unless the pool is about to fill.
+	idleRatio = 3
+	// A cycle is urgent if the pool will be full within urgencyFactor times the time that the last one took.
+	urgencyFactor = 3
+	// A cycle that takes minCostlyDuration or more waits until the estimated garbage is minGarbageShare of the retained data.
+	// Each deleted copy then costs about 25 scanned ones at any size.
+	minCostlyDuration = time.Minute
+	minGarbageShare   = 0.04
+
+	// The floor delay lets publishers finish what they put under the previous
+	// generation. A publisher that is slower puts its blocks again.
+	requestedFloorDelay    = 200 * time.Millisecond
+	urgentFloorDelay       = 2 * time.Second
+	maxAutomaticFloorDelay = 30 * time.Second
+)
+
+// MaxIdleInterval is the age of the last cycle at which one runs although nothing has changed, so that a greater age shows a fault.
+const MaxIdleInterval = 24 * time.Hour
+
+// schedule is the coordinator's memory between two checks.
+type schedule struct {
+	sampleTime  time.Time
+	sampleLevel space.Level
+	// isUrgent is the result of the last check.
+	isUrgent bool
+	// nextRootsTime limits how often the roots are listed.
+	nextRootsTime time.Time
+}
+
+// projectFillSeconds returns the time until the pool is full at the rate since the previous call, or infinity.
+func (s *schedule) projectFillSeconds(level space.Level, now time.Time) float64 {
+	previous, elapsed := s.sampleLevel, now.Sub(s.sampleTime)
+	s.sampleLevel, s.sampleTime = level, now
+	// Other programs can take free space too, but no cycle returns that.
+	addedBytes := getStoredBytes(level) - getStoredBytes(previous)
+	if !level.IsKnown || !previous.IsKnown || addedBytes <= 0 {
+		return math.Inf(1)
+	}
+	return float64(level.FreeBytes) / float64(addedBytes) * elapsed.Seconds()
+}
+
+func getStoredBytes(level space.Level) int64 { return level.CapacityBytes - level.FreeBytes }
+
+// computeOverhead returns the stored bytes per block that the volumes retain, or zero if that is unknown. It rises with the garbage.
+func computeOverhead(level space.Level, roots catalog.Roots) float64 {
+	retainedCount := int64(1)
+	for _, volume := range roots.Volumes {
+		if volume.Usage != nil {
+			retainedCount += max(volume.Usage.RetainedBlocks, 0)
+		}
+	}
+	return float64(getStoredBytes(level)) / float64(retainedCount)
+}
+
+func (c *coordinator) getCheckInterval() time.Duration {
+	return min(c.config.Interval/checksPerInterval, maxCheckInterval)
+}
+
+func (c *coordinator) getFloorDelay() time.Duration {
+	if c.schedule.isUrgent {
+		return min(c.config.Interval/2, urgentFloorDelay)
+	}
+	return min(c.config.Interval/2, maxAutomaticFloorDelay)
+}
+
+// isCycleDue reports whether a cycle could find garbage, and either the pool is about to fill or that garbage is worth the cycle.
+func (c *coordinator) isCycleDue(ctx context.Context) (bool, error) {
+	last, err := GetLastReport(ctx, c.config.Catalog)
+	if err != nil {
+		return false, err
+	}
+	now, level := time.Now(), c.config.GetLevel()
+	elapsed, interval := now.Sub(last.EndTime.Time()).Abs(), max(c.config.Interval, idleRatio*last.Duration)
+	// The next cycle has the writes since the last one to walk and sweep, so it may take as long as they took.
+	horizon := max(urgencyFactor*(last.Duration+c.getCheckInterval()), min(elapsed, interval))
+	c.schedule.isUrgent = c.schedule.projectFillSeconds(level, now) < horizon.Seconds()
+	isNearlyFull := c.config.Store.GetUsage().NearlyFull // Placement fills all nodes evenly.
+	if isNearlyFull {
+		interval /= checksPerInterval
+	}
+	if !c.schedule.isUrgent && (elapsed < interval || now.Before(c.schedule.nextRootsTime)) {
+		return false, nil
+	}
+	awaitsGarbage := last.Duration >= minCostlyDuration && last.Overhead > 0 && level.IsKnown && !c.schedule.isUrgent && !isNearlyFull
+	if last.Failure != "" || elapsed > MaxIdleInterval || !awaitsGarbage && (len(last.Problems) > 0 || last.Recent.BlockCount > 0) {
+		return true, nil
+	}
+	c.schedule.nextRootsTime = now.Add(c.config.Interval / checksPerInterval)
+	roots, err := c.config.Catalog.ListRoots(ctx)
+	if err != nil {
+		return false, err
+	}
+	if awaitsGarbage {
+		return computeOverhead(level, roots) >= last.Overhead*(1+minGarbageShare), nil
+	}
+	return computeInputDigest(c.config, groupRootsByVolume(roots)) != last.InputDigest || findOldestBackupTime(roots.Pins) != last.OldestBackupTime, nil
+}
