@@ -12,6 +12,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/store/blockstore"
 )
@@ -31,6 +32,9 @@ type model struct {
 	events      []Event
 	horizon     clock.Timestamp
 	hasHeldData bool
+	// baseRoot was the root at the GC floor baseFloor.
+	baseRoot  block.Hash
+	baseFloor id.Generation
 }
 
 func TestIndexMatchesModel(t *testing.T) {
@@ -55,6 +59,7 @@ func TestIndexMatchesModel(t *testing.T) {
 			"trim":           m.raiseHorizon,
 			"expire":         m.expireRange,
 			"collect":        m.checkWalk,
+			"walk since":     m.checkWalkSince,
 			"diff":           m.checkDiff,
 			"history":        m.checkHistory,
 			"remote lookup":  m.checkRemoteLookup,

@@ -2,6 +2,7 @@ package timeindex
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/varve-storage/varve/internal/base/block"
@@ -31,6 +32,8 @@ type Walker struct {
 	visitedImage *View
 	// visitedSubtrees are timeline pages whose records were all visited with their data. The roots of one volume share most.
 	visitedSubtrees map[block.Hash]struct{}
+	// base is set during WalkSince, until its levels are adopted.
+	base *baseLevels
 }
 
 // NewWalker returns a Walker that calls visitPage and, unless it is nil, visitData.
@@ -93,6 +96,7 @@ func (w *Walker) walkHistory(ctx context.Context, root *rootPage) error {
 			return err
 		}
 	}
+	w.adoptBaseLevels(math.MaxInt64)
 	return w.walkCheckpoint(ctx, &root.live)
 }
 
@@ -138,6 +142,7 @@ func (w *Walker) walkTimeline(ctx context.Context, timeline timelineNode, start 
 
 func (w *Walker) walkRecord(ctx context.Context, r *record, includesData bool) error {
 	if r.isCheckpoint() {
+		w.adoptBaseLevels(r.time)
 		if err := w.walkCheckpoint(ctx, r.checkpoint); err != nil {
 			return err
 		}
