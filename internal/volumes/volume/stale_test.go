@@ -10,6 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/block"
 	"github.com/varve-storage/varve/internal/base/clock"
+	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/retention"
@@ -45,7 +46,7 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 				target.writeData(0, generateBlock(1))
 				early := f.readInstant()
 				f.Clock.Advance(time.Minute)
-				f.cutQuorumFromVoters()
+				f.cutWriterFromVoters()
 				f.Clock.StepWall(step)
 				f.waitUntilStepIsStored()
 				f.Clock.Advance(time.Minute)
@@ -57,7 +58,7 @@ func TestInstantsOfAWriterThatMissedAStepAreRefused(t *testing.T) {
 				}
 				f.Clock.Advance(time.Minute)
 				late := f.readInstant()
-				f.setQuorumCutOff(false)
+				f.Nodes[0].Clock.IsCutOff.Store(false)
 				publishTail(f)
 				f.requireRefused("data", misordered)
 				requireSameBytes(t, generateBlock(1), f.readAt("data", early)[:block.Size])
@@ -84,7 +85,7 @@ func TestRestoreByANodeThatMissedAStepHasAnExactTime(t *testing.T) {
 func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.T) {
 	f := newFixture(t, volumetest.Options{Limits: smallLimits})
 	target := f.createStableDisk("data")
-	f.cutQuorumFromVoters()
+	f.cutWriterFromVoters()
 	f.Clock.StepWall(10 * time.Second)
 	f.waitUntilStepIsStored()
 	for seed := range 2 {
@@ -100,16 +101,10 @@ func TestEachRecoveryRefusesTheInstantsOfAWriterThatStillMissesAStep(t *testing.
 	}
 }
 
-// cutQuorumFromVoters makes node 0 and two other log members miss all steps, so that they agree on stale stamps.
-func (f *fixture) cutQuorumFromVoters() {
-	f.setQuorumCutOff(true)
-	for _, node := range f.Nodes[:3] {
-		node.Clock.StartLagging()
-	}
-}
-
-func (f *fixture) setQuorumCutOff(isCutOff bool) {
-	for _, node := range f.Nodes[:3] {
-		node.Clock.IsCutOff.Store(isCutOff)
-	}
+// cutWriterFromVoters makes node 0 miss all steps. From cluster version 3, the log's members refuse its
+// writes unless they have missed the steps too, which has the same effect on the stamps as version 2.
+func (f *fixture) cutWriterFromVoters() {
+	f.Log.Members.SetClusterVersion(version.Cluster2)
+	f.Nodes[0].Clock.IsCutOff.Store(true)
+	f.Nodes[0].Clock.StartLagging()
 }
