@@ -7,6 +7,7 @@ import (
 	"go/constant"
 	"go/types"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +20,10 @@ import (
 
 const catalogPackage = "github.com/varve-storage/varve/internal/cluster/catalog"
 
+// retiredFieldPattern matches the evidence from which earlier releases inferred moves after a restore. The handover records replace it.
+var retiredFieldPattern = regexp.MustCompile(
+	`^(restore-(confirmed|lost-import|move|move-roots)[ .[]|restore\.BackupRevision |state file(\.(OlderSnapshotRoots|SnapshotRoots|Revision)[ []|\[string] int64))`)
+
 // The catalog's decoder ignores unknown fields, so a renamed one would silently read as zero.
 // This also covers the records and fields that exist only briefly, which no fixture can hold.
 func TestStoredFieldsKeepTheirNamesAndTypes(t *testing.T) {
@@ -26,7 +31,7 @@ func TestStoredFieldsKeepTheirNamesAndTypes(t *testing.T) {
 	runOnEachFixture(t, func(t *testing.T, _ *fixture, expected manifest) {
 		require.NotEmpty(t, expected.Fields)
 		for _, field := range expected.Fields {
-			assert.True(t, slices.Contains(fields, field), "no stored type has the field %q any more", field)
+			assert.True(t, slices.Contains(fields, field) || retiredFieldPattern.MatchString(field), "no stored type has the field %q any more", field)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,36 +11,62 @@ import (
 	"github.com/varve-storage/varve/test/e2e/harness"
 )
 
-func TestRestoreOfTheFirstReleaseFindsAnOmittedPeerAndKeepsAReturnedVolume(t *testing.T) {
+// restoreAfterMoves restores cluster a to before it was paired, sent "departed" away, and got "returned" back with other content.
+// It upgrades both clusters, and returns the two contents of "returned" and an instant at which it was away.
+func (f fixture) restoreAfterMoves(t *testing.T) (backedUp, returned []byte, whileAway string) {
 	const size = 64 << 10
-	f, backupPath, content := startFirstRelease(t, "--clusters", "a,b"), filepath.Join(t.TempDir(), "backup"), harness.GenerateBytes(size)
-	pairArguments := []string{"cluster", "pair", "--peer-config", f.previous.ConfigPath, "--peer", "b"}
+	backupPath, peer := filepath.Join(t.TempDir(), "backup"), f.previous.SelectCluster("b")
+	backedUp, returned = harness.GenerateBytes(size), harness.GenerateBytes(size)
 	f.previous.CreateVolume(t, "departed", size)
-	f.previous.CreateAndAttachVolume(t, "returned", size).WriteBytes(t, 0, content)
+	f.previous.CreateVolume(t, "local", size)
+	f.previous.CreateAndAttachVolume(t, "returned", size).WriteBytes(t, 0, backedUp)
 	f.previous.Run(t, "volume", "detach", "returned")
 	f.previous.Run(t, "cluster", "unpair", "b")
 	f.previous.Run(t, "cluster", "backup", "--out", backupPath)
-	f.previous.Run(t, pairArguments...)
+	f.previous.Run(t, "cluster", "pair", "--peer-config", f.previous.ConfigPath, "--peer", "b")
 	f.previous.Run(t, "volume", "move", "departed", "returned", "--to", "b", "--wait")
-	whileAway := harness.FormatTime(time.Now())
-	f.previous.SelectCluster("b").Run(t, "volume", "move", "returned", "--to", "a", "--wait")
+	peer.AttachVolume(t, "returned").WriteBytes(t, 0, returned)
+	whileAway = harness.FormatTime(time.Now())
+	peer.Run(t, "volume", "move", "returned", "--to", "a", "--wait")
 
-	names := []string{"a-0", "a-1", "a-2", "a-3", "a-4"}
-	f.previous.KillNodes(t, names...)
-	for _, name := range names {
-		f.current.Run(t, "cluster", "restore", backupPath, "--data-dir", f.current.GetNode(t, name).DataDirectory, "--no-peers")
+	for _, node := range f.previous.StopAllNodes(t) {
+		if node.Cluster == "a" {
+			f.current.Run(t, "cluster", "restore", backupPath, "--data-dir", node.DataDirectory, "--no-peers")
+		}
 	}
 	f.current.StartAllNodes(t)
-	require.Contains(t, f.current.RequireFailure(t, 1, "volume", "attach", "departed"), "every paired cluster")
-	f.current.Run(t, pairArguments...)
+	for _, name := range []string{"departed", "local", "returned"} {
+		require.Contains(t, f.current.RequireFailure(t, 1, "volume", "attach", name), "varve cluster claim")
+	}
+	f.current.Run(t, "cluster", "pair", "--peer-config", f.previous.ConfigPath, "--peer", "b")
+	return backedUp, returned, whileAway
+}
 
-	// The peer cannot say where "returned" went, so that volume is renamed.
-	var volumes []harness.Volume
-	harness.WaitUntil(t, "the peer has answered", func() bool {
-		f.current.RunJSON(t, &volumes, "volume", "list")
-		return len(volumes) == 1 && volumes[0].Name != "returned"
-	})
-	require.Regexp(t, "^returned-", volumes[0].Name)
-	f.current.AttachVolume(t, volumes[0].Name).RequireContent(t, 0, content)
-	require.Contains(t, f.current.RequireFailure(t, 1, "volume", "attach", volumes[0].Name, "--at", whileAway), "writes were lost")
+func (f fixture) waitUntilRenamed(t *testing.T, name string) {
+	harness.WaitUntil(t, "volume "+name+" is renamed", func() bool { return f.current.Execute(t, "volume", "show", name).ExitStatus != 0 })
+}
+
+func TestRestoreOfThePreviousReleaseRecoversAnArrivalAndConfirmsNoVolume(t *testing.T) {
+	f := startPreviousRelease(t, "--clusters", "a,b")
+	_, returned, _ := f.restoreAfterMoves(t)
+	f.waitUntilRenamed(t, "departed")
+	f.waitUntilRenamed(t, "returned")
+	f.current.RequireFailure(t, 1, "volume", "attach", "local")
+	f.current.Run(t, "cluster", "claim", "--all")
+	f.current.AttachVolume(t, "local")
+	f.current.AttachVolume(t, "returned").RequireContent(t, 0, returned)
+	f.current.RequireFailure(t, 1, "volume", "attach", "departed")
+	f.current.Run(t, "cluster", "gc")
+}
+
+// Release 0.1.0 keeps no description of a completed move, so the arrival is lost.
+func TestRestoreOfTheFirstReleaseReportsAnArrivalAndKeepsTheOlderCopy(t *testing.T) {
+	f := startFirstRelease(t, "--clusters", "a,b")
+	backedUp, _, whileAway := f.restoreAfterMoves(t)
+	f.waitUntilRenamed(t, "departed")
+	require.Regexp(t, `could not recover 1 volumes .* including \["returned"\]`, strings.Join(f.waitForStatus(t, clusterStatus.isSettled).Warnings, "\n"))
+	f.current.Run(t, "cluster", "claim", "--all")
+	f.current.RequireFailure(t, 1, "volume", "attach", "departed")
+	f.current.AttachVolume(t, "returned").RequireContent(t, 0, backedUp)
+	require.Contains(t, f.current.RequireFailure(t, 1, "volume", "attach", "returned", "--at", whileAway), "writes were lost")
 }

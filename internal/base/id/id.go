@@ -40,6 +40,12 @@ type GCHold uint64
 // Move identifies one transfer of a volume between clusters.
 type Move uint64
 
+// Lineage identifies a volume in every cluster that it moves to.
+type Lineage uint64
+
+// OwnershipEpoch rises whenever a lineage changes its cluster, or fails to.
+type OwnershipEpoch uint64
+
 // Epoch counts the takeovers of a volume. Only the writer of the newest epoch may write.
 type Epoch uint64
 
@@ -59,7 +65,7 @@ type Partition uint32
 type Revision int64
 
 // NewRandom returns a random, non-zero identifier.
-func NewRandom[T Directory | Boot | Volume | Segment | Attachment | Pin | GCHold | Move]() T {
+func NewRandom[T Directory | Boot | Volume | Segment | Attachment | Pin | GCHold | Move | Lineage]() T {
 	var buffer [8]byte
 	for {
 		_, _ = rand.Read(buffer[:]) // crypto/rand.Read never returns an error.

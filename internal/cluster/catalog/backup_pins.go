@@ -7,9 +7,6 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 )
 
-// bulkConcurrency bounds the transactions that one operation on many records has in flight.
-const bulkConcurrency = 32
-
 // releaseBackupPins deletes the pin records of backups, which version.Cluster1 has stored, and returns the BackupTime of each.
 func (c *Catalog) releaseBackupPins(ctx context.Context, before clock.Timestamp) (times []clock.Timestamp, err error) {
 	records, err := c.pins.List(ctx, "")

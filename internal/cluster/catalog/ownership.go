@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
@@ -26,7 +28,7 @@ const (
 
 // ErrOwnershipUnconfirmed refuses a GC cycle on a restored catalog, which lacks the pins
 // of the moves that started after its backup.
-var ErrOwnershipUnconfirmed = errors.New("the catalog was restored, and garbage collection waits until every peer has answered or is unpaired")
+var ErrOwnershipUnconfirmed = errors.New("the catalog was restored, and garbage collection waits until the owner of every volume is confirmed")
 
 func requireConfirmedOwnership(tx *Transaction) error {
 	entry, err := tx.readEntry(unconfirmedKey)
@@ -36,16 +38,27 @@ func requireConfirmedOwnership(tx *Transaction) error {
 	return err
 }
 
+// GetClaimedName returns the name that the volume has once it is confirmed.
+func (v Volume) GetClaimedName() string { return cmp.Or(v.ClaimedName, v.Name) }
+
+// GetLineage returns the same ID in every cluster. Without a stored one it hashes two fields that the moves of all releases keep.
+func (v Volume) GetLineage() id.Lineage {
+	return cmp.Or(v.Lineage, id.Lineage(xxhash.Sum64String(fmt.Sprintf("%d/%s", int64(v.CreatedAt), v.GetClaimedName()))|1))
+}
+
+// StartLineage makes the record that of a volume which no other cluster can own.
+func (v *Volume) StartLineage() { v.Lineage, v.OwnershipEpoch = id.NewRandom[id.Lineage](), 0 }
+
 // Restore is the state of the latest restore of the catalog. Field names are part of the stored format.
 type Restore struct {
 	// Time is zero if the catalog was never restored.
 	Time clock.Timestamp
-	// BackupRevision is a revision through which the backup has every change.
-	BackupRevision id.Revision
 	// HasUnknownPeers means that the backup precedes version.Cluster3, so that a volume may have left without any record.
 	HasUnknownPeers bool `cbor:",omitempty"`
-	// HasMergedMoves means that the catalog has the moves that its peers know.
-	HasMergedMoves bool `cbor:",omitempty"`
+	// HasReplayedMoves means that the catalog has the moves that its nodes and its peers have recorded.
+	HasReplayedMoves bool `cbor:"HasMergedMoves,omitempty"`
+	// ReplayedPeers are those peers. A later pairing repeats the replay, unless the restore is confirmed.
+	ReplayedPeers []string `cbor:",omitempty"`
 	// UnpairedPeers are the clusters that an administrator has unpaired since.
 	UnpairedPeers []string `cbor:",omitempty"`
 	// DestroyedPeers are declared destroyed and not waited for, but stay paired until the volumes that lack their blocks are purged.
@@ -57,8 +70,8 @@ type Restore struct {
 	Revision id.Revision `cbor:"-"`
 }
 
-// IsMerging reports whether the records of moves may be older than what the peers were told.
-func (r Restore) IsMerging() bool { return r.IsUnconfirmed && !r.HasMergedMoves }
+// IsReplaying reports whether the records of moves may be older than what the peers were told.
+func (r Restore) IsReplaying() bool { return r.IsUnconfirmed && !r.HasReplayedMoves }
 
 // GetEpoch returns the epoch of a restored volume that has had no writer since.
 func (r Restore) GetEpoch() id.Epoch { return id.Epoch(r.Time.Time().UnixMilli()) }
@@ -94,6 +107,17 @@ func RequireRestore(restore Restore) Option {
 	}
 }
 
+// RequireRestoreTime fails the transaction with ErrConflict unless the latest restore is that of restoreTime.
+func RequireRestoreTime(restoreTime clock.Timestamp) Option {
+	return func(tx *Transaction) error {
+		record, _, err := tx.catalog.restores.Read(tx, latestRestoreKey)
+		if err == nil && cmp.Or(record.Value.Time, restoreTime) != restoreTime {
+			return tx.catalog.restores.wrapError(latestRestoreKey, ErrConflict)
+		}
+		return err
+	}
+}
+
 // SetRestore stores an edited result of GetRestore. It includes RequireRestore.
 func SetRestore(restore Restore) Option {
 	return func(tx *Transaction) error {
@@ -105,35 +129,4 @@ func SetRestore(restore Restore) Option {
 		}
 		return tx.deleteKey(unconfirmedKey)
 	}
-}
-
-// RestartMerge is a transaction step that makes Restore.IsMerging true, and RequireRestore fail for every earlier state.
-func RestartMerge(tx *Transaction) error {
-	record, exists, err := tx.catalog.restores.Read(tx, latestRestoreKey)
-	if !exists {
-		return err
-	}
-	restore := record.Value
-	restore.Revision, restore.IsUnconfirmed, restore.HasMergedMoves = record.Revision, true, false
-	return SetRestore(restore)(tx)
-}
-
-// MarkVolumesUnconfirmed gives every volume UnconfirmedMove. restore.IsMerging must be true.
-func (c *Catalog) MarkVolumesUnconfirmed(ctx context.Context, restore Restore) error {
-	volumes, err := c.ListVolumes(ctx)
-	var updates errgroup.Group
-	updates.SetLimit(bulkConcurrency)
-	for _, volume := range volumes {
-		if volume.Leaving == UnconfirmedMove {
-			continue
-		}
-		updates.Go(func() error {
-			_, err := c.UpdateVolume(ctx, volume, func(volume *Volume) error {
-				volume.Leaving = UnconfirmedMove
-				return nil
-			}, RequireRestore(restore))
-			return err
-		})
-	}
-	return errors.Join(err, updates.Wait())
 }

@@ -52,9 +52,7 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 		entries, errs = append(entries, entry), append(errs, err)
 	}
 	addRecord(layout.restores.prefix+latestRestoreKey, restore)
-	if restore.IsUnconfirmed {
-		addRecord(unconfirmedKey, now)
-	}
+	addRecord(unconfirmedKey, now)
 	// The volumes that were created since the backup are gone, as are the requests of their purges.
 	addRecord(erasureKey, struct{}{})
 	var gcState GCState
@@ -94,24 +92,18 @@ func (b Backup) ListRestoredEntries(now clock.Timestamp) ([]Entry, error) {
 }
 
 func (b Backup) describeRestore(now clock.Timestamp) (_ Restore, err error) {
-	restore := Restore{Time: now}
 	var previous Restore
 	var stored clusterVersionRecord
 	layout := New(nil)
 	for _, entry := range b.Entries {
-		restore.BackupRevision = max(restore.BackupRevision, entry.Revision)
-		switch {
-		case entry.Key == layout.clusterVersion.prefix+ClusterVersionKey:
+		switch entry.Key {
+		case layout.clusterVersion.prefix + ClusterVersionKey:
 			err = errors.Join(err, decodeValue(entry, &stored))
-		case entry.Key == layout.restores.prefix+latestRestoreKey:
+		case layout.restores.prefix + latestRestoreKey:
 			err = errors.Join(err, decodeValue(entry, &previous))
-		case entry.Key == unconfirmedKey, strings.HasPrefix(entry.Key, PeerCollection+"/"), strings.HasPrefix(entry.Key, ExpectedPeerCollection+"/"):
-			restore.IsUnconfirmed = true
 		}
 	}
-	restore.HasUnknownPeers = stored.ClusterVersion < version.Cluster3 && b.CountVolumes() > 0 || previous.HasUnknownPeers
-	restore.IsUnconfirmed = restore.IsUnconfirmed || restore.HasUnknownPeers
-	return restore, err
+	return Restore{Time: now, HasUnknownPeers: stored.ClusterVersion < version.Cluster3 || previous.HasUnknownPeers}, err
 }
 
 func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {
@@ -124,7 +116,5 @@ func (v *Volume) applyRestore(restore Restore, backupTime clock.Timestamp) {
 		// A salvaged record may lack acknowledged writes. Devices and sockets resume by this ID, so changing it fences their clients.
 		v.Attachment.ID += id.Attachment(v.Epoch)
 	}
-	if restore.IsUnconfirmed {
-		v.Leaving = UnconfirmedMove
-	}
+	v.Leaving = UnconfirmedMove
 }

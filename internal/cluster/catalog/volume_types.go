@@ -84,6 +84,9 @@ type Volume struct {
 	PendingStamp PendingStamp `cbor:",omitempty"`
 	// Imports lists the moves whose blocks may still be remote.
 	Imports []id.Move `cbor:",omitempty"`
+	// Lineage is zero until the volume moves or is renamed; use GetLineage. It and OwnershipEpoch need cluster version 3.
+	Lineage        id.Lineage        `cbor:",omitempty"`
+	OwnershipEpoch id.OwnershipEpoch `cbor:",omitempty"`
 	// Leaving is the move that is handing the volume to another cluster.
 	Leaving id.Move `cbor:",omitempty"`
 	// ClaimedName is the name that a volume with UnconfirmedMove gets if this cluster is its owner.

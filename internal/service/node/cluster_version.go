@@ -72,4 +72,3 @@ func addVersionStatus(status *varvev1.ClusterStatus, members *membership.Snapsho
 		addFinding(&status.Warnings, "the cluster version stays %d until these nodes are upgraded or removed: %s", current, older)
 	}
 }
-func (*observation) addMisdirectedLogs(*varvev1.ClusterStatus) {}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/pki"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -13,11 +12,18 @@ import (
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/volumes/migration"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
 func (p *process) openMoves() error {
+	handovers, err := handover.Open(handover.Config{
+		Self: p.self.Name, Endpoint: p.endpoint, Members: p.members, FS: p.environment.FS, Directory: p.getDataPath("membership"), Logger: p.logger,
+	})
+	if err != nil {
+		return err
+	}
 	moves := registry.New(p.catalog)
 	peerLink := link.New(moves, p.environment.Dial, p.canServePeers, p.logger)
 	pulls := gateway.New(gateway.Config{
@@ -27,7 +33,7 @@ func (p *process) openMoves() error {
 	p.addInfallibleCleanup(pulls.Close)
 	p.moves = migration.NewService(migration.Config{
 		Cluster: p.join.Cluster, Self: p.self.Name, Catalog: p.catalog, Members: p.members, Clock: p.clock,
-		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Link: peerLink, Gateway: pulls,
+		Pool: p.pool, Index: p.index, Volumes: p.volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls,
 		CheckNoStrays:                func(ctx context.Context) error { return p.repair.Load().CheckNoStrays(ctx) },
 		ListNodesWithUnreadableDisks: func(ctx context.Context) []id.Node { return p.repair.Load().ListNodesWithUnreadableDisks(ctx) },
 
@@ -49,24 +55,6 @@ func (p *process) canServePeers() bool {
 		}
 	}
 	return p.readiness.isReady()
-}
-
-// knownPeersPath is the file of registry.KnownPeers in the data directory.
-const knownPeersPath = "membership/peers"
-
-func (p *process) useKnownPeers(ctx context.Context) error {
-	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: p.environment.FS, Path: p.getDataPath(knownPeersPath)}, p.logger)
-	if err != nil {
-		return err
-	}
-	if err := p.moves.Registry.AddSucceededDepartures(ctx, known, func(backupTime clock.Timestamp, isDecided map[string]bool) []registry.Move {
-		auditLog := p.environment.NewAuditLog(p.getDataPath(auditDirectoryName), p.logger)
-		departures, _ := findLoggedDepartures(auditLog, catalog.Backup{CreatedAt: backupTime}, isDecided)
-		return departures
-	}); err != nil { // A full disk must not prevent the start.
-		p.logger.Warn("cannot record the moves that the audit log has since the restored backup", "error", err)
-	}
-	return p.moves.Registry.UseKnownPeers(ctx, known)
 }
 
 func (p *process) startMoves() {

@@ -269,9 +269,6 @@ func (p *process) startComponents(ctx context.Context) error {
 		return err
 	}
 	p.startTask("drain tracker", p.trackDraining)
-	if err := p.useKnownPeers(ctx); err != nil {
-		return err
-	}
 	if err := p.startPool(ctx); err != nil {
 		return err
 	}

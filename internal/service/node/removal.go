@@ -132,7 +132,10 @@ func (s *clusterService) drainNode(ctx context.Context, name id.Node) error {
 		if _, isListed := s.tables.GetTable().FindNode(name); isListed {
 			return fmt.Errorf("other nodes do not have all blocks of node %s yet", name)
 		}
-		return s.checkHoldsNoLog(ctx, name)
+		if err := s.checkHoldsNoLog(ctx, name); err != nil {
+			return err
+		}
+		return s.moves.Handovers.Drain(ctx, name)
 	})
 }
 

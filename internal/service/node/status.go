@@ -17,6 +17,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/repair"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/service/api"
+	"github.com/varve-storage/varve/internal/volumes/migration"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -37,8 +38,7 @@ type observation struct {
 	voters        voter.Status
 	// lastCollection is zero before the first cycle and without the catalog.
 	lastCollection gc.Report
-	// restoreWait is empty unless a restored catalog waits for its peers.
-	restoreWait string
+	recovery       migration.RecoveryStatus
 	// volumes is nil if the catalog could not be read.
 	volumes *volume.Health
 	pool    repair.ClusterStatus
@@ -81,7 +81,7 @@ func (s *clusterService) observeCluster(ctx context.Context) *observation {
 			o.lastCollection, err = gc.GetLastReport(ctx, s.catalog)
 		}
 		if err == nil {
-			o.restoreWait, err = s.moves.DescribeRestoreWait(ctx)
+			o.recovery, err = s.moves.GetRecoveryStatus(ctx)
 		}
 		if err == nil {
 			o.volumes = &health
@@ -102,10 +102,11 @@ func (o *observation) computeStatus() *varvev1.ClusterStatus {
 	o.addSpaceStatus(status)
 	o.addPoolStatus(status)
 	o.addVolumeStatus(status)
-	o.addMisdirectedLogs(status)
 	o.addCollectionStatus(status)
-	if o.restoreWait != "" {
-		status.Warnings = append(status.Warnings, o.restoreWait)
+	if o.recovery.IsProblem {
+		status.Problems = append(status.Problems, o.recovery.Description)
+	} else if o.recovery.Description != "" {
+		status.Warnings = append(status.Warnings, o.recovery.Description)
 	}
 	status.Healthy = len(status.Problems) == 0
 	status.Problems, status.Warnings = truncateFindings(status.Problems), truncateFindings(status.Warnings)

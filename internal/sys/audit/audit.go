@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -162,23 +161,6 @@ func (l *Log) getStream(name string) *stream {
 // ListRecords returns, oldest first, the newest limit records that started before the given time.
 func (l *Log) ListRecords(before time.Time, limit int) ([]Record, error) {
 	return l.findRecords(func(record Record) bool { return record.Time.Before(before) }, limit)
-}
-
-// ListRequests returns, oldest first, the requests with one of methods that started after the given time.
-func (l *Log) ListRequests(after time.Time, methods ...string) ([]Record, error) {
-	return l.findRecords(func(record Record) bool { return record.Time.After(after) && slices.Contains(methods, record.Method) }, math.MaxInt)
-}
-
-// ListChanges is ListRequests without the rejected ones.
-func (l *Log) ListChanges(after time.Time, methods ...string) ([]Record, error) {
-	records, err := l.ListRequests(after, methods...)
-	return slices.DeleteFunc(records, Record.IsRejected), err
-}
-
-// IsRejected reports whether the request, or a part of one for several volumes, has changed nothing.
-func (r Record) IsRejected() bool {
-	isOutcome := func(code codes.Code) bool { return r.Outcome == code.String() }
-	return isOutcome(codes.Unauthenticated) || slices.ContainsFunc(rejectionCodes, isOutcome)
 }
 
 // findRecords returns, oldest first, the newest limit records that satisfy isSelected.

@@ -128,7 +128,8 @@ func newClusterRestoreCommand(app *application) *cobra.Command {
 them again. Every change after the backup is lost. To roll back a volume, use "varve volume restore".
 
 A backup does not record later pairings, so --peers names every cluster paired since. The nodes add
-those that their disks have recorded. No volume attaches until each has answered or is unpaired.`,
+those that a volume has moved to or from. No volume attaches until every node and each of those
+clusters has answered or is removed, or until "varve cluster claim".`,
 		Example: "  varve cluster restore catalog.backup --data-dir /var/lib/varve --peers west",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -152,9 +153,6 @@ those that their disks have recorded. No volume attaches until each has answered
 				err = node.CheckBackupCatalog(*dataDirectory, backup)
 			}
 			if err == nil {
-				err = addPeersOfReplica(*dataDirectory, directory, backup)
-			}
-			if err == nil {
 				backup, err = voter.StageRestore(directory, content, clock.System{}.ReadWall())
 			}
 			if err != nil {
@@ -164,12 +162,6 @@ those that their disks have recorded. No volume attaches until each has answered
 		})
 	}
 	return command
-}
-
-// addPeersOfReplica is for a node of release 0.1.0, which has recorded its peers only in its replica.
-func addPeersOfReplica(dataDirectory, catalogDirectory string, backup catalog.Backup) error {
-	replica, _ := salvageReplica(catalogDirectory, true) // A replica that has not survived has no entries.
-	return node.AddKnownPeers(dataDirectory, backup, replica)
 }
 
 func addBackupOutputFlag(command *cobra.Command) *string {

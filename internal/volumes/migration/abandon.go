@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
@@ -23,6 +25,9 @@ func (s *Service) AbandonMoves(ctx context.Context, peer string) error {
 	if s.CheckPeer(ctx, peer) == nil {
 		return fmt.Errorf("%w: cluster %q answers, so it is not destroyed", ErrWrongState, peer)
 	}
+	if err := s.replayMovesOfDestroyedPeer(ctx, peer); err != nil {
+		return err
+	}
 	moves, err := s.Registry.ListMoves(ctx, false)
 	var hydrations []registry.Move
 	for _, move := range moves {
@@ -34,17 +39,29 @@ func (s *Service) AbandonMoves(ctx context.Context, peer string) error {
 			err = s.abandonMove(ctx, move)
 		}
 	}
-	if err != nil || len(hydrations) == 0 {
-		return err
-	}
-	// An unconfirmed volume cannot be purged, so a restore must not wait for the unpair.
-	err = s.Registry.StopWaitingForPeer(ctx, peer)
 	for _, move := range hydrations {
 		if err == nil {
 			err = s.abandonHydration(ctx, move)
 		}
 	}
 	return err
+}
+
+// replayMovesOfDestroyedPeer keeps a restored catalog from abandoning a move that has advanced since the backup. The restore
+// no longer waits for peer, because an unconfirmed volume cannot be purged, and the unpair may need that.
+func (s *Service) replayMovesOfDestroyedPeer(ctx context.Context, peer string) error {
+	if err := s.Registry.StopWaitingForPeer(ctx, peer); err != nil {
+		return err
+	}
+	restore, err := s.Catalog.GetRestore(ctx)
+	if err != nil || !restore.IsReplaying() {
+		return err
+	}
+	err = s.replayMoves(ctx, restore, peer)
+	if isReplaying, stateErr := s.Registry.IsReplaying(ctx); isReplaying || stateErr != nil { // Another node may have finished first.
+		return cmp.Or(err, stateErr)
+	}
+	return nil
 }
 
 func (s *Service) abandonMove(ctx context.Context, move registry.Move) error {
@@ -64,25 +81,38 @@ func (s *Service) abandonMove(ctx context.Context, move registry.Move) error {
 
 // abandonOffer takes a volume back whose outcome is unknown.
 func (s *Service) abandonOffer(ctx context.Context, move registry.Move) error {
-	abortMove := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error { return s.markAborted(move, reasonDestroyed) })
-	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume}, func(record *catalog.Volume) error {
-		if record.Leaving == move.ID {
-			record.Leaving = 0
-		}
-		if !move.Root.IsZero() { // The destination may have imported it and accepted writes.
-			record.MarkLostWrites(s.Clock.ReadInterval().Latest)
-		}
-		return nil
-	}, abortMove)
-	if errors.Is(err, catalog.ErrNotFound) {
-		_, err = s.Catalog.Transact(ctx, abortMove)
+	record, err := s.Catalog.GetVolume(ctx, move.Volume)
+	if err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return err
 	}
-	return ignoreUnchanged(err)
+	isLeaving := record.Leaving == move.ID
+	abortMove := s.Registry.ChangeMove(move.ID, func(current *registry.Move) error {
+		if current.State != move.State || current.Root != move.Root {
+			return fmt.Errorf("%w: move %s has advanced meanwhile; run the command again", ErrWrongState, move.ID)
+		}
+		if isLeaving {
+			current.SetOwnership(record)
+		}
+		return s.markAborted(current, reasonDestroyed)
+	})
+	if !isLeaving {
+		_, err = s.Catalog.Transact(ctx, abortMove)
+		return ignoreUnchanged(err)
+	}
+	now, err := clock.ReadConfirmed(ctx, s.Clock)
+	if err != nil {
+		return err
+	}
+	return ignoreUnchanged(s.takeVolumeBack(ctx, move, record, func(record *catalog.Volume) {
+		if !move.Root.IsZero() { // The destination may have imported it and accepted writes.
+			record.MarkLostWrites(now.Latest)
+		}
+	}, abortMove))
 }
 
 func (s *Service) abortHydration(moveID id.Move, reason string) catalog.Option {
 	return s.Registry.ChangeMove(moveID, func(move *registry.Move) error {
-		move.Reason, move.EndedAt = reason, s.readTime()
+		move.Reason, move.EndedAt, move.IsIncomplete = reason, s.readTime(), true
 		return newTransition(registry.Aborted, registry.Hydrating)(move)
 	})
 }
@@ -90,20 +120,16 @@ func (s *Service) abortHydration(moveID id.Move, reason string) catalog.Option {
 // recoverDepartedVolume aborts a hydrating move whose destination has lost the volume. The state at the
 // cut-over may be the only copy left. It gets another name, because the volume may have moved on.
 func (s *Service) recoverDepartedVolume(ctx context.Context, move registry.Move, reason string) error {
-	abortMove, now := s.abortHydration(move.ID, reason), s.Clock.ReadInterval().Latest
-	// The record exists already if this catalog was restored.
-	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: move.Volume}, func(record *catalog.Volume) error {
-		if record.Leaving == catalog.UnconfirmedMove {
-			record.ClaimedName = ""
-			record.MarkLostWrites(now)
-		}
-		return nil
-	}, abortMove)
-	switch {
-	case !errors.Is(err, catalog.ErrNotFound):
-	case move.Departed != nil:
-		err = s.createRecoveredVolume(ctx, newRecoveredVolume(move, *move.Departed, now), abortMove)
-	default:
+	abortMove := s.abortHydration(move.ID, reason)
+	move.IsIncomplete = true
+	now, err := clock.ReadConfirmed(ctx, s.Clock)
+	if err := cmp.Or(err, s.Handovers.SaveOutcome(ctx, move, handover.StageReleased)); err != nil {
+		return err
+	}
+	// A restore by an earlier release may have created the record.
+	if _, err = s.Catalog.GetVolume(ctx, move.Volume); errors.Is(err, catalog.ErrNotFound) && move.Departed != nil {
+		err = s.createRecoveredVolume(ctx, newRecoveredVolume(move, *move.Departed, now.Latest), abortMove)
+	} else if err == nil || errors.Is(err, catalog.ErrNotFound) {
 		_, err = s.Catalog.Transact(ctx, abortMove)
 	}
 	return ignoreUnchanged(err)
@@ -112,7 +138,7 @@ func (s *Service) recoverDepartedVolume(ctx context.Context, move registry.Move,
 // newRecoveredVolume returns the record of a volume in its state at the cut-over of move, whose later writes until lossTime are lost.
 func newRecoveredVolume(move registry.Move, sealed catalog.Volume, lossTime clock.Timestamp) catalog.Volume {
 	record := newDetachedCopy(sealed, move.Volume, formatRecoveredName(move.Name, move.ID))
-	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
+	record.StartLineage()
 	record.MarkLostWrites(lossTime)
 	return record
 }

@@ -46,6 +46,9 @@ func (s *Service) handleCheck(ctx context.Context, peer string, request checkReq
 	if err := s.checkVersions(ctx, peer, request); err != nil {
 		return response, err
 	}
+	if err := s.checkRestoreConfirmed(ctx); err != nil && len(request.Names) > 0 {
+		return response, err
+	}
 	for _, name := range request.Names {
 		if _, err := s.Catalog.GetVolumeByName(ctx, name); err == nil {
 			return response, s.newNameConflictError(name)

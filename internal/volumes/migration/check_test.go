@@ -16,10 +16,13 @@ import (
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
-type offsetClock time.Duration
+type offsetClock struct {
+	virtualClock
+	offset time.Duration
+}
 
 func (c offsetClock) ReadInterval() clock.Interval {
-	now := clock.FromTime(time.Now()).Add(time.Duration(c))
+	now := clock.FromTime(time.Now()).Add(c.offset)
 	return clock.Interval{Earliest: now, Latest: now}
 }
 
@@ -40,7 +43,7 @@ func newServicePair(t *testing.T, destinationOffset time.Duration) (source, dest
 		})
 		require.NoError(t, err)
 		services[index] = NewService(Config{
-			Cluster: name, Catalog: metadata, Registry: moves, Link: link.New(moves, transport.DialTCP, func() bool { return true }, nil), Clock: offsetClock(time.Duration(index) * destinationOffset),
+			Cluster: name, Catalog: metadata, Registry: moves, Link: link.New(moves, transport.DialTCP, func() bool { return true }, nil), Clock: offsetClock{offset: time.Duration(index) * destinationOffset},
 		})
 		listener := ports[index].Mux.Listen(pki.ServiceMove, pki.RolePeer)
 		go func() { _ = services[index].Link.Serve(t.Context(), listener) }()
@@ -64,7 +67,12 @@ func TestImportWaitsOutLastStamp(t *testing.T) {
 }
 
 func TestRefusalOutlastsDelayedMessages(t *testing.T) {
-	source, destination := newServicePair(t, 0)
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		checkRefusalOutlastsDelayedMessages(m.t, a.Service, b.Service)
+	})
+}
+
+func checkRefusalOutlastsDelayedMessages(t *testing.T, source, destination *Service) {
 	ctx, proposal := t.Context(), registry.Proposal{ID: 7, Name: "orders"}
 	requireRefused := func(decided outcome, err error) {
 		require.NoError(t, err)

@@ -21,8 +21,7 @@ func (c *testCluster) requireUnconfirmed(name string) string {
 	require.ErrorIs(f.t, err, volume.ErrMoving)
 	_, err = c.collector.Collect(f.ctx, "")
 	require.ErrorContains(f.t, err, catalog.ErrOwnershipUnconfirmed.Error())
-	warning, err := c.DescribeRestoreWait(f.ctx)
-	require.NoError(f.t, err)
+	warning := c.describeRecovery()
 	return warning
 }
 
@@ -46,9 +45,7 @@ func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
 				model.moveAndSettle(a, "b")
 				require.NoError(t, b.RemovePeer(f.ctx, "a"))
 				a.crashNodes()
-				for _, disk := range a.disks {
-					require.NoError(t, disk.RemoveAll("/membership")) // An earlier release writes no records of its moves.
-				}
+				a.eraseRecords() // An earlier release may write none.
 				a.restoreCatalog(backup)
 				a.startNodes()
 				if isPeerReplaced {
@@ -77,4 +74,32 @@ func TestBackupOfAnEarlierReleaseConfirmsNoVolumeWithoutAClaim(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPairingBeforeTheClaimRecoversTheMovesWithThatPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		a, b := f.startCluster(&testCluster{name: "a"}), f.startCluster(&testCluster{name: "b", clusterVersion: version.Cluster2})
+		_, err := b.Volumes.Create(f.ctx, volume.CreateRequest{Name: "local", SizeBytes: 1 << 20})
+		require.NoError(t, err)
+		model, backup := f.createVolume(a), b.createBackup()
+		_, err = b.Catalog.Transact(f.ctx, catalog.RaiseClusterVersion(version.Cluster3))
+		require.NoError(t, err)
+		f.pairClusters(a, b)
+		model.writeAndSnapshot(a)
+		model.moveAndSettle(a, "b")
+		b.crashNodes()
+		b.eraseRecords()
+		b.restoreCatalog(backup)
+		b.startNodes()
+		b.requireUnconfirmed("local")
+
+		f.pairClusters(a, b)
+		time.Sleep(time.Minute)
+		claimedNames, err := b.ClaimVolumes(f.ctx, nil)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{"local", volumeName}, claimedNames)
+		f.collectGarbage()
+		model.requireExactHistory(model.getOnlyCopy(), 1)
+	})
 }

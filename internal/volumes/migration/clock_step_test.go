@@ -35,6 +35,7 @@ func TestVolumeWithAFutureStampMovesAndKeepsOneOwner(t *testing.T) {
 		require.NoError(m.t, err)
 		backup := a.createBackup()
 		m.moveAndSettle(a, "b")
+		time.Sleep(time.Second)
 		require.Greater(m.t, m.getOnlyCopy().record.PublishedTime, stamp)
 		m.requireExactHistory(m.getOnlyCopy(), 1)
 		_, err = m.readWriteNumber(m.getOnlyCopy(), volume.Instant{Time: clock.FromTime(time.Now().Add(-time.Second))})

@@ -2,9 +2,7 @@ package migration
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,10 +39,10 @@ func TestIncompleteImportReplacesNoIntactCopy(t *testing.T) {
 		m.collectGarbage()
 
 		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{0, 2}, []int{len(owners), len(renamed)})
-		slices.SortFunc(renamed, func(a, b volumeCopy) int { return cmp.Compare(a.record.PublishedTime, b.record.PublishedTime) })
+		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		require.Contains(m.t, a.describeRecovery(), "could not recover 1 volumes")
 		m.requireExactHistory(renamed[0], 1)
-		writeNumber, err := m.readWriteNumber(renamed[1], volume.Instant{Time: m.instants[2]})
+		writeNumber, err := m.readWriteNumber(owners[0], volume.Instant{Time: m.instants[2]})
 		require.NoError(m.t, err)
 		require.Equal(m.t, 2, writeNumber)
 	})

@@ -25,7 +25,7 @@ type dependents struct {
 
 // listDependents returns the dependents of all moves.
 func (s *Service) listDependents(ctx context.Context) (dependents, error) {
-	// An adopted move has no pin of its root, and becomes a volume if it is aborted. So the moves are read first.
+	// A move with catalog.PinAllBlocks has no pin of its root. So the moves are read first.
 	moves, movesErr := s.Registry.ListMoves(ctx, false)
 	roots, rootsErr := s.Catalog.ListRoots(ctx)
 	return dependents{Roots: roots, moves: moves}, errors.Join(movesErr, rootsErr)
@@ -73,7 +73,7 @@ func (s *Service) endUnneededHydrations(ctx context.Context, open []registry.Mov
 			return true
 		}
 		// This is the only step that derives a root from the move's own pin, so it precedes the listing.
-		retainErr := s.retainImportForBackups(ctx, move, catalog.RequirePin(move.Pins[0]))
+		retainErr := s.retainImportForBackups(ctx, move)
 		err = errors.Join(err, retainErr)
 		return retainErr != nil
 	})
@@ -82,7 +82,7 @@ func (s *Service) endUnneededHydrations(ctx context.Context, open []registry.Mov
 	}
 	restore, restoreErr := s.Catalog.GetRestore(ctx)
 	all, listErr := s.listDependents(ctx)
-	if restoreErr != nil || listErr != nil || restore.IsUnconfirmed { // A merge may add dependents.
+	if restoreErr != nil || listErr != nil || restore.IsUnconfirmed { // A replay may add dependents.
 		return errors.Join(err, restoreErr, listErr)
 	}
 	for _, move := range candidates {

@@ -16,6 +16,7 @@ import (
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/data/timeindex"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
 )
@@ -28,7 +29,7 @@ const (
 )
 
 func (s *Service) handlePrepare(ctx context.Context, peer string, proposal registry.Proposal) (outcome, error) {
-	if err := id.ValidateName(proposal.Name); err != nil {
+	if err := cmp.Or(id.ValidateName(proposal.Name), s.checkRestoreConfirmed(ctx)); err != nil {
 		return outcome{}, err
 	}
 	requireUnexpired, err := s.requireUnexpiredMove(ctx, peer, proposal.ID)
@@ -88,11 +89,27 @@ func (s *Service) refuseMove(ctx context.Context, peer string, moveID id.Move, r
 		move.Reason = hint.AddCluster(reason, s.Cluster) // The source shows it too.
 		return cmp.Or(checkParty(*move, peer, registry.Incoming), newTransition(registry.Aborting, registry.Warming)(move))
 	})
-	return getOutcome(move), err
+	if err != nil {
+		return outcome{}, err
+	}
+	return s.reportOutcome(ctx, move)
+}
+
+// reportOutcome saves a refusal before the source learns of it. Without that record, a restore repeats the import.
+func (s *Service) reportOutcome(ctx context.Context, move registry.Move) (outcome, error) {
+	if move.State == registry.Aborting { // discardRefusedMove has saved that of an aborted move.
+		if err := s.Handovers.SaveOutcome(ctx, move, handover.StageAborted); err != nil {
+			return outcome{}, err
+		}
+	}
+	return getOutcome(move), nil
 }
 
 // discardRefusedMove removes the snapshots that an import may have staged.
 func (s *Service) discardRefusedMove(ctx context.Context, move registry.Move) error {
+	if _, err := s.reportOutcome(ctx, move); err != nil {
+		return err
+	}
 	staged, err := s.Catalog.ListSnapshots(ctx, move.Volume)
 	if len(staged) > 0 {
 		err = s.removeStagedSnapshots(ctx, move)
@@ -122,7 +139,10 @@ func (s *Service) handleImport(ctx context.Context, peer string, sealed offer) (
 			return s.refuseMove(ctx, peer, sealed.Move, err.Error())
 		}
 	}
-	return getOutcome(move), err
+	if err != nil {
+		return outcome{}, err
+	}
+	return s.reportOutcome(ctx, move)
 }
 
 func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed offer) error {
@@ -153,7 +173,9 @@ func (s *Service) importVolume(ctx context.Context, move registry.Move, sealed o
 		return err
 	}
 	manifest := registry.NewManifest(source, snapshots)
-	if err := s.Registry.StoreManifestPages(ctx, move.ID, manifest); err != nil {
+	move.Root = source.Root
+	move.SetOwnership(source)
+	if err := cmp.Or(s.Registry.StoreManifestPages(ctx, move.ID, manifest), s.Handovers.SaveIntent(ctx, move, manifest)); err != nil {
 		return err
 	}
 	for {
@@ -184,18 +206,20 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest
 		return err
 	}
 	defer index.Discard(update)
-	record := newDetachedCopy(manifest.Volume, move.Volume, move.Name)
-	record.Labels = move.Claim.AddGrant(record.Labels, s.Cluster)
-	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
-	record.Root, record.Imports, record.ImportedTime = update.Root, imports, record.PublishedTime
+	record := s.newImportedVolume(move, manifest.Volume)
+	record.Root = update.Root
 	if _, isAhead := datapath.MarkAmbiguousTimes(&record, s.Clock.ReadInterval(), now); isAhead {
-		record.PublishedTime = now // A catalog restore orders the copies of a volume by it.
+		record.PublishedTime = now
 	}
-	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), s.acceptMove(move, manifest.Volume.Root, func(move *registry.Move) {
-		move.ImportedAt = now
+	pin := newImportPin(move, manifest.Volume.Root)
+	startHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
+		move.Root, move.Pins, move.ImportedAt = pin.Root, []id.Pin{pin.ID}, now
+		move.SetOwnership(manifest.Volume)
 		blockCount, _ := index.EstimateRetainedData()
 		move.BlockCount = max(move.BlockCount, blockCount) // The source's estimate has the snapshots, but not the last writes.
-	})}
+		return newTransition(registry.Hydrating, registry.Warming)(move)
+	})
+	steps := []catalog.Option{catalog.RequireFloorAtMost(update.MinGeneration), s.Registry.SetManifest(move.ID, manifest), startHydration, catalog.AddPin(pin)}
 	if !move.HeatRoot.IsZero() {
 		steps = append(steps, catalog.SetPin(catalog.NewHeatPin(move.Volume, move.HeatRoot, imports)))
 	}
@@ -203,22 +227,23 @@ func (s *Service) commitImport(ctx context.Context, move registry.Move, manifest
 	return err
 }
 
-// acceptMove is the transaction step that starts the hydration of root. edit completes the record of the move.
-func (s *Service) acceptMove(move registry.Move, root block.Hash, edit func(*registry.Move)) catalog.Option {
-	pin := catalog.Pin{ID: id.NewRandom[id.Pin](), Root: root, Volume: move.Volume, Imports: []id.Move{move.ID}, Purpose: catalog.PinImport}
-	startHydration := s.Registry.ChangeMove(move.ID, func(move *registry.Move) error {
-		move.Root, move.Pins = pin.Root, []id.Pin{pin.ID}
-		edit(move)
-		return newTransition(registry.Hydrating, registry.Warming)(move)
-	})
-	return func(tx *catalog.Transaction) error {
-		return cmp.Or(startHydration(tx), catalog.AddPin(pin)(tx))
-	}
+func newImportPin(move registry.Move, root block.Hash) catalog.Pin {
+	return catalog.Pin{ID: id.NewRandom[id.Pin](), Root: root, Volume: move.Volume, Imports: []id.Move{move.ID}, Purpose: catalog.PinImport}
+}
+
+// newImportedVolume returns the record that an incoming move gives to offered, the record at the source.
+func (s *Service) newImportedVolume(move registry.Move, offered catalog.Volume) catalog.Volume {
+	record := newDetachedCopy(offered, move.Volume, move.Name)
+	record.Labels = move.Claim.AddGrant(record.Labels, s.Cluster)
+	record.Lineage, record.OwnershipEpoch = offered.GetLineage(), move.Epoch
+	record.Imports, record.ImportedTime = []id.Move{move.ID}, record.PublishedTime
+	return record
 }
 
 // newDetachedCopy returns record under another ID and name, without its writer, log and move.
 func newDetachedCopy(record catalog.Volume, volumeID id.Volume, name string) catalog.Volume {
 	record.ChangeID(volumeID)
+	record.AmbiguousTimes = slices.Clone(record.AmbiguousTimes)
 	record.Name, record.ClaimedName, record.Leaving = name, "", 0
 	record.Attachment, record.Segments, record.GCHold, record.LostTail, record.LeaseOutstanding = nil, nil, nil, nil, false
 	record.LastRestore.RequestRevision = 0 // It orders restores only within one catalog.

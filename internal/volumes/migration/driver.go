@@ -100,7 +100,7 @@ func (s *Service) runStep(ctx context.Context, move registry.Move) error {
 	}
 	// A hydration decides nothing, and must be able to end although its source no longer exists.
 	if move.Direction == registry.Outgoing || move.State == registry.Warming {
-		if err := s.checkMovesMerged(ctx); err != nil {
+		if err := s.checkMovesReplayed(ctx); err != nil {
 			return err
 		}
 	}

@@ -10,9 +10,7 @@ import (
 
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
-	"github.com/varve-storage/varve/internal/base/version"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
@@ -24,9 +22,6 @@ const (
 
 func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
 	for retry.Sleep(ctx, outcomeExpiryInterval) == nil {
-		if err := s.Registry.ExpireRecordedMoves(ctx, s.readTime()); err != nil && ctx.Err() == nil {
-			s.Logger.Warn("cannot expire this node's records of moves", "error", err)
-		}
 		if !s.isCoordinator() {
 			continue
 		}
@@ -40,9 +35,6 @@ func (s *Service) expireOutcomesPeriodically(ctx context.Context) error {
 // expireOutcomes deletes, beyond the newest keptCount of each peer, the moves that
 // both clusters had closed before any backup that either can be restored to.
 func (s *Service) expireOutcomes(ctx context.Context, keptCount int) error {
-	if clusterVersion, err := s.Catalog.GetClusterVersion(ctx); clusterVersion < version.Cluster2 {
-		return err
-	}
 	moves, err := s.Registry.ListMoves(ctx, true)
 	slices.SortFunc(moves, func(a, b registry.Move) int { return cmp.Compare(b.EndedAt, a.EndedAt) })
 	closedByPeer := map[string][]id.Move{}
@@ -65,8 +57,8 @@ func (s *Service) expirePeerOutcomes(ctx context.Context, peer string, moveIDs [
 		return err
 	}
 	switch agreed, err := callPeer[[]id.Move](ctx, s, peer, expirableMethod, moveIDs); {
-	case errors.Is(err, transport.ErrUnknownMethod), errors.Is(err, registry.ErrNotPaired):
-		return nil // Release 0.1.0 needs every outcome, and a former peer adds none.
+	case errors.Is(err, registry.ErrNotPaired):
+		return nil // A former peer adds none.
 	case err != nil:
 		return err
 	default:
@@ -104,4 +96,18 @@ func (s *Service) requireUnexpiredMove(ctx context.Context, peer string, moveID 
 		}
 	}
 	return s.Registry.RequireExpiryCount(peer, expiryCount), err
+}
+
+// selectExpiredMoves is a handover.SelectExpiredFunc. The catalog has each move before its first handover record, unless it was restored since.
+func (s *Service) selectExpiredMoves(ctx context.Context, moveIDs []id.Move) ([]id.Move, error) {
+	before, beforeErr := s.Catalog.GetRestore(ctx)
+	unknown, unknownErr := s.Registry.SelectUnknownMoves(ctx, moveIDs)
+	if len(unknown) == 0 {
+		return nil, unknownErr
+	}
+	after, afterErr := s.Catalog.GetRestore(ctx)
+	if err := errors.Join(beforeErr, unknownErr, afterErr); err != nil || before.IsUnconfirmed || before.Time != after.Time {
+		return nil, err
+	}
+	return unknown, nil
 }

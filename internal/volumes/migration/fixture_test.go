@@ -32,6 +32,7 @@ import (
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/store/logstore"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
@@ -43,7 +44,7 @@ const (
 	waitTimeout  = 2 * time.Minute
 	pollInterval = 100 * time.Millisecond
 
-	knownPeersPath = "/membership/peers"
+	recordDirectory = "/membership"
 )
 
 // virtualClock is an exact clock.Tracker in the time of testing/synctest.
@@ -85,8 +86,8 @@ type testCluster struct {
 	// clusterVersion defaults to the newest.
 	clusterVersion version.Cluster
 	availableBytes uint64
-	// These apply from the next start.
-	hasOnlyBaseMethods, lacksChainedReopen, isHydrationDisabled bool
+	// This applies from the next start.
+	isHydrationDisabled bool
 	// These replace the report of repair, which the fixture does not run.
 	hasStrays, hasUncheckedLosses, isWalkPostponed atomic.Bool
 }
@@ -199,27 +200,16 @@ func (c *testCluster) startComponents(node *pooltest.Node) {
 		Index: index, Pool: node.Client, OpenReader: openReader, ApplyRetention: volumes.ApplyRetention, FS: node.Disk, SpoolDirectory: "/marks", Logger: logger,
 	})
 	require.NoError(t, err)
-	newService := NewService
-	if c.hasOnlyBaseMethods {
-		newService = newBaseService
-	}
-	if c.lacksChainedReopen {
-		newService = func(config Config) *Service {
-			service := newBaseService(config)
-			service.registerHistoryHandlers()
-			return service
-		}
-	}
-	service := newService(Config{
+	handovers, err := handover.Open(handover.Config{Self: node.Name, Endpoint: node.Endpoint, Members: node.Members, FS: node.Disk, Directory: recordDirectory, Logger: logger})
+	require.NoError(t, err)
+	service := NewService(Config{
 		Cluster: c.name, Self: node.Name, Catalog: node.Catalog, Members: node.Members, Clock: virtualClock{}, Pool: node.Client, Index: index,
-		Volumes: volumes, Registry: moves, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
+		Volumes: volumes, Registry: moves, Handovers: handovers, Link: peerLink, Gateway: pulls, Disabled: gateway.Optimizations{Hydration: c.isHydrationDisabled},
 		MeasurePool: func(context.Context) PoolUsage { return PoolUsage{AvailableBytes: c.availableBytes} }, CheckNoStrays: c.checkNoStrays, Logger: logger,
 		ListNodesWithUnreadableDisks: c.listNodesWithUnreadableDisks,
 		WaitUntilLossesAreChecked:    c.waitUntilLossesAreChecked,
 		GetLossRevision:              func(context.Context) (id.Revision, bool, error) { return 1, c.isWalkPostponed.Load(), nil },
 	})
-	known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}, logger)
-	require.NoError(t, errors.Join(err, moves.UseKnownPeers(c.fleet.ctx, known)))
 	listener := bufconn.Listen(64 << 10)
 	mux := c.openMux(listener)
 	c.services.Store(node.Name, service)
@@ -334,4 +324,17 @@ func (g *transitionGate) waitBeforeCommit(ctx context.Context, writes []catalog.
 			}
 		}
 	}
+}
+
+// eraseRecords deletes the handover records of a cluster whose nodes have crashed.
+func (c *testCluster) eraseRecords() {
+	for _, disk := range c.disks {
+		require.NoError(c.fleet.t, disk.RemoveAll(recordDirectory))
+	}
+}
+
+func (c *testCluster) describeRecovery() string {
+	status, err := c.GetRecoveryStatus(c.fleet.ctx)
+	require.NoError(c.fleet.t, err)
+	return status.Description
 }

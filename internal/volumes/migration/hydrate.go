@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/hydration"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
@@ -60,7 +62,7 @@ func (s *Service) hydrateMove(ctx context.Context, move registry.Move) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tasks.Go(func() { _ = s.Gateway.OpenConnections(ctx, move.ID) })
-	if err := s.retainImportForBackups(ctx, move, catalog.RequirePin(move.Pins[0])); err != nil {
+	if err := cmp.Or(s.retainImportForBackups(ctx, move), s.Handovers.SaveOutcome(ctx, move, handover.StageImported)); err != nil {
 		return err
 	}
 	if s.Disabled.Hydration {
@@ -129,6 +131,9 @@ func (s *Service) saveHydrationFailure(ctx context.Context, move registry.Move, 
 // releaseSource tells the source first, so that its space is collectable when a volume shows as hydrated.
 func (s *Service) releaseSource(ctx context.Context, move registry.Move) error {
 	defect.PauseAt(ctx, defect.PointMoveReleasing)
+	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageReleased); err != nil {
+		return err
+	}
 	sendRelease := func(ctx context.Context) error {
 		if move.IsSourceReleased { // A restored source may have an aborted record, whose release it refuses.
 			return nil

@@ -31,28 +31,13 @@ func (s *Service) listHydrationRoots(ctx context.Context, move registry.Move) (r
 	// collected in both clusters. So the hydration covers every root here that may need the source.
 	move.HeatRoot = block.Hash{}
 	local, err := s.pinAndListImportingRoots(ctx, move.ID)
-	forwarded, forwardedErr := s.listForwardedSnapshots(ctx, move.ID) // A restore removes their records only after it has adopted the later move.
-	roots := listSnapshotRoots(slices.Concat(snapshots, local.Snapshots, forwarded))
+	roots := listSnapshotRoots(slices.Concat(snapshots, local.Snapshots))
 	for _, pin := range local.Pins {
 		if pin.Root != move.Root && !slices.Contains(roots, pin.Root) {
 			roots = append(roots, pin.Root)
 		}
 	}
-	return move, roots, errors.Join(err, forwardedErr)
-}
-
-// listForwardedSnapshots returns the snapshots that arrived with moveID, if an adopted move reads through it.
-// The destination of that move needs them, although neither this cluster nor the source may have their records.
-func (s *Service) listForwardedSnapshots(ctx context.Context, moveID id.Move) ([]catalog.Snapshot, error) {
-	open, err := s.Registry.ListMoves(ctx, false)
-	if !slices.ContainsFunc(open, func(later registry.Move) bool { return later.IsAdopted && slices.Contains(later.Imports, moveID) }) {
-		return nil, err
-	}
-	manifest, err := s.Registry.GetManifest(ctx, moveID)
-	if manifest == nil {
-		return nil, err
-	}
-	return manifest.Snapshots, err
+	return move, roots, err
 }
 
 // listSnapshotRoots orders the roots by time, because a walk costs only the difference from the previous root.
@@ -91,10 +76,19 @@ func (s *Service) pinAndListImportingRoots(ctx context.Context, moveID id.Move) 
 }
 
 // retainImportForBackups adds the imported roots to the newest backup. A catalog
-// that is restored to before the import can then repeat it, although the source was released. requireRetained must fail once move.Root can be collected.
-func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move, requireRetained catalog.Option) error {
+// that is restored to before the import can then repeat it, although the source was released.
+func (s *Service) retainImportForBackups(ctx context.Context, move registry.Move) error {
 	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
-	if err != nil || backupTimes.Latest == 0 || backupTimes.Earliest > move.ImportedAt && !s.mayHaveImportedVolume(ctx, move) {
+	if err != nil || backupTimes.Earliest > move.ImportedAt && !s.mayHaveImportedVolume(ctx, move) {
+		return err
+	}
+	return s.retainRootsForBackups(ctx, move, catalog.RequirePin(move.Pins[0]))
+}
+
+// retainRootsForBackups pins move.Root and the snapshots of move.Volume. requireRetained must fail once move.Root can be collected.
+func (s *Service) retainRootsForBackups(ctx context.Context, move registry.Move, requireRetained catalog.Option) error {
+	backupTimes, err := s.Catalog.GetBackupTimes(ctx)
+	if err != nil || backupTimes.Latest == 0 {
 		return err
 	}
 	retainRoot := func(root block.Hash, requireRoot catalog.Option) error {

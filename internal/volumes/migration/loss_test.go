@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -55,8 +54,7 @@ func TestNodesReportAPeerThatTheRestoreOmits(t *testing.T) {
 		time.Sleep(time.Minute)
 		_, err := a.Volumes.Attach(f.ctx, volume.AttachRequest{Name: volumeName})
 		require.ErrorIs(t, err, volume.ErrMoving)
-		description, err := a.DescribeRestoreWait(f.ctx)
-		require.NoError(t, err)
+		description := a.describeRecovery()
 		require.Contains(t, description, `["b"]`)
 
 		f.pairClusters(a, b)
@@ -185,40 +183,6 @@ func TestSalvagedWriterResumesOnlyAfterThePeerHasAnswered(t *testing.T) {
 		m.waitUntil("the writer resumes", func() bool { return a.exporter.GetBackend(restored.Attachment.ID) != nil })
 		require.True(m.t, a.exporter.GetBackend(writer.ID) == nil, "the replica may lack writes of the previous client")
 		require.Nil(m.t, a.exporter.GetBackend(view.ID), "the view may have been detached since")
-	})
-}
-
-func TestVolumeWrittenBeforeALatePeerReportIsRenamed(t *testing.T) {
-	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-		require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
-		backup := a.createBackup()
-		m.pairClusters(a, b)
-		require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
-		m.waitUntilSettled()
-		replica, err := a.database.List(m.ctx, catalog.ListRequest{})
-		require.NoError(m.t, err)
-		for _, node := range a.nodes.ListNodes() {
-			require.NoError(m.t, node.Disk.RemoveAll("/membership/moves"))
-			require.NoError(m.t, catalog.CacheFile{FS: node.Disk, Path: knownPeersPath}.Save(map[string]int{}))
-		}
-		a.crashAndRestore(backup)
-		m.writeBlock(a)
-
-		peers, err := registry.ListLaterDestinations(backup, catalog.Backup{Entries: replica.Entries})
-		require.NoError(m.t, err)
-		a.crashNodes()
-		known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: a.disks["n2"], Path: knownPeersPath}, a.Logger)
-		require.NoError(m.t, errors.Join(err, known.AddPeers(peers)))
-		a.startNodes()
-		m.pairClusters(a, b)
-		m.waitUntilSettled()
-
-		owners, renamed := m.listCopies()
-		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-		writeNumber, err := m.readWriteNumber(renamed[0], volume.Instant{})
-		require.NoError(m.t, err)
-		require.Equal(m.t, 2, writeNumber)
-		require.Nil(m.t, renamed[0].record.Attachment)
 	})
 }
 

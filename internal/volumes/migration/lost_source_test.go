@@ -24,7 +24,6 @@ func TestThirdClusterHydratesAfterBothEndsAreRestoredToBeforeTheVolume(t *testin
 		model.writeAndSnapshot(b)
 		require.NoError(t, moveVolume(f.ctx, b.Service, "c"))
 		model.writeAndSnapshot(c)
-		time.Sleep(time.Second) // The nodes record the moves.
 
 		for _, cluster := range f.clusters {
 			cluster.crashNodes()
@@ -34,9 +33,9 @@ func TestThirdClusterHydratesAfterBothEndsAreRestoredToBeforeTheVolume(t *testin
 		b.restoreCatalog(backupOfB)
 		a.startNodes()
 		b.startNodes()
-		time.Sleep(time.Minute) // Cluster b cannot finish its merge without c.
-		_, err := a.collector.Collect(f.ctx, "")
-		require.Error(t, err, "a collection would delete the blocks that c needs")
+		time.Sleep(time.Minute)                  // Cluster b cannot finish its replay without c.
+		_, err := a.collector.Collect(f.ctx, "") // It must keep the blocks that c needs.
+		require.NoError(t, err)
 		c.startNodes()
 		f.waitUntilSettled()
 		f.collectGarbage()

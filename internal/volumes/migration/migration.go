@@ -7,13 +7,15 @@
 //   - The destination decides each move once, and keeps the outcome until neither cluster can have the move open again.
 //   - An offered root has every acknowledged write, and no read lease is left on it.
 //   - The source's pins have no timeout once the volume is leaving. Only the destination ends them.
-//   - A restored catalog decides no move until it has merged those of its peers. It removes a
-//     volume only after some cluster has shown another copy that descends from it.
+//   - Each side saves a handover record before it offers or imports a volume, before it reports or
+//     applies a refusal, and before it releases or asks to release the source's blocks.
+//   - A restored catalog decides no move until it has replayed those records. Package ownership then selects the owners.
 //   - Every step can be repeated by any node, also concurrently. Which node drives a move affects only speed.
 package migration
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 
@@ -29,6 +31,7 @@ import (
 	"github.com/varve-storage/varve/internal/data/timeindex"
 	"github.com/varve-storage/varve/internal/rpc/transport"
 	"github.com/varve-storage/varve/internal/volumes/migration/gateway"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/hydration"
 	"github.com/varve-storage/varve/internal/volumes/migration/link"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
@@ -54,11 +57,12 @@ type Config struct {
 	Self        id.Node
 	Catalog     *catalog.Catalog
 	Members     membership.View
-	Clock       clock.Cluster
+	Clock       clock.Tracker
 	Pool        *pool.Client
 	Index       *timeindex.Store
 	Volumes     *volume.Manager
 	Registry    *registry.Registry
+	Handovers   *handover.Store
 	Link        *link.Link
 	Gateway     *gateway.Gateway
 	MeasurePool func(context.Context) PoolUsage
@@ -85,15 +89,6 @@ type Service struct {
 
 // NewService registers the service's methods on config.Link.
 func NewService(config Config) *Service {
-	s := newBaseService(config)
-	s.registerHistoryHandlers()
-	link.Handle(s.Link, reopenChainedMethod, s.handleReopen)
-	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
-	return s
-}
-
-// newBaseService registers the methods that every release has.
-func newBaseService(config Config) *Service {
 	s := &Service{Config: config, hydration: hydration.Config{
 		Catalog: config.Catalog, Registry: config.Registry, Gateway: config.Gateway, Index: config.Index,
 	}}
@@ -107,6 +102,7 @@ func newBaseService(config Config) *Service {
 func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.Registry.Run(ctx) })
+	group.Go(func() error { return s.Handovers.Run(ctx, s.selectExpiredMoves) })
 	group.Go(func() error { return s.Link.Serve(ctx, listener) })
 	group.Go(func() error { return s.driveMoves(ctx) })
 	group.Go(func() error { return s.expireOutcomesPeriodically(ctx) })
@@ -114,8 +110,31 @@ func (s *Service) Run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return s.followGateways(ctx) })
 	restoreChanged := make(chan struct{}, 1)
 	group.Go(func() error { return s.Catalog.WatchRestore(ctx, func() { notify.Send(restoreChanged) }) })
-	group.Go(func() error { return s.reconcileRestores(ctx, restoreChanged) })
+	group.Go(func() error { return s.recoverAfterRestores(ctx, restoreChanged) })
 	return group.Wait()
 }
 
 func (s *Service) readTime() clock.Timestamp { return s.Clock.ReadInterval().Midpoint() }
+
+// isCoordinator reports whether this node does the work that concerns all moves.
+func (s *Service) isCoordinator() bool {
+	return s.Members.GetSnapshot().SelectOwner(uint64(catalog.UnconfirmedMove)) == s.Self
+}
+
+// checkMovesReplayed must precede any decision about a move.
+func (s *Service) checkMovesReplayed(ctx context.Context) error {
+	isReplaying, err := s.Registry.IsReplaying(ctx)
+	if isReplaying {
+		return fmt.Errorf("%w: the catalog of cluster %q was restored, and waits until every node and peer has answered or is removed", ErrWrongState, s.Cluster)
+	}
+	return err
+}
+
+// checkRestoreConfirmed must precede the start of a move.
+func (s *Service) checkRestoreConfirmed(ctx context.Context) error {
+	restore, err := s.Catalog.GetRestore(ctx)
+	if restore.IsUnconfirmed {
+		return fmt.Errorf("%w: the catalog of cluster %q was restored, and no move starts until its volumes are confirmed; see its status", ErrWrongState, s.Cluster)
+	}
+	return err
+}

@@ -104,11 +104,6 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if request.Peer == s.Cluster {
 		return nil, fmt.Errorf("%w: source and destination are both cluster %q; select the source with --cluster", volume.ErrInvalidArgument, s.Cluster)
 	}
-	if request.KeepsCopy {
-		if err := s.checkCanKeepCopy(ctx); err != nil {
-			return nil, err
-		}
-	}
 	abortTimes, err := s.getEarlierAbortTimes(ctx, request)
 	if err != nil {
 		return nil, err
@@ -116,7 +111,7 @@ func (s *Service) Prepare(ctx context.Context, request PrepareRequest) ([]regist
 	if _, err := s.Registry.GetPeer(ctx, request.Peer); err != nil {
 		return nil, err
 	}
-	if err := s.checkMovesMerged(ctx); err != nil {
+	if err := s.checkRestoreConfirmed(ctx); err != nil {
 		return nil, err
 	}
 	open, err := s.Registry.ListMoves(ctx, false)

@@ -44,14 +44,10 @@ var (
 
 // A cluster whose catalog was restored calls these methods of its peers.
 var (
-	importsMethod      = transport.Method{Code: 0x0809, Lane: transport.LaneLog, Name: "move.imports"}
-	historyMethod      = transport.Method{Code: 0x080a, Lane: transport.LaneLog, Name: "move.history"}
+	historyMethod      = transport.Method{Code: 0x0830, Lane: transport.LaneLog, Name: "move.history"}
 	manifestMethod     = transport.Method{Code: 0x080b, Lane: transport.LaneLog, Name: "move.manifest"}
 	manifestPageMethod = transport.Method{Code: 0x08e0, Lane: transport.LaneLog, Name: "move.manifest-page"}
-	claimsMethod       = transport.Method{Code: 0x080c, Lane: transport.LaneLog, Name: "move.claims"}
-	reopenMethod       = transport.Method{Code: 0x080f, Lane: transport.LaneLog, Name: "move.reopen"}
-	// reopenChainedMethod is reopenMethod for a request with Imports, which an earlier release would ignore.
-	reopenChainedMethod = transport.Method{Code: 0x08e1, Lane: transport.LaneLog, Name: "move.reopen-chained"}
+	searchMethod       = transport.Method{Code: 0x0831, Lane: transport.LaneLog, Name: "move.search"}
 )
 
 // Either cluster calls this method before it deletes the records of closed moves.
@@ -99,24 +95,31 @@ type Report struct {
 func (s *Service) registerHandlers() {
 	s.Link.ClusterName = s.Cluster
 	link.Handle(s.Link, checkMethod, s.handleCheck)
-	link.Handle(s.Link, prepareMethod, requireMergedMoves(s, s.handlePrepare))
-	link.Handle(s.Link, importMethod, requireMergedMoves(s, s.handleImport))
-	link.Handle(s.Link, refuseMethod, requireMergedMoves(s, s.handleRefuse))
+	link.Handle(s.Link, prepareMethod, s.handlePrepare)
+	link.Handle(s.Link, importMethod, requireReplayedMoves(s, s.handleImport))
+	link.Handle(s.Link, refuseMethod, requireReplayedMoves(s, s.handleRefuse))
 	link.Handle(s.Link, reportMethod, s.handleReport)
-	link.Handle(s.Link, importsMethod, s.handleImports)
-	link.Handle(s.Link, offerMethod, requireMergedMoves(s, s.handleOffer))
+	link.Handle(s.Link, offerMethod, requireReplayedMoves(s, s.handleOffer))
 	link.Handle(s.Link, snapshotsMethod, s.handleSnapshots)
-	link.Handle(s.Link, releaseMethod, requireMergedMoves(s, s.handleRelease))
-}
-
-// registerHistoryHandlers registers the methods that release 0.1.0 lacks.
-func (s *Service) registerHistoryHandlers() {
+	link.Handle(s.Link, releaseMethod, requireReplayedMoves(s, s.handleRelease))
 	link.Handle(s.Link, historyMethod, s.handleHistory)
 	link.Handle(s.Link, manifestMethod, s.handleManifest)
 	link.Handle(s.Link, manifestPageMethod, s.handleManifestPage)
-	link.Handle(s.Link, reopenMethod, s.handleReopen)
-	link.Handle(s.Link, claimsMethod, requireMergedMoves(s, s.handleClaims))
+	link.Handle(s.Link, searchMethod, requireReplayedMoves(s, s.handleSearch))
+	link.Handle(s.Link, gatewaysMethod, s.handleGateways)
 	link.Handle(s.Link, expirableMethod, s.selectExpirableMoves)
+}
+
+// requireReplayedMoves returns handler, preceded by checkMovesReplayed.
+func requireReplayedMoves[Request, Response any](
+	s *Service, handler func(context.Context, string, Request) (Response, error),
+) func(context.Context, string, Request) (Response, error) {
+	return func(ctx context.Context, peer string, request Request) (response Response, err error) {
+		if err := s.checkMovesReplayed(ctx); err != nil {
+			return response, err
+		}
+		return handler(ctx, peer, request)
+	}
 }
 
 // callPeer returns ErrPeerUnavailable, with an unknown outcome, if no node of peer answers.

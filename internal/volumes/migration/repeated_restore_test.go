@@ -17,7 +17,6 @@ func (m *volumeModel) restoreWithoutPeer(c *testCluster, backup catalog.Backup, 
 	c.crashAndRestore(backup)
 	require.NoError(m.t, c.RemovePeer(m.ctx, peer))
 	m.waitUntilSettled()
-	time.Sleep(time.Second) // The nodes record the merged moves in the background.
 }
 
 func TestRepeatedRestoreKeepsTheOrderOfMoves(t *testing.T) {
@@ -116,15 +115,13 @@ func TestSimultaneousRestoresKeepAChainOfUnhydratedMoves(t *testing.T) {
 					require.NoError(t, moveVolume(f.ctx, r.owner.Service, string(name)))
 					r.owner = r.getCluster(name)
 				}
-				time.Sleep(time.Second) // The nodes record the moves in the background.
 				for _, c := range f.clusters {
 					c.isHydrationDisabled = false
 				}
 				r.restartClusters(test.restoredNames)
 				f.waitUntilSettled()
 				for _, c := range f.clusters {
-					warning, err := c.DescribeRestoreWait(f.ctx)
-					require.NoError(t, err)
+					warning := c.describeRecovery()
 					require.Empty(t, warning, "cluster %s", c.name)
 				}
 				r.requireNoLeftovers()
@@ -171,7 +168,6 @@ func (m *volumeModel) moveWithoutPeerIdentity(source *testCluster, destination s
 	_, err = source.Commit(m.ctx, []id.Move{moves[0].ID})
 	require.NoError(m.t, err)
 	m.waitUntilSettled()
-	time.Sleep(time.Second) // The nodes record the move in the background.
 }
 
 func TestArrivalOfAnotherVolumeWithTheSameNameHidesNoDeparture(t *testing.T) {
@@ -197,7 +193,6 @@ func TestLaterRestoreDoesNotRepeatAReopenedMove(t *testing.T) {
 			runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
 				r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), b: b.createBackup()}}
 				require.NoError(m.t, moveVolume(m.ctx, a.Service, "b"))
-				time.Sleep(time.Second) // The nodes record the move in the background.
 				b.isHydrationDisabled = false
 				r.restartClusters("ab")
 				m.waitUntilSettled()
@@ -208,8 +203,7 @@ func TestLaterRestoreDoesNotRepeatAReopenedMove(t *testing.T) {
 				m.waitUntilSettled()
 				owners, renamed := m.listCopies()
 				require.Zero(m.t, len(owners)+len(renamed))
-				warning, err := b.DescribeRestoreWait(m.ctx)
-				require.NoError(m.t, err)
+				warning := b.describeRecovery()
 				require.Empty(m.t, warning)
 			})
 		})
@@ -238,7 +232,6 @@ func TestRepeatedMergeOfAChainOpensNoFurtherMove(t *testing.T) {
 				require.NoError(t, moveVolume(f.ctx, c.Service, "b"))
 				r.writeAndSnapshot(b)
 				require.NoError(t, moveVolume(f.ctx, b.Service, "a"))
-				time.Sleep(time.Second) // The nodes record the moves in the background.
 				r.restartClusters("abc")
 				time.Sleep(time.Minute)
 				require.NoError(t, b.RemovePeer(f.ctx, "absent"))
@@ -287,8 +280,7 @@ func TestRepeatedRestoreReportsNoLossOfAReplacedMove(t *testing.T) {
 			runWithPair(t, true, func(m *volumeModel, a, b *testCluster) {
 				m.restoreHydrationTwice(a, b, "b", writeCount)
 				m.requireExactHistory(m.getOnlyCopy(), m.getLastWriteNumber())
-				warning, err := b.DescribeRestoreWait(m.ctx)
-				require.NoError(m.t, err)
+				warning := b.describeRecovery()
 				require.Empty(m.t, warning)
 			})
 		})
@@ -331,55 +323,58 @@ func TestRepeatedSimultaneousRestoreLeavesNoDuplicate(t *testing.T) {
 }
 
 func TestRestoreDoesNotReuseARecoveredNameThatHasMovedAway(t *testing.T) {
-	// Each function leaves a volume with a recovered name in cluster a.
-	recoveries := map[string]func(m *volumeModel, a, b *testCluster, backup catalog.Backup){
-		"untraceable": func(m *volumeModel, a, b *testCluster, backup catalog.Backup) {
-			m.moveAndSettle(a, "b")
-			require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-			m.restoreWithoutPeer(a, backup, "b")
-		},
-		"name conflict": func(m *volumeModel, a, b *testCluster, backup catalog.Backup) {
-			m.purgeVolume(a)
-			*m = *m.createVolume(b)
-			m.writeAndSnapshot(b)
-			m.moveAndSettle(b, "a")
-			a.crashAndRestore(backup)
-			m.waitUntilSettled()
-		},
-	}
-	for recoveryName, recoverVolume := range recoveries {
-		for _, restoredNames := range []string{"a", "ac"} {
-			t.Run(recoveryName+"/"+restoredNames, func(t *testing.T) {
-				runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-					c := m.startCluster(&testCluster{name: "c"})
-					m.pairClusters(a, c)
-					r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), c: c.createBackup()}}
-					recoverVolume(m, a, b, r.backups[a])
-					for departureCount := 1; departureCount <= 2; departureCount++ {
-						_, renamed := m.listCopies()
-						moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{renamed[0].record.Name}, Peer: "c"})
-						require.NoError(m.t, err)
-						_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
-						require.NoError(m.t, err)
-						m.waitUntilSettled()
-						time.Sleep(time.Second) // The nodes record the move in the background.
-						if r.restartClusters(restoredNames); recoveryName == "untraceable" {
-							require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
-						}
-						m.waitUntilSettled()
+	for _, restoredNames := range []string{"a", "ac"} {
+		t.Run(restoredNames, func(t *testing.T) {
+			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+				c := m.startCluster(&testCluster{name: "c"})
+				m.pairClusters(a, c)
+				r := &scenarioRun{volumeModel: m, backups: map[*testCluster]catalog.Backup{a: a.createBackup(), c: c.createBackup()}}
+				m.moveAndSettle(a, "b")
+				require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+				m.restoreWithoutPeer(a, r.backups[a], "b")
+				for departureCount := 1; departureCount <= 2; departureCount++ {
+					_, renamed := m.listCopies()
+					moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{renamed[0].record.Name}, Peer: "c"})
+					require.NoError(m.t, err)
+					_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+					require.NoError(m.t, err)
+					m.waitUntilSettled()
+					r.restartClusters(restoredNames)
+					require.NoError(m.t, a.RemovePeer(m.ctx, "b"))
+					m.waitUntilSettled()
 
-						_, renamed = m.listCopies()
-						require.Equal(m.t, departureCount+1, len(renamed))
-						clusterByName := map[string]string{}
-						for _, target := range renamed {
-							require.NotContains(m.t, clusterByName, target.record.Name)
-							clusterByName[target.record.Name] = target.cluster.name
-							m.requireExactHistory(target, 1)
-						}
-						require.Equal(m.t, "c", clusterByName[moves[0].Name])
+					_, renamed = m.listCopies()
+					require.Equal(m.t, departureCount+1, len(renamed))
+					clusterByName := map[string]string{}
+					for _, target := range renamed {
+						require.NotContains(m.t, clusterByName, target.record.Name)
+						clusterByName[target.record.Name] = target.cluster.name
+						m.requireExactHistory(target, 1)
 					}
-				})
+					require.Equal(m.t, "c", clusterByName[moves[0].Name])
+				}
 			})
-		}
+		})
 	}
+}
+
+func TestRepeatedRestoreDoesNotReviveAnArrivalThatLeftUnderAnotherName(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := a.createBackup()
+		m.purgeVolume(a)
+		arrival := m.createVolume(b)
+		arrival.writeAndSnapshot(b)
+		arrival.moveAndSettle(b, "a")
+		a.crashAndRestore(backup)
+		m.waitUntilSettled()
+		moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{arrival.getOnlyCopy().record.Name}, Peer: "b"})
+		require.NoError(m.t, err)
+		_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+		require.NoError(m.t, err)
+		m.waitUntilSettled()
+		a.crashAndRestore(backup)
+		m.waitUntilSettled()
+		require.Same(m.t, b, arrival.getOnlyCopy().cluster)
+		arrival.requireExactHistory(arrival.getOnlyCopy(), 1)
+	})
 }

@@ -81,13 +81,13 @@ type scenario struct {
 	sequel sequel
 	// restores lists the groups of clusters that are restored together, one group after the other.
 	restores []string
-	// oldCluster, if set, has only the methods of release 0.1.0.
-	oldCluster      string
+	// losingCluster, if set, loses its handover records at its restore.
+	losingCluster   string
 	collectsGarbage bool
 }
 
 func (s scenario) String() string {
-	return fmt.Sprintf("%s/%s/restore=%s/old=%s/gc=%t", s.phase.name, s.sequel.name, strings.Join(s.restores, ","), s.oldCluster, s.collectsGarbage)
+	return fmt.Sprintf("%s/%s/restore=%s/loses=%s/gc=%t", s.phase.name, s.sequel.name, strings.Join(s.restores, ","), s.losingCluster, s.collectsGarbage)
 }
 
 func listScenarios() (scenarios []scenario) {
@@ -100,7 +100,8 @@ func listScenarios() (scenarios []scenario) {
 			for _, variant := range []scenario{
 				{restores: []string{"a"}}, {restores: []string{"b"}}, {restores: []string{"ab"}}, {restores: []string{"abc"}},
 				{restores: []string{"a", "b"}}, {restores: []string{"b", "a"}}, {restores: []string{"c", "a", "b"}},
-				{restores: []string{"a"}, oldCluster: "b"}, {restores: []string{"b"}, oldCluster: "a"}, {restores: []string{"ab"}, oldCluster: "c"},
+				{restores: []string{"a"}, losingCluster: "a"}, {restores: []string{"b"}, losingCluster: "b"},
+				{restores: []string{"ab"}, losingCluster: "a"}, {restores: []string{"ab"}, losingCluster: "b"},
 			} {
 				variant.phase, variant.sequel = phase, sequel
 				for _, variant.collectsGarbage = range []bool{false, true} {
@@ -161,8 +162,8 @@ func startScenario(t *testing.T, selected scenario) *scenarioRun {
 	f := newFleet(t)
 	for _, name := range []string{"a", "b", "c"} {
 		f.startCluster(&testCluster{
-			name:               name,
-			hasOnlyBaseMethods: name == selected.oldCluster, isHydrationDisabled: selected.sequel.suspendsHydration,
+			name:                name,
+			isHydrationDisabled: selected.sequel.suspendsHydration,
 		})
 	}
 	f.pairClusters(f.clusters[0], f.clusters[1])
@@ -270,6 +271,9 @@ func (r *scenarioRun) restartClusters(restoredNames string) {
 	}
 	r.gate.open()
 	for _, name := range restoredNames {
+		if string(name) == r.losingCluster {
+			r.getCluster(name).eraseRecords()
+		}
 		r.getCluster(name).restoreCatalog(r.backups[r.getCluster(name)])
 	}
 	for _, c := range r.clusters {
@@ -283,37 +287,28 @@ func (r *scenarioRun) restartClusters(restoredNames string) {
 func (r *scenarioRun) requireOneOwner() {
 	owners, renamed := r.listCopies()
 	require.LessOrEqual(r.t, len(owners), 1)
-	copies, minWriteNumber := slices.Concat(owners, renamed), r.movedWriteNumber
-	if len(r.restores[0]) > 1 { // No cluster remembers a move if both of its ends are restored together.
-		minWriteNumber = r.backupWriteNumber
-	}
-	switch {
-	case strings.Contains(r.sequel.name, "purged"):
+	if strings.Contains(r.sequel.name, "purged") {
 		// As any volume that was deleted since, it is present again if the cluster that had it is restored.
 		if backupOwner := map[bool]rune{false: 'a', true: 'b'}[r.phase.isImported]; r.isRestored(r.getCluster(backupOwner)) {
-			require.NotEmpty(r.t, copies)
+			require.NotEmpty(r.t, slices.Concat(owners, renamed))
 		}
-		minWriteNumber = r.backupWriteNumber
-	case !r.isRestored(r.owner):
-		require.Equal(r.t, 1, len(owners))
-		require.True(r.t, len(renamed) == 0 || r.oldCluster != "")
-		r.requireExactHistory(owners[0], r.getLastWriteNumber())
-		copies, minWriteNumber = renamed, r.backupWriteNumber
-	case r.oldCluster == "":
-		require.Equal(r.t, []int{1, 0}, []int{len(owners), len(renamed)})
-	default:
-		// A source of release 0.1.0 cannot return a volume that it has released.
-		isInNoCluster := r.oldCluster == "a" && !r.phase.isImported && !r.sequel.suspendsHydration || r.oldCluster == "b" && (r.phase.name == "released" || r.phase.name == "after")
-		require.True(r.t, len(copies) > 0 || isInNoCluster)
-		minWriteNumber = r.backupWriteNumber
+		renamed, owners = slices.Concat(owners, renamed), nil
+	} else {
+		require.Len(r.t, owners, 1)
+		require.True(r.t, len(renamed) == 0 || r.losingCluster != "", "only a cluster without its records keeps a copy that has moved")
 	}
-	for _, target := range copies {
-		r.requireExactHistory(target, minWriteNumber)
+	for _, owner := range owners {
+		if r.isRestored(r.owner) {
+			r.requireExactHistory(owner, r.movedWriteNumber)
+		} else {
+			r.requireExactHistory(owner, r.getLastWriteNumber())
+		}
 	}
-	if r.successor != nil && r.oldCluster != "b" && len(r.restores[0]) == 1 {
-		owners, renamed := r.successor.listCopies()
-		require.Equal(r.t, 1, len(owners)+len(renamed))
-		r.successor.requireExactHistory(slices.Concat(owners, renamed)[0], r.successor.getLastWriteNumber())
+	for _, target := range renamed {
+		r.requireExactHistory(target, r.backupWriteNumber)
+	}
+	if r.successor != nil {
+		r.successor.requireExactHistory(r.successor.getOnlyCopy(), r.successor.getLastWriteNumber())
 	}
 }
 

@@ -1,22 +1,16 @@
 package migration
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/clock"
-	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
-	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 )
 
@@ -50,7 +44,6 @@ func (r *scenarioRun) moveAlongRoute(route string) {
 		require.NoError(r.t, moveVolume(r.ctx, r.owner.Service, string(name)))
 		r.owner = r.getCluster(name)
 	}
-	time.Sleep(time.Second) // The nodes record the moves in the background.
 }
 
 func (r *scenarioRun) restoreGroups(groups ...string) {
@@ -71,8 +64,7 @@ func (r *scenarioRun) requireEveryWrite() {
 	r.enableHydration("abc")
 	r.waitUntilSettled()
 	for _, c := range r.clusters {
-		warning, err := c.DescribeRestoreWait(r.ctx)
-		require.NoError(r.t, err)
+		warning := c.describeRecovery()
 		require.Empty(r.t, warning, "cluster %s", c.name)
 	}
 	r.requireNoLeftovers()
@@ -142,100 +134,6 @@ func TestLostArrivalDeniesItsNameToAnOlderCopy(t *testing.T) {
 	}
 }
 
-func TestRestoreRecoversAChainThroughASourceOfRelease020(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.moveAlongRoute("bc")
-		r.getCluster('b').lacksChainedReopen = true
-		r.restoreGroups("bc")
-		r.requireEveryWrite()
-	})
-}
-
-func TestRestoreRefusesASourceOfRelease020ThatLacksBlocks(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.moveAlongRoute("b")
-		r.writeBlock(r.owner) // The next write leaves this block only in the history, which no warm-up copies.
-		r.moveAlongRoute("c")
-		r.getCluster('b').lacksChainedReopen = true
-		r.getCluster('b').deleteBlock(3)
-		r.restoreGroups("bc")
-		r.enableHydration("abc")
-		r.waitUntilSettled()
-		r.requireNoLeftovers()
-		require.NotEqual(r.t, volumeName, r.getOnlyCopy().record.Name)
-		r.requireExactHistory(r.getOnlyCopy(), 2)
-	})
-}
-
-// Release 0.2.0 has no records of moves on its nodes, so b learns of the import that a has lost too only from c.
-func TestRestoreOfAllClustersRecoversAChainThroughRelease020(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		b := r.getCluster('b')
-		r.moveAlongRoute("bc")
-		b.lacksChainedReopen = true
-		for _, c := range r.clusters {
-			c.crashNodes()
-		}
-		for _, disk := range b.disks {
-			require.NoError(r.t, disk.RemoveAll("/membership/moves"))
-		}
-		for _, c := range r.clusters {
-			c.restoreCatalog(r.backups[c])
-		}
-		for _, c := range r.clusters {
-			c.isHydrationDisabled = false
-			c.startNodes()
-		}
-		r.waitUntilSettled()
-		r.requireEveryWrite()
-	})
-}
-
-// restoreChainThroughRelease020 moves the volume through b, which runs release 0.2.0, and restores all clusters.
-// editSourceDisk gets each disk of the stopped cluster a, and the last state of its catalog.
-func (r *scenarioRun) restoreChainThroughRelease020(editSourceDisk func(disk vfs.FS, replica catalog.Backup)) {
-	a, b := r.getCluster('a'), r.getCluster('b')
-	r.moveAlongRoute("bc")
-	b.lacksChainedReopen = true
-	replica := a.createBackup()
-	for _, c := range r.clusters {
-		c.crashNodes()
-	}
-	for _, disk := range a.disks {
-		editSourceDisk(disk, replica)
-	}
-	for _, disk := range b.disks {
-		require.NoError(r.t, disk.RemoveAll("/membership/moves"))
-	}
-	for _, c := range r.clusters {
-		c.restoreCatalog(r.backups[c])
-	}
-	for _, c := range r.clusters {
-		c.isHydrationDisabled = false
-		c.startNodes()
-		time.Sleep(reconcileInterval / 4) // Cluster b then releases a before the next attempt of c to verify the blocks.
-	}
-	r.waitUntilSettled()
-}
-
-func TestRestoreWithAReplicaKeepsTheSnapshotsOfAChain(t *testing.T) {
-	for name, hasRecords := range map[string]bool{"current release": true, "release 0.2.0": false} {
-		t.Run(name, func(t *testing.T) {
-			runWithThreeClusters(t, func(r *scenarioRun) {
-				a := r.getCluster('a')
-				r.restoreChainThroughRelease020(func(disk vfs.FS, replica catalog.Backup) {
-					if !hasRecords {
-						require.NoError(r.t, disk.RemoveAll("/membership/moves"))
-					}
-					known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: disk, Path: knownPeersPath}, a.Logger)
-					require.NoError(r.t, errors.Join(err, known.AddMovesOfReplica(r.backups[a], replica)))
-				})
-				r.requireEveryWrite()
-			})
-		})
-	}
-}
-
 // writeAndExpire adds a snapshot whose block is in no instant of the history.
 func (r *scenarioRun) writeAndExpire() {
 	r.writeAndSnapshot(r.owner)
@@ -246,83 +144,28 @@ func (r *scenarioRun) writeAndExpire() {
 	require.NoError(r.t, err)
 }
 
-// restoreChainWithoutRecords is restoreChainThroughRelease020 for a first source that ran release 0.2.0 too.
-func (r *scenarioRun) restoreChainWithoutRecords() {
-	r.restoreChainThroughRelease020(func(disk vfs.FS, _ catalog.Backup) { require.NoError(r.t, disk.RemoveAll("/membership/moves")) })
-}
-
-// listLostSnapshots requires that the others are exact, and that the status warns if and only if one is lost.
-func (r *scenarioRun) listLostSnapshots() (lostNumbers []int) {
-	for expected := 1; expected <= r.getLastWriteNumber(); expected++ {
-		actual, err := r.readWriteNumber(r.getOnlyCopy(), volume.Instant{Snapshot: fmt.Sprint(expected)})
-		if errors.Is(err, volume.ErrNotFound) {
-			lostNumbers = append(lostNumbers, expected)
-			continue
-		}
-		require.NoError(r.t, err)
-		require.Equal(r.t, expected, actual)
+func TestRestoreOfAllClustersKeepsEverySnapshotOfAChain(t *testing.T) {
+	for _, losingCluster := range []string{"", "a", "b", "c"} {
+		t.Run("records lost in "+losingCluster, func(t *testing.T) {
+			runWithThreeClusters(t, func(r *scenarioRun) {
+				r.writeAndExpire()
+				r.moveAlongRoute("bc")
+				r.losingCluster = losingCluster
+				r.restoreGroups("abc")
+				r.enableHydration("abc")
+				r.waitUntilSettled()
+				r.requireNoLeftovers()
+				owners, _ := r.listCopies()
+				require.Len(r.t, owners, 1)
+				require.Empty(r.t, owners[0].cluster.describeRecovery())
+				for expected := 1; expected <= r.getLastWriteNumber(); expected++ {
+					actual, err := r.readWriteNumber(owners[0], volume.Instant{Snapshot: fmt.Sprint(expected)})
+					require.NoError(r.t, err, "snapshot %d", expected)
+					require.Equal(r.t, expected, actual)
+				}
+			})
+		})
 	}
-	warning, err := r.owner.DescribeRestoreWait(r.ctx)
-	require.NoError(r.t, err)
-	require.Equal(r.t, len(lostNumbers) > 0, strings.Contains(warning, "could not recover"), "lost snapshots %v, warning %q", lostNumbers, warning)
-	return lostNumbers
-}
-
-func TestRestoredChainKeepsMoreSnapshotsThanOneRecordHolds(t *testing.T) {
-	const addedCount = 2048
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.writeAndExpire()
-		newest, err := r.owner.Catalog.GetSnapshot(r.ctx, r.getOnlyCopy().record.ID, fmt.Sprint(r.getLastWriteNumber()))
-		require.NoError(r.t, err)
-		for index := range addedCount {
-			newest.Name = fmt.Sprint("copy-", index)
-			require.NoError(r.t, r.owner.Catalog.CreateSnapshot(r.ctx, newest))
-		}
-		r.restoreChainThroughRelease020(func(vfs.FS, catalog.Backup) {})
-		require.Empty(r.t, r.listLostSnapshots())
-	})
-}
-
-func TestRestoredChainRebuildsTheSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.restoreChainWithoutRecords()
-		r.requireEveryWrite()
-		require.Empty(r.t, r.listLostSnapshots())
-	})
-}
-
-func TestRestoredChainRenamesASnapshotThatItRebuildsWithAnotherRoot(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.writeAndSnapshot(r.owner)
-		// After a clock step, a snapshot of the present need not be the state at its time.
-		require.NoError(r.t, r.owner.Catalog.UpdateSnapshot(r.ctx, r.getOnlyCopy().record.ID, "2", func(snapshot *catalog.Snapshot) error {
-			snapshot.Time = r.instants[1]
-			return nil
-		}))
-		r.restoreChainWithoutRecords()
-		require.Equal(r.t, []int{2}, r.listLostSnapshots())
-		r.requireNoLeftovers()
-		snapshots, err := r.owner.Volumes.ListSnapshots(r.ctx, volumeName)
-		require.NoError(r.t, err)
-		snapshots = slices.DeleteFunc(snapshots, func(snapshot volume.Snapshot) bool { return !strings.HasPrefix(snapshot.Name, "2-") })
-		require.Len(r.t, snapshots, 1)
-		writeNumber, err := r.readWriteNumber(r.getOnlyCopy(), volume.Instant{Snapshot: snapshots[0].Name})
-		require.NoError(r.t, err)
-		require.Equal(r.t, 1, writeNumber)
-	})
-}
-
-func TestKnownIssueRestoredChainLosesSnapshotsOfAnUnrecordedDeparture(t *testing.T) {
-	runWithThreeClusters(t, func(r *scenarioRun) {
-		r.writeAndExpire()
-		r.restoreChainWithoutRecords()
-		var violation error
-		if lostNumbers := r.listLostSnapshots(); len(lostNumbers) > 0 {
-			require.Equal(r.t, []int{2}, lostNumbers)
-			violation = fmt.Errorf("volume %q lacks the snapshot of an expired instant", volumeName)
-		}
-		testenv.ExpectFailure(r.t, violation)
-	})
 }
 
 func TestRestoreKeepsAnOlderCopyBesideAHydratingOwnerOnlyAfterALoss(t *testing.T) {

@@ -29,29 +29,8 @@ func (s *Service) handleSnapshots(ctx context.Context, peer string, request snap
 		return nil, fmt.Errorf("%w: move %s is %s", ErrWrongState, move.ID, move.State)
 	}
 	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
-	if isRebuilt := move.IsAdopted && move.WarmRoot.IsZero(); isRebuilt && err == nil {
-		snapshots, err = s.appendRecordedSnapshots(ctx, snapshots, move)
-	}
 	snapshots = snapshots[min(request.Offset, uint(len(snapshots))):]
 	return snapshots[:min(snapshotsPerPage, len(snapshots))], err
-}
-
-// appendRecordedSnapshots appends, with only their Root, the snapshots of the lost departure that rebuilt replaces.
-// The destination of a result of rebuildEarlierMove has no manifest, and would release the source without their blocks.
-func (s *Service) appendRecordedSnapshots(ctx context.Context, snapshots []catalog.Snapshot, rebuilt registry.Move) ([]catalog.Snapshot, error) {
-	recordedMoves, err := s.Registry.ListRecordedMoves(ctx)
-	var newest registry.RecordedMove // The roots of an older record may be collected.
-	for _, recorded := range recordedMoves {
-		move := recorded.Move
-		if move.Direction == registry.Outgoing && move.Peer == rebuilt.Peer && move.Name == rebuilt.Name && recorded.Revision > newest.Revision {
-			newest = recorded
-		}
-	}
-	roots, rootsErr := s.Registry.ListRecordedRoots(ctx, newest)
-	for _, root := range roots {
-		snapshots = append(snapshots, catalog.Snapshot{Root: root})
-	}
-	return snapshots, errors.Join(err, rootsErr)
 }
 
 // listSourceSnapshots also returns those that were deleted here since, because a clone may still need their blocks.
@@ -66,13 +45,18 @@ func (s *Service) listSourceSnapshots(ctx context.Context, move registry.Move) (
 
 // stageSnapshots stores the snapshots under the ID of a volume that does not exist yet, so that they appear together with it.
 func (s *Service) stageSnapshots(ctx context.Context, move registry.Move, snapshots []catalog.Snapshot) error {
+	return s.storeSnapshots(ctx, move.Volume, snapshots, []id.Move{move.ID}, s.Registry.RequireState(move.ID, registry.Warming))
+}
+
+// storeSnapshots stores snapshots for another volume, in several transactions that each run condition.
+func (s *Service) storeSnapshots(ctx context.Context, volumeID id.Volume, snapshots []catalog.Snapshot, imports []id.Move, condition catalog.Option) error {
 	_, err := mapConcurrently(slices.Collect(slices.Chunk(snapshots, snapshotsPerTransaction)), func(batch []catalog.Snapshot) (id.Revision, error) {
-		steps := []catalog.Option{s.Registry.RequireState(move.ID, registry.Warming)}
+		steps := []catalog.Option{condition}
 		for _, snapshot := range batch {
 			if err := id.ValidateName(snapshot.Name); err != nil {
 				return 0, fmt.Errorf("%w: %w", ErrRefused, err)
 			}
-			snapshot.Volume, snapshot.Imports = move.Volume, []id.Move{move.ID}
+			snapshot.Volume, snapshot.Imports = volumeID, imports
 			steps = append(steps, catalog.SetSnapshot(snapshot))
 		}
 		return s.Catalog.Transact(ctx, steps...)

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/handover"
 	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 	"github.com/varve-storage/varve/internal/volumes/volume"
 	"github.com/varve-storage/varve/internal/volumes/volume/datapath"
@@ -79,11 +81,13 @@ func (s *Service) sealVolume(ctx context.Context, move registry.Move) error {
 			return registry.ErrUnchanged
 		}
 		move.Root, move.Pins = pin.Root, append(move.Pins, pin.ID)
+		move.SetOwnership(fenced)
 		return requireState(move, registry.Leaving)
 	}))
 	return ignoreUnchanged(err)
 }
 
+// buildOffer saves the intent of a sealed move before it returns the volume.
 func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, error) {
 	result := offer{Move: move.ID, State: move.State}
 	if move.State != registry.Leaving || move.Root.IsZero() {
@@ -93,10 +97,25 @@ func (s *Service) buildOffer(ctx context.Context, move registry.Move) (offer, er
 	if err != nil {
 		return offer{}, err
 	}
-	snapshots, err := s.Catalog.ListSnapshots(ctx, move.Volume)
+	snapshots, snapshotsErr := s.Catalog.ListSnapshots(ctx, move.Volume)
+	// After the outcome, both reads may have another state than the sealed one.
+	if _, err := s.Catalog.Transact(ctx, s.Registry.RequireState(move.ID, registry.Leaving)); err != nil || snapshotsErr != nil {
+		return offer{}, errors.Join(err, snapshotsErr)
+	}
+	// A restored catalog may refuse an arrival whose import is not recorded, which is wrong once the volume has moved on.
+	for _, earlierID := range record.Imports {
+		earlier, err := s.Registry.GetMove(ctx, earlierID)
+		if earlier.State.IsImported() {
+			err = s.Handovers.SaveOutcome(ctx, earlier, handover.StageImported)
+		}
+		if err != nil && !errors.Is(err, registry.ErrUnknownMove) {
+			return offer{}, err
+		}
+	}
 	record.Root = move.Root
+	move.SetOwnership(record)
 	result.Volume, result.HasSnapshots = &record, len(snapshots) > 0
-	return result, err
+	return result, s.Handovers.SaveIntent(ctx, move, registry.NewManifest(record, snapshots))
 }
 
 func (s *Service) handleOffer(ctx context.Context, peer string, moveID id.Move) (offer, error) {
@@ -138,22 +157,40 @@ func (s *Service) applyOutcome(ctx context.Context, move registry.Move, decided 
 	case err != nil:
 	case decided.State.IsImported():
 		err = s.Catalog.RemoveVolume(ctx, record, changeMove(func(move *registry.Move) error {
+			move.SetOwnership(record)
 			move.ImportedAt, move.Departed = max(s.readTime(), record.PublishedTime+1), &record
 			return newTransition(registry.Hydrating, registry.Leaving, registry.Aborting)(move)
 		}))
 	case decided.State == registry.Aborted:
-		_, err = s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: record.ID}, func(record *catalog.Volume) error {
-			record.Leaving = 0
-			return nil
-		}, changeMove(func(move *registry.Move) error { return s.markAborted(move, decided.Reason) }))
+		err = s.takeVolumeBack(ctx, move, record, func(*catalog.Volume) {}, changeMove(func(move *registry.Move) error {
+			move.SetOwnership(record)
+			return s.markAborted(move, decided.Reason)
+		}))
 	default:
 		err = fmt.Errorf("cluster %q returned state %q, which is no outcome", move.Peer, decided.State)
 	}
 	return ignoreUnchanged(err)
 }
 
-// followDestination ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
+// takeVolumeBack records the abort of move, and gives its leaving volume an epoch above the offered one. abortMove is a step of that transaction.
+func (s *Service) takeVolumeBack(ctx context.Context, move registry.Move, leaving catalog.Volume, edit func(*catalog.Volume), abortMove catalog.Option) error {
+	move.SetOwnership(leaving)
+	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageAborted); err != nil {
+		return err
+	}
+	_, err := s.Catalog.UpdateVolume(ctx, catalog.Volume{ID: leaving.ID}, func(record *catalog.Volume) error {
+		record.Leaving, record.Lineage, record.OwnershipEpoch = 0, move.Lineage, move.Epoch+1
+		edit(record)
+		return nil
+	}, abortMove)
+	return err
+}
+
+// followDestination records the import, and ends a hydrating move for which no release will arrive, because one of the catalogs was restored.
 func (s *Service) followDestination(ctx context.Context, move registry.Move) error {
+	if err := s.Handovers.SaveOutcome(ctx, move, handover.StageImported); err != nil {
+		return err
+	}
 	open, _ := s.Registry.ListCachedMoves()
 	if err := retry.Sleep(ctx, max(offerPollInterval, time.Duration(len(open))*pollTimePerMove)); err != nil {
 		return err
@@ -201,12 +238,27 @@ func (s *Service) startRelease(ctx context.Context, moveID id.Move) (registry.Mo
 	}
 	manifest, err := s.loadManifest(ctx, move)
 	if err == nil {
-		err = s.Registry.StoreManifestPages(ctx, moveID, manifest)
+		err = cmp.Or(s.Registry.StoreManifestPages(ctx, moveID, manifest), s.Handovers.SaveOutcome(ctx, move, handover.StageReleased))
 	}
 	if err != nil {
 		return move, err
 	}
 	return s.Registry.UpdateMove(ctx, moveID, newTransition(registry.Releasing, registry.Hydrating), s.Registry.SetManifest(moveID, manifest))
+}
+
+// loadManifest returns nil if the catalog does not know what move hands over.
+func (s *Service) loadManifest(ctx context.Context, move registry.Move) (*registry.Manifest, error) {
+	// The release stores the manifest before it removes the snapshots, so they are read first.
+	snapshots, snapshotsErr := s.Catalog.ListSnapshots(ctx, move.Volume)
+	stored, storedErr := s.Registry.GetManifest(ctx, move.ID)
+	if err := errors.Join(snapshotsErr, storedErr); err != nil || stored != nil {
+		return stored, err
+	}
+	sealed, err := s.buildOffer(ctx, move)
+	if record := cmp.Or[*catalog.Volume](move.Departed, sealed.Volume); record != nil && err == nil {
+		return registry.NewManifest(*record, snapshots), nil
+	}
+	return nil, err
 }
 
 func (s *Service) finishRelease(ctx context.Context, move registry.Move) error {

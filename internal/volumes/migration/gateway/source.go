@@ -24,7 +24,7 @@ func (g *Gateway) authorizePull(ctx context.Context, peer string, moveID id.Move
 	move, err := g.getOpenMove(ctx, moveID, registry.Outgoing)
 	if errors.Is(err, ErrMoveClosed) && move.State == "" {
 		// The destination repeats a pull after any other error.
-		if isMerging, err := g.config.Registry.IsMerging(ctx); isMerging || err != nil {
+		if isReplaying, err := g.config.Registry.IsReplaying(ctx); isReplaying || err != nil {
 			return move, errors.Join(err, fmt.Errorf("the restored catalog may lack move %s", moveID))
 		}
 		move, err = g.getOpenMove(ctx, moveID, registry.Outgoing)

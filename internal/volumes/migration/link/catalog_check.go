@@ -84,8 +84,8 @@ func (l *Link) verifyPeer(ctx context.Context, target id.Node, call transport.Ca
 	}
 	var response identifyResponse
 	switch err := call(identifyMethod, ownCatalog, &response); {
-	case errors.Is(err, transport.ErrUnknownMethod): // Release 0.1.0 proves only its authority.
-		return nil
+	case errors.Is(err, transport.ErrUnknownMethod):
+		return fmt.Errorf("cluster %q runs release 0.1.0; upgrade all its nodes", peer.Name)
 	case err != nil:
 		return err
 	case response.IsPaired:

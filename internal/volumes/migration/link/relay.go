@@ -182,7 +182,7 @@ func (l *Link) findRelay(route Route, current id.Node) id.Node {
 	reachesPeer := make([]bool, len(candidates))
 	var probes sync.WaitGroup
 	for index, candidate := range candidates {
-		probes.Go(func() { // A node of an earlier release returns an error, and is not selected.
+		probes.Go(func() {
 			reachesPeer[index], _ = transport.CallTyped[Route, bool](ctx, l.relays.endpoint, candidate, relayProbeMethod, route)
 		})
 	}

@@ -39,6 +39,25 @@ func (r *Registry) removeOutcomes(tx *catalog.Transaction, peer string, moveIDs 
 	return r.subtractRefusals(tx, peer, refused)
 }
 
+// SelectUnknownMoves returns those of moveIDs that have no record.
+func (r *Registry) SelectUnknownMoves(ctx context.Context, moveIDs []id.Move) ([]id.Move, error) {
+	if len(moveIDs) == 1 {
+		if _, err := r.GetCachedMove(ctx, moveIDs[0]); !errors.Is(err, ErrUnknownMove) {
+			return nil, err
+		}
+		return moveIDs, nil
+	}
+	moves, err := r.ListMoves(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	isKnown := map[id.Move]bool{}
+	for _, move := range moves {
+		isKnown[move.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(moveIDs), func(moveID id.Move) bool { return isKnown[moveID] }), nil
+}
+
 // GetExpiryCount returns the number of transactions that have deleted moves with peer.
 func (r *Registry) GetExpiryCount(ctx context.Context, peer string) (uint64, error) {
 	record, err := r.expiryCounts.Get(ctx, peer)

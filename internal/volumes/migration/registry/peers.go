@@ -77,6 +77,17 @@ func (r *Registry) ListMissingPeers(ctx context.Context, peers []Peer) (names []
 	return names, err
 }
 
+// ExpectPeers makes restore wait for the clusters in names, which it has read from a handover record.
+func (r *Registry) ExpectPeers(ctx context.Context, restore catalog.Restore, names []string) error {
+	expected, err := r.ListMissingPeers(ctx, nil)
+	for _, name := range names {
+		if err == nil && !slices.Contains(expected, name) {
+			_, err = r.catalog.Transact(ctx, catalog.RequireRestore(restore), r.expectedPeers.PutRecord(name, name))
+		}
+	}
+	return err
+}
+
 func containsPeer(peers []Peer, name string) bool {
 	return slices.ContainsFunc(peers, func(peer Peer) bool { return peer.Name == name })
 }

@@ -20,7 +20,7 @@ type Peer struct {
 	Addresses []string
 	// Credential has pki.RolePeer and was issued by the peer's authority.
 	Credential pki.Credential
-	// Catalog is the ID of the peer's catalog. It is empty until the first connection, and for release 0.1.0.
+	// Catalog is the ID of the peer's catalog. It is empty until the first connection.
 	Catalog id.Catalog `cbor:",omitempty"`
 	// BitsPerSecond is the budget of all pulls from the peer.
 	BitsPerSecond uint64
@@ -107,6 +107,9 @@ type Move struct {
 
 	// Root has every acknowledged write. It is zero until the source's writer is fenced.
 	Root block.Hash
+	// Lineage and Epoch are those that the volume gets at the destination. They are zero before the offer, and if an earlier release has made it.
+	Lineage id.Lineage        `cbor:",omitempty"`
+	Epoch   id.OwnershipEpoch `cbor:",omitempty"`
 	// Departed is the record that the source has removed. It is kept while the move needs the source.
 	Departed *catalog.Volume `cbor:",omitempty"`
 	// KeepsCopy makes the source keep the volume as a deleted one, so that the destination cannot destroy its history.
@@ -118,34 +121,19 @@ type Move struct {
 
 	// RestoreTime changes when either catalog is restored while the move is open.
 	RestoreTime clock.Timestamp `cbor:",omitempty"`
-	// IsAdopted means that a restored source has rebuilt the record from the destination's.
+	// IsAdopted means that a restored cluster had no handover record, and has taken its peer's.
 	IsAdopted bool `cbor:",omitempty"`
-	// IsSourceReleased means that a restored destination repeats a completed hydration, which only verifies its own blocks.
+	// IsUndecided means that a restored cluster has aborted the move without its peer, which may have imported the volume.
+	IsUndecided bool `cbor:",omitempty"`
+	// IsSourceReleased means that a restored destination has repeated the import without the source.
 	IsSourceReleased bool `cbor:",omitempty"`
 	// IsIncomplete means that the destination has released the source without all blocks of Root, which are lost or not needed.
 	IsIncomplete bool `cbor:",omitempty"`
 }
 
-// IsRepeatedBy reports whether other is an import of what m has handed over. A merge can store that under another ID.
-func (m Move) IsRepeatedBy(other Move) bool {
-	return other.Direction == Incoming && m.HasSameCutOver(other)
-}
-
-// HasSameCutOver reports whether other is imported, and is either cluster's record of m or of a move that replaces it.
-func (m Move) HasSameCutOver(other Move) bool {
-	return other.State.IsImported() && other.GetCutOver() == m.GetCutOver()
-}
-
-// CutOver is equal for a move and for those that replace it after a restore.
-type CutOver struct {
-	Name      string
-	Root      block.Hash
-	StartedAt clock.Timestamp
-}
-
-// GetCutOver requires that m is imported.
-func (m Move) GetCutOver() CutOver {
-	return CutOver{Name: m.Name, Root: m.Root, StartedAt: m.StartedAt}
+// SetOwnership sets Lineage and Epoch from the volume's record at the source.
+func (m *Move) SetOwnership(offered catalog.Volume) {
+	m.Lineage, m.Epoch = offered.GetLineage(), offered.OwnershipEpoch+1
 }
 
 // Proposal is the part of a Move that both clusters share from the start.

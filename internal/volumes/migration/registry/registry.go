@@ -16,8 +16,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/base/clock"
 	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/base/notify"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
@@ -49,41 +47,26 @@ type Registry struct {
 	manifests     *catalog.Collection[*Manifest]
 	manifestPages *catalog.Collection[[]catalog.Snapshot]
 	expiryCounts  *catalog.Collection[uint64]
-	recordedMoves *catalog.Collection[RecordedMove]
-	recordedRoots *catalog.Collection[[]block.Hash]
-	lostImports   *catalog.Collection[LostImport]
-	// confirmedRestores has the Time of the last restore that was confirmed, under confirmedRestoreKey.
-	confirmedRestores *catalog.Collection[clock.Timestamp]
-	// knownPeers is nil before UseKnownPeers.
-	knownPeers *KnownPeers
 
 	mutex       sync.RWMutex
 	cachedPeers map[string]catalog.Record[Peer]
 	cachedMoves map[id.Move]Move
 	changed     chan struct{}
-	// unrecordedMoves is the queue of recordMoves.
-	unrecordedMoves map[id.Move]bool
 }
 
 // New returns the registry in a catalog.
 func New(metadata *catalog.Catalog) *Registry {
 	return &Registry{
-		catalog:         metadata,
-		peers:           catalog.NewCollection[Peer](metadata, catalog.PeerCollection),
-		expectedPeers:   catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
-		open:            catalog.NewCollection[Move](metadata, openCollection),
-		closed:          catalog.NewCollection[Move](metadata, closedCollection),
-		progress:        catalog.NewCollection[Progress](metadata, "move-progress"),
-		manifests:       catalog.NewCollection[*Manifest](metadata, manifestCollection),
-		manifestPages:   catalog.NewCollection[[]catalog.Snapshot](metadata, manifestPageCollection),
-		expiryCounts:    catalog.NewCollection[uint64](metadata, "move-expiries"),
-		recordedMoves:   catalog.NewCollection[RecordedMove](metadata, "restore-move"),
-		recordedRoots:   catalog.NewCollection[[]block.Hash](metadata, "restore-move-roots"),
-		lostImports:     catalog.NewCollection[LostImport](metadata, "restore-lost-import"),
-		changed:         make(chan struct{}),
-		unrecordedMoves: map[id.Move]bool{},
-
-		confirmedRestores: catalog.NewCollection[clock.Timestamp](metadata, "restore-confirmed"),
+		catalog:       metadata,
+		peers:         catalog.NewCollection[Peer](metadata, catalog.PeerCollection),
+		expectedPeers: catalog.NewCollection[string](metadata, catalog.ExpectedPeerCollection),
+		open:          catalog.NewCollection[Move](metadata, openCollection),
+		closed:        catalog.NewCollection[Move](metadata, closedCollection),
+		progress:      catalog.NewCollection[Progress](metadata, "move-progress"),
+		manifests:     catalog.NewCollection[*Manifest](metadata, manifestCollection),
+		manifestPages: catalog.NewCollection[[]catalog.Snapshot](metadata, manifestPageCollection),
+		expiryCounts:  catalog.NewCollection[uint64](metadata, "move-expiries"),
+		changed:       make(chan struct{}),
 	}
 }
 
@@ -92,7 +75,6 @@ func (r *Registry) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return r.peers.Watch(ctx, "", func(records map[string]catalog.Record[Peer]) {
-			r.saveKnownPeers(records)
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.cachedPeers = maps.Clone(records)
@@ -106,12 +88,10 @@ func (r *Registry) Run(ctx context.Context) error {
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.queueChangedMoves(moves)
 			close(r.changed)
 			r.cachedMoves, r.changed = moves, make(chan struct{})
 		})
 	})
-	group.Go(func() error { return r.recordMoves(ctx) })
 	return group.Wait()
 }
 
@@ -171,10 +151,10 @@ func (r *Registry) ListPeerMoves(ctx context.Context, peer string, includeClosed
 	return slices.DeleteFunc(moves, func(move Move) bool { return move.Peer != peer }), err
 }
 
-// IsMerging reports whether the catalog was restored, and may still lack moves that its peers know.
-func (r *Registry) IsMerging(ctx context.Context) (bool, error) {
+// IsReplaying reports whether the catalog was restored, and may still lack moves that its peers know.
+func (r *Registry) IsReplaying(ctx context.Context) (bool, error) {
 	restore, err := r.catalog.GetRestore(ctx)
-	return restore.IsMerging(), err
+	return restore.IsReplaying(), err
 }
 
 // WaitForMove returns the first record of a move that satisfies condition.
@@ -243,6 +223,18 @@ func (r *Registry) RequireState(moveID id.Move, expected State) catalog.Option {
 			return fmt.Errorf("%w: move %s is no longer %s", ErrUnchanged, moveID, expected)
 		}
 		return err
+	}
+}
+
+// RequireNoImport fails a transaction with ErrUnchanged once a move is imported or closed.
+func (r *Registry) RequireNoImport(moveID id.Move) catalog.Option {
+	return func(tx *catalog.Transaction) error {
+		record, _, openErr := r.open.Read(tx, moveID.String())
+		_, isClosed, closedErr := r.closed.Read(tx, moveID.String())
+		if isClosed || record.Value.State.IsImported() {
+			return fmt.Errorf("%w: move %s has an outcome", ErrUnchanged, moveID)
+		}
+		return errors.Join(openErr, closedErr)
 	}
 }
 

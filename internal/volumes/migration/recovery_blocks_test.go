@@ -24,8 +24,8 @@ func TestRootWhoseLastCopiesAreOnNodesThatAreDownIsNotTakenForCollected(t *testi
 		}
 		emptied := cluster.StartNode(holders[0], nil)
 		synctest.Wait()
-		m := &merger{Service: &Service{Config: Config{Pool: emptied.Client}}}
-		_, err = m.isRootStored(t.Context(), blocks[0].Hash)
+		check := blockCheck{pool: emptied.Client}
+		_, err = check.isRootStored(t.Context(), blocks[0].Hash)
 		require.ErrorIs(t, err, pool.ErrProbablyAbsent)
 	})
 }
@@ -34,15 +34,15 @@ func TestRootThatAMissingDiskMayHaveIsNotTakenForCollected(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		nodes := pooltest.NewCluster(t, pooltest.ClusterOptions{NodeCount: 3}).ListNodes()
-		m := &merger{Service: &Service{Config: Config{Pool: nodes[0].Client, Index: timeindex.NewStore(timeindex.Config{})}}}
+		check := blockCheck{pool: nodes[0].Client, index: timeindex.NewStore(timeindex.Config{})}
 		var manifest registry.Manifest
 		manifest.Volume.Root = block.Hash{1}
 		for _, expected := range []error{pool.ErrProbablyAbsent, nil} {
 			nodes[1].HasUnreadableDisk.Store(expected != nil)
-			_, err := m.isRootStored(t.Context(), manifest.Volume.Root)
+			_, err := check.isRootStored(t.Context(), manifest.Volume.Root)
 			require.ErrorIs(t, err, expected)
 			require.NotErrorIs(t, err, pool.ErrNotFound)
-			_, err = m.findIncompleteRoot(t.Context(), manifest)
+			_, err = check.hasAllBlocks(t.Context(), manifest)
 			require.ErrorIs(t, err, expected)
 		}
 	})

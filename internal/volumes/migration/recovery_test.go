@@ -9,38 +9,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/varve-storage/varve/internal/base/block"
-	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/base/id"
 	"github.com/varve-storage/varve/internal/data/pool"
 	"github.com/varve-storage/varve/internal/store/blockstore"
-	"github.com/varve-storage/varve/internal/volumes/migration/registry"
 )
 
 func (m *volumeModel) moveAndSettle(source *testCluster, destination string) {
 	require.NoError(m.t, moveVolume(m.ctx, source.Service, destination))
 	m.waitUntilSettled()
-	time.Sleep(time.Second) // The nodes record the move in the background.
 }
 
-func TestRestoreRecoversAnArrivalThatItsSourceCannotDescribe(t *testing.T) {
-	for name, isUnpaired := range map[string]bool{"release-0.1.0": false, "unpaired": true} {
-		t.Run(name, func(t *testing.T) {
-			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-				backup := b.createBackup()
-				m.moveAndSettle(a, "b")
-				a.crashNodes()
-				b.crashAndRestore(backup)
-				if isUnpaired {
-					require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
-				}
-				a.hasOnlyBaseMethods = true
-				a.startNodes()
-				m.waitUntilSettled()
-				m.collectGarbage()
-				require.Equal(m.t, volumeName, m.getOnlyCopy().record.Name)
-				m.requireExactHistory(m.getOnlyCopy(), 1)
-			})
-		})
-	}
+func TestRestoreRecoversAnArrivalFromAnUnpairedSource(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		backup := b.createBackup()
+		m.moveAndSettle(a, "b")
+		a.crashNodes()
+		b.crashAndRestore(backup)
+		require.NoError(m.t, b.RemovePeer(m.ctx, "a"))
+		a.startNodes()
+		m.waitUntilSettled()
+		m.collectGarbage()
+		require.Equal(m.t, volumeName, m.getOnlyCopy().record.Name)
+		m.requireExactHistory(m.getOnlyCopy(), 1)
+	})
 }
 
 func TestRestoreRenamesAVolumeThatMovedToAFormerPeer(t *testing.T) {
@@ -57,7 +48,7 @@ func TestRestoreRenamesAVolumeThatMovedToAFormerPeer(t *testing.T) {
 	})
 }
 
-func TestRestoreKeepsACopyThatIsNewerThanTheOwner(t *testing.T) {
+func TestOlderCopyNeverReplacesAPurgedOwner(t *testing.T) {
 	for name, movesOlderCopy := range map[string]bool{"stays": false, "moves-on": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
@@ -70,16 +61,37 @@ func TestRestoreKeepsACopyThatIsNewerThanTheOwner(t *testing.T) {
 				a.crashAndRestore(olderBackup)
 				m.waitUntilSettled()
 				if movesOlderCopy {
-					m.moveAndSettle(a, "c")
+					moves, err := a.Prepare(m.ctx, PrepareRequest{Names: []string{m.getOnlyCopy().record.Name}, Peer: "c"})
+					require.NoError(m.t, err)
+					_, err = a.Commit(m.ctx, []id.Move{moves[0].ID})
+					require.NoError(m.t, err)
 				}
 				b.crashAndRestore(newerBackup)
 				m.waitUntilSettled()
 				owners, renamed := m.listCopies()
 				require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
-				m.requireExactHistory(renamed[0], 2)
+				m.requireExactHistory(owners[0], 2)
+				m.requireExactHistory(renamed[0], 1)
 			})
 		})
 	}
+}
+
+func TestRestoreKeepsACopyWithWritesThatTheOwnerLacks(t *testing.T) {
+	runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
+		olderBackup := a.createBackup()
+		m.writeAndSnapshot(a)
+		newerBackup := a.createBackup()
+		a.crashAndRestore(olderBackup)
+		m.waitUntilSettled()
+		m.moveAndSettle(a, "b")
+		a.crashAndRestore(newerBackup)
+		m.waitUntilSettled()
+		owners, renamed := m.listCopies()
+		require.Equal(m.t, []int{1, 1}, []int{len(owners), len(renamed)})
+		require.Same(m.t, b, owners[0].cluster)
+		m.requireExactHistory(renamed[0], 2)
+	})
 }
 
 func TestRestoreNamesTheNodeWhoseMissingDiskItWaitsFor(t *testing.T) {
@@ -99,14 +111,12 @@ func TestRestoreNamesTheNodeWhoseMissingDiskItWaitsFor(t *testing.T) {
 		holder.HasUnreadableDisk.Store(true)
 		b.hasStrays.Store(false)
 		time.Sleep(time.Minute)
-		warning, err := b.DescribeRestoreWait(m.ctx)
-		require.NoError(m.t, err)
+		warning := b.describeRecovery()
 		require.Contains(m.t, warning, `the nodes ["n1"] have such a disk`)
 
 		holder.HasUnreadableDisk.Store(false)
 		m.waitUntilSettled()
-		warning, err = b.DescribeRestoreWait(m.ctx)
-		require.NoError(m.t, err)
+		warning = b.describeRecovery()
 		require.Contains(m.t, warning, "could not recover 1 volumes")
 	})
 }
@@ -136,72 +146,13 @@ func TestRestoreDecidesOnAnAbsentRootOnlyWithoutStrays(t *testing.T) {
 				b.hasStrays.Store(false)
 				m.waitUntilSettled()
 
-				warning, err := b.DescribeRestoreWait(m.ctx)
-				require.NoError(m.t, err)
+				warning := b.describeRecovery()
 				if isRootReturned {
 					require.Empty(m.t, warning)
 					m.requireExactHistory(m.getOnlyCopy(), 1)
 				} else {
 					require.Contains(m.t, warning, `["db"]`)
 				}
-			})
-		})
-	}
-}
-
-func TestPossibleDepartureCountsOnlyIfItsPeerIsReplaced(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"paired": false, "replaced": true} {
-		t.Run(name, func(t *testing.T) {
-			runWithPair(t, false, func(m *volumeModel, a, _ *testCluster) {
-				backup := a.createBackup()
-				time.Sleep(time.Second)
-				a.crashNodes()
-				known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: a.disks["n2"], Path: knownPeersPath}, a.Logger)
-				departure := registry.Move{Proposal: registry.Proposal{ID: 7, Name: volumeName}, Peer: "b", ImportedAt: a.readTime()}
-				require.NoError(m.t, errors.Join(err, known.AddPossibleDepartures(backup, 1<<40, []registry.Move{departure})))
-				a.restoreCatalog(backup)
-				if isReplaced {
-					replacement := m.startCluster(&testCluster{name: "b"})
-					a.startNodes()
-					m.pairClusters(a, replacement)
-				} else {
-					a.startNodes()
-				}
-				m.waitUntilSettled()
-				require.Equal(m.t, isReplaced, m.getOnlyCopy().record.Name != volumeName)
-			})
-		})
-	}
-}
-
-func TestAuditedDepartureCountsWithoutItsPeerInTheBackup(t *testing.T) {
-	for name, test := range map[string]struct {
-		peer, unpairedPeer string
-		state              registry.State
-		isRenamed          bool
-	}{
-		"unknown peer, unpaired":      {"", "b", registry.Completed, true},
-		"unknown peer, paired":        {"", "", registry.Completed, false},
-		"later peer":                  {"c", "", registry.Completed, true},
-		"later peer, unknown outcome": {"c", "", "", false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithPair(t, false, func(m *volumeModel, a, b *testCluster) {
-				backup := a.createBackup()
-				time.Sleep(time.Second)
-				a.crashNodes()
-				b.crashNodes()
-				known, err := registry.OpenKnownPeers(catalog.CacheFile{FS: a.disks["n2"], Path: knownPeersPath}, a.Logger)
-				departure := registry.Move{Proposal: registry.Proposal{ID: 7, Name: volumeName}, Peer: test.peer, State: test.state, ImportedAt: a.readTime()}
-				require.NoError(m.t, errors.Join(err, known.AddPossibleDepartures(backup, 1<<40, []registry.Move{departure})))
-				a.restoreCatalog(backup)
-				a.startNodes()
-				if test.unpairedPeer != "" {
-					require.NoError(m.t, a.RemovePeer(m.ctx, test.unpairedPeer))
-				}
-				b.startNodes()
-				m.waitUntilSettled()
-				require.Equal(m.t, test.isRenamed, m.getOnlyCopy().record.Name != volumeName)
 			})
 		})
 	}

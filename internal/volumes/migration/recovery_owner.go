@@ -1,0 +1,266 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/cluster/catalog"
+	"github.com/varve-storage/varve/internal/volumes/migration/ownership"
+	"github.com/varve-storage/varve/internal/volumes/migration/registry"
+	"github.com/varve-storage/varve/internal/volumes/volume"
+)
+
+// lineagesPerRequest keeps the findings within transport.MaxMessageSize.
+const lineagesPerRequest = 2000
+
+// searchRequest asks a cluster, and through it all that are connected by pairings, for their evidence.
+type searchRequest struct {
+	Lineages []id.Lineage
+	// Asked has the clusters that others ask.
+	Asked []string
+}
+
+type searchResult struct {
+	Findings ownership.Findings
+	// SilentClusters are paired with a cluster that has answered, and have not.
+	SilentClusters []string
+}
+
+func (s *Service) handleSearch(ctx context.Context, _ string, request searchRequest) (searchResult, error) {
+	return s.searchClusters(ctx, request)
+}
+
+// searchClusters returns the evidence of this cluster and of all that it reaches outside request.Asked.
+func (s *Service) searchClusters(ctx context.Context, request searchRequest) (result searchResult, _ error) {
+	restore, restoreErr := s.Catalog.GetRestore(ctx)
+	// A volume that leaves in between is in the moves.
+	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
+	records, recordsErr := s.listRecords(ctx, restore.IsReplaying())
+	peers, peersErr := s.Registry.ListPeers(ctx)
+	if err := errors.Join(restoreErr, volumesErr, recordsErr, peersErr); err != nil {
+		return result, err
+	}
+	result.Findings = ownership.DescribeCluster(s.Cluster, request.Lineages, volumes, slices.Collect(maps.Values(records)))
+	var targets []string
+	for _, peer := range peers {
+		if !slices.Contains(request.Asked, peer.Name) && (!restore.IsUnconfirmed || !slices.Contains(restore.DestroyedPeers, peer.Name)) {
+			targets = append(targets, peer.Name)
+		}
+	}
+	isFirst := len(request.Asked) == 0
+	request.Asked = slices.Concat(request.Asked, targets, []string{s.Cluster})
+	answers, _ := mapConcurrently(targets, func(peer string) (searchResult, error) {
+		answer, err := callPeer[searchResult](ctx, s, peer, searchMethod, request)
+		if err != nil && (isFirst || !errors.Is(err, registry.ErrNotPaired)) {
+			answer = searchResult{SilentClusters: []string{peer}}
+		}
+		return answer, nil
+	})
+	for _, answer := range answers {
+		result.SilentClusters = append(result.SilentClusters, answer.SilentClusters...)
+		for lineage, evidence := range answer.Findings {
+			evidence.Copies = slices.DeleteFunc(evidence.Copies, func(found ownership.Copy) bool { return found.Cluster == s.Cluster })
+			result.Findings.AddEvidence(lineage, evidence)
+		}
+	}
+	return result, nil
+}
+
+func (s *Service) listUnconfirmedVolumes(ctx context.Context) ([]catalog.Volume, error) {
+	volumes, err := s.Catalog.ListVolumes(ctx)
+	return slices.DeleteFunc(volumes, func(record catalog.Volume) bool { return record.Leaving != catalog.UnconfirmedMove }), err
+}
+
+// decideOwners returns a decision for each of unconfirmed, and the clusters that have not answered.
+func (s *Service) decideOwners(ctx context.Context, unconfirmed []catalog.Volume) (decisions []ownership.Decision, silentClusters []string, _ error) {
+	for batch := range slices.Chunk(unconfirmed, lineagesPerRequest) {
+		var request searchRequest
+		for _, record := range batch {
+			request.Lineages = append(request.Lineages, record.GetLineage())
+		}
+		result, err := s.searchClusters(ctx, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, record := range batch {
+			decisions = append(decisions, result.Findings[record.GetLineage()].DecideOwner(s.Cluster, record))
+		}
+		silentClusters = append(silentClusters, result.SilentClusters...)
+	}
+	return decisions, silentClusters, nil
+}
+
+// selectOwners confirms, renames or removes the unconfirmed volumes for which it finds proof.
+func (s *Service) selectOwners(ctx context.Context, restore catalog.Restore) error {
+	unconfirmed, volumesErr := s.listUnconfirmedVolumes(ctx)
+	peers, peersErr := s.Registry.ListPeers(ctx)
+	decisions, silentClusters, err := s.decideOwners(ctx, unconfirmed)
+	if err := errors.Join(volumesErr, peersErr, err); err != nil {
+		return err
+	}
+	isSilent := func(cluster string) bool { return slices.Contains(silentClusters, cluster) }
+	if index := slices.IndexFunc(peers, func(peer registry.Peer) bool { return isSilent(peer.Name) }); index >= 0 {
+		return fmt.Errorf("%w: cluster %q has not said which volumes it owns", ErrPeerUnavailable, peers[index].Name)
+	}
+	var owners []ownership.Decision
+	var inDoubt []catalog.Volume
+	highestEpochs := map[id.Volume]id.OwnershipEpoch{}
+	for _, decided := range decisions {
+		if decided.Verdict == ownership.VerdictOwn && !restore.HasUnknownPeers {
+			owners = append(owners, decided)
+		} else if decided.Verdict == ownership.VerdictRename {
+			inDoubt, highestEpochs[decided.Volume.ID] = append(inDoubt, decided.Volume), decided.HighestEpoch
+		}
+	}
+	// A volume that moved during the search may have been absent from each cluster when that was read. Then its epoch has risen since.
+	repeated, silentClusters, err := s.decideOwners(ctx, inDoubt)
+	return errors.Join(err,
+		runConcurrently(decisions, func(decided ownership.Decision) error {
+			if decided.Verdict != ownership.VerdictRemove {
+				return nil
+			}
+			return s.removeReplacedVolume(ctx, decided)
+		}),
+		runConcurrently(repeated, func(decided ownership.Decision) error {
+			if decided.Verdict != ownership.VerdictRename || decided.HighestEpoch != highestEpochs[decided.Volume.ID] || slices.ContainsFunc(decided.Successors, isSilent) {
+				return nil
+			}
+			return s.renameVolumeInDoubt(ctx, restore, decided)
+		}),
+		s.confirmOwners(ctx, restore, owners))
+}
+
+// ClaimVolumes makes this cluster the owner of the unconfirmed volumes in names, or of all if names is empty.
+// It refuses a volume that is known to have another owner, or omits it from all. It returns the names that it has confirmed.
+func (s *Service) ClaimVolumes(ctx context.Context, names []string) (claimedNames []string, _ error) {
+	restore, restoreErr := s.Catalog.GetRestore(ctx)
+	volumes, volumesErr := s.Catalog.ListVolumes(ctx)
+	if err := errors.Join(restoreErr, volumesErr); err != nil {
+		return nil, err
+	}
+	hasName := func(record catalog.Volume, name string) bool {
+		return record.Name == name || record.ClaimedName == name
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(volumes, func(record catalog.Volume) bool { return hasName(record, name) }) {
+			return nil, fmt.Errorf("volume %q %w; see `varve volume list`", name, volume.ErrNotFound)
+		}
+	}
+	selected := slices.DeleteFunc(volumes, func(record catalog.Volume) bool {
+		return record.Leaving != catalog.UnconfirmedMove || len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return hasName(record, name) })
+	})
+	if restore.IsReplaying() {
+		_ = s.Handovers.FetchFromAllNodes(ctx) // The claim replaces the records of the nodes that do not answer.
+	}
+	decisions, _, err := s.decideOwners(ctx, selected)
+	if err != nil {
+		return nil, err
+	}
+	var owners []ownership.Decision
+	for _, decided := range decisions {
+		if decided.Verdict == ownership.VerdictOwn || decided.Verdict == ownership.VerdictUnproved {
+			decided.Epoch = decided.HighestEpoch + 1
+			owners, claimedNames = append(owners, decided), append(claimedNames, decided.Volume.GetClaimedName())
+		}
+	}
+	for _, decided := range decisions {
+		if name := decided.Volume.GetClaimedName(); len(names) > 0 && !slices.Contains(claimedNames, name) {
+			return nil, fmt.Errorf("%w: volume %q has moved to cluster %q since the backup; this copy is removed or renamed once every node and peer has answered or is removed",
+				ErrWrongState, name, decided.Successors[0])
+		}
+	}
+	if err := s.confirmOwners(ctx, restore, owners); err != nil {
+		return nil, err
+	}
+	if restore.IsUnconfirmed && !restore.IsReplaying() && s.checkAllVolumesConfirmed(ctx) == nil {
+		_ = s.runRecoveryStage(ctx, restore) // It only spares the caller the wait for the coordinator.
+	}
+	return claimedNames, nil
+}
+
+// confirmOwners gives each volume its ClaimedName, unless another has that. Of two that claim one name, the newer gets it.
+func (s *Service) confirmOwners(ctx context.Context, restore catalog.Restore, owners []ownership.Decision) error {
+	byName := map[string][]ownership.Decision{}
+	for _, decided := range owners {
+		name := decided.Volume.GetClaimedName()
+		byName[name] = append(byName[name], decided)
+	}
+	return runConcurrently(slices.Collect(maps.Values(byName)), func(claimants []ownership.Decision) (err error) {
+		slices.SortFunc(claimants, func(a, b ownership.Decision) int {
+			return cmp.Or(cmp.Compare(a.Volume.ClaimedName, b.Volume.ClaimedName), cmp.Compare(b.Volume.PublishedTime, a.Volume.PublishedTime))
+		})
+		for _, decided := range claimants {
+			err = errors.Join(err, s.confirmOwner(ctx, restore, decided))
+		}
+		return err
+	})
+}
+
+func (s *Service) confirmOwner(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+	record := decided.Volume
+	name := record.GetClaimedName()
+	if record.ClaimedName != "" {
+		switch holder, err := s.Catalog.GetVolumeByName(ctx, name); {
+		case errors.Is(err, catalog.ErrNotFound):
+		case err != nil:
+			return err
+		case holder.Leaving == catalog.UnconfirmedMove:
+			return fmt.Errorf("%w: another unconfirmed volume has the name %q; see `varve cluster status`", ErrWrongState, name)
+		default:
+			name = record.Name
+		}
+	}
+	return s.confirmVolume(ctx, restore, record, func(current *catalog.Volume) {
+		if current.OwnershipEpoch != decided.Epoch || current.Name != name {
+			current.Name, current.Lineage, current.OwnershipEpoch = name, record.GetLineage(), decided.Epoch
+		}
+	})
+}
+
+func (s *Service) renameVolumeInDoubt(ctx context.Context, restore catalog.Restore, decided ownership.Decision) error {
+	name := decided.Volume.GetClaimedName()
+	s.Logger.Warn("renaming a restored volume that may have another owner", "volume", name, "clusters", decided.Successors)
+	fenced, err := s.Volumes.Fence(ctx, decided.Volume, func(current *catalog.Volume) error { return checkUnconfirmed(*current) })
+	if err != nil {
+		return err
+	}
+	return s.confirmVolume(ctx, restore, fenced, func(current *catalog.Volume) {
+		current.StartLineage()
+		current.Name = formatRecoveredName(name, id.Move(current.Lineage))
+	})
+}
+
+func (s *Service) confirmVolume(ctx context.Context, restore catalog.Restore, record catalog.Volume, edit func(*catalog.Volume)) error {
+	_, err := s.Catalog.UpdateVolume(ctx, record, func(current *catalog.Volume) error {
+		if current.Leaving != catalog.UnconfirmedMove { // A claim and the selection of owners can run at once.
+			return registry.ErrUnchanged
+		}
+		edit(current)
+		if current.ClaimedName, current.Leaving = "", 0; current.Attachment != nil {
+			s.Volumes.AdvanceEpoch(current) // This makes the attachment's node start its writer.
+		}
+		return nil
+	}, catalog.RequireRestoreTime(restore.Time))
+	return ignoreUnchanged(err)
+}
+
+func (s *Service) removeReplacedVolume(ctx context.Context, decided ownership.Decision) error {
+	record := decided.Volume
+	s.Logger.Warn("removing a restored copy of a volume that has moved", "volume", record.GetClaimedName(), "cluster", decided.Successors[0])
+	if err := s.removeSnapshots(ctx, record.ID, catalog.RequireVolume(record, checkUnconfirmed)); err != nil {
+		return err
+	}
+	return s.Catalog.RemoveVolume(ctx, record)
+}
+
+func checkUnconfirmed(record catalog.Volume) error {
+	if record.Leaving != catalog.UnconfirmedMove {
+		return fmt.Errorf("volume %q is already confirmed: %w", record.Name, catalog.ErrConflict)
+	}
+	return nil
+}
