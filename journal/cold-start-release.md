@@ -7,6 +7,7 @@ That entry assumed that the second case must start unattended, and covered part 
 **Decision.** A member that answers without its replica counts as silent. The status asks whether voters were replaced, and `node remove --destroyed` gives up only that replica.
 The one exception is proof. Before a member acknowledges an entry that adds a member, or runs on a snapshot with a new one, it syncs that position to a marker beside its join file.
 If the others know that position, the lost replica hides no voter, and the catalog starts by itself. A marker that cannot be updated is deleted; if that fails too, the member stops.
+A test with read-only markers on all voters then lost the whole catalog at the next replacement, so the status warns of those, and the leader adds no member if they would cost the quorum.
 
 | Option | Result |
 | --- | --- |

@@ -141,6 +141,9 @@ func (m *manager) reconcileVoters(ctx context.Context, running *server) error {
 		return err
 	}
 	next := input.planChange()
+	if next.kind == addLearner && !m.service.pollVoters(ctx, false).canAddMember() {
+		return nil // GetStatus names the voters.
+	}
 	m.learners.recordPlan(input.current, next, input.now)
 	return m.applyChange(ctx, running, input.current, next)
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,17 +14,22 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/varve-storage/varve/internal/base/retry"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/sys/fileio"
 )
+
+const markerCheckInterval = 2 * time.Second
 
 // maxMarkedMemberCount bounds memberMarker.MemberIDs. Dropping the oldest costs at most another write.
 const maxMarkedMemberCount = 64
@@ -40,6 +46,8 @@ type markerStore struct {
 	// saveMutex orders the changes of member.
 	saveMutex sync.Mutex
 	member    atomic.Pointer[memberMarker]
+	// isFrozen means that the member marker exists, and could be neither replaced nor deleted at the last check.
+	isFrozen atomic.Bool
 }
 
 // memberMarker records the additions of members that a node's log has had.
@@ -93,6 +101,27 @@ func (m *markerStore) getLastAddition() *logPosition {
 		return &member.LastAddition
 	}
 	return nil
+}
+
+// checkContinuously maintains isFrozen until ctx ends.
+func (m *markerStore) checkContinuously(ctx context.Context) {
+	for isDue := m.directory != ""; isDue; isDue = retry.SleepAligned(ctx, markerCheckInterval) == nil {
+		m.isFrozen.Store(unix.Access(m.memberPath, unix.F_OK) == nil && errors.Join(unix.Access(m.memberPath, unix.W_OK), unix.Access(m.directory, unix.W_OK)) != nil)
+	}
+}
+
+// canAddMember is false if the voters with frozen markers, which would stop at an addition, would take the quorum with them.
+func (s *survey) canAddMember() bool {
+	voters, stopped := s.newest.listVoters(), s.listStoppedVoters()
+	frozen := slices.DeleteFunc(s.listFrozenVoters(), func(m member) bool { return slices.Contains(stopped, m) })
+	return len(frozen) == 0 || len(voters)-len(stopped)-len(frozen) >= computeQuorum(len(voters))
+}
+
+func (s *survey) listFrozenVoters() []member {
+	return slices.DeleteFunc(s.newest.listVoters(), func(m member) bool {
+		r, _ := s.findReport(m)
+		return !r.HasFrozenMarker
+	})
 }
 
 // recordLog must return nil before a member starts on the log in replicaDirectory, which may be a copy or be of an earlier release.

@@ -191,7 +191,7 @@ func (s *Service) buildReport() report {
 		Log: s.replica.log, ReplicaMembers: listMemberIDs(s.replica.database.members),
 		StartFailure: s.startFailure, StatesIdentity: true, MemberID: s.memberID, Hints: hints, StartMarker: s.startMarker,
 		MovedNodeHints: movedNodeHints, IsReplicaFaulty: s.isReplicaFaulty.Load(), AwaitsRelease: s.awaitsRelease.Load(), DivergedNode: s.getDivergedNode(),
-		IsReplicaReleased: s.replica.isReleased, LastAddition: s.markers.getLastAddition(),
+		IsReplicaReleased: s.replica.isReleased, LastAddition: s.markers.getLastAddition(), HasFrozenMarker: s.markers.isFrozen.Load(),
 		HasFreshJoinFile: s.creation.hasFreshJoinFile(), IsCreationAuthorized: s.creation.isAuthorized(),
 	}
 	result.State.CatalogID = cmp.Or(catalogID, s.state.CatalogID)

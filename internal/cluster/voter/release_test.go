@@ -4,13 +4,17 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/unix"
 
 	"github.com/varve-storage/varve/internal/base/id"
+	"github.com/varve-storage/varve/internal/base/testenv"
 	"github.com/varve-storage/varve/internal/cluster/catalog"
 	"github.com/varve-storage/varve/internal/cluster/membership"
 )
@@ -67,6 +71,35 @@ func TestColdStartWaitsForTheReleaseOfEachReinstalledVoter(t *testing.T) {
 	c.requireVolumes("committed")
 	c.waitUntilUp(c.listIndexes()...)
 	require.Equal(t, membership.Active, c.getNode(0).State, "the release gives up only the replica")
+}
+
+func TestReadOnlyMarkersDelayAReplacementAndKeepTheCatalog(t *testing.T) {
+	t.Parallel()
+	testenv.RequireRoot(t)
+	c := startCluster(t, 3, 4, time.Hour)
+	setMountOption := func(option string) {
+		for _, settings := range c.settings[:3] {
+			output, err := exec.Command("mount", "--options", "remount,bind,"+option, settings.MarkerDirectory).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+	}
+	for _, settings := range c.settings[:3] {
+		require.NoError(t, unix.Mount(settings.MarkerDirectory, settings.MarkerDirectory, "", unix.MS_BIND, ""))
+		t.Cleanup(func() { require.NoError(t, unix.Unmount(settings.MarkerDirectory, unix.MNT_DETACH)) })
+	}
+	setMountOption("ro")
+	c.waitUntil("the status names the voters", func() bool {
+		return strings.Contains(strings.Join(c.service.GetStatus(c.ctx).Warnings, ""), "marker directory of n-0, n-1, n-2")
+	})
+	require.NoError(t, c.agent.SetState(c.ctx, c.settings[0].Name, membership.Draining))
+	for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(minPollInterval) {
+		for index := range 3 {
+			require.NotContains(t, c.fetchNodeReport(index).StartFailure, "neither replace nor delete")
+		}
+	}
+	c.createVolume("during")
+	setMountOption("rw")
+	c.waitForVoters(1, 2, 3)
 }
 
 func TestMemberMarkerIsNeverOutdated(t *testing.T) {

@@ -50,6 +50,10 @@ func (s *Service) GetStatus(ctx context.Context) Status {
 			r.Process.Node, r.endpoint, r.State.CatalogID))
 	}
 	status.Warnings = append(status.Warnings, listZoneWarnings(result.newest, s.getNodes())...)
+	if _, text := result.describeMembers(result.listFrozenVoters()); text != "" {
+		status.Warnings = append(status.Warnings, "the marker directory of "+text+" is not writable; such a voter stops when another is added, "+
+			"and none is added if that would cost the quorum; repair it, or set --marker-dir to another directory")
+	}
 	slices.Sort(status.Warnings)
 	if status.Available = result.hasQuorum(); status.Available {
 		status.redundancy = result.getRedundancy()

@@ -73,6 +73,8 @@ type report struct {
 	IsReplicaReleased bool `json:",omitempty"`
 	// LastAddition is memberMarker.LastAddition, or nil without that marker.
 	LastAddition *logPosition `json:",omitempty"`
+	// HasFrozenMarker is markerStore.isFrozen.
+	HasFrozenMarker bool `json:",omitempty"`
 	// HasFreshJoinFile and IsCreationAuthorized are the state of the creationGate.
 	HasFreshJoinFile     bool `json:",omitempty"`
 	IsCreationAuthorized bool `json:",omitempty"`

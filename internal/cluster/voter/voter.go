@@ -183,6 +183,7 @@ func (s *Service) Run(ctx context.Context, metadata *catalog.Catalog, members me
 		configurations: catalog.NewCollection[configuration](metadata, "voter"),
 	}
 	group, groupContext := errgroup.WithContext(ctx)
+	go s.markers.checkContinuously(groupContext) // Run does not wait for a hung system disk.
 	group.Go(func() error { return (&supervisor{Service: s}).superviseMember(groupContext, manager) })
 	group.Go(func() error {
 		return manager.configurations.Watch(groupContext, configurationKey, func(records map[string]catalog.Record[configuration]) {
